@@ -1,0 +1,100 @@
+package dev.tidemark.bytes;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A growing byte buffer. Fixed-width numbers are big-endian; varints are unsigned LEB128. */
+public final class ByteWriter {
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] array;
+  private int length;
+
+  public ByteWriter(int capacityBytes) {
+    array = new byte[capacityBytes];
+  }
+
+  /** The backing array, valid until the next write. */
+  public byte[] array() {
+    return array;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Cuts the content, or takes in bytes written straight to {@link #reserve reserved} room. */
+  public void setLength(int newLength) {
+    length = newLength;
+  }
+
+  /** Makes room for more bytes and returns the backing array. */
+  public byte[] reserve(int bytes) {
+    if (bytes > array.length - length) {
+      array = Arrays.copyOf(array, Math.max(Math.addExact(length, bytes), length + (length >> 1)));
+    }
+    return array;
+  }
+
+  public void writeByte(int value) {
+    reserve(1)[length++] = (byte) value;
+  }
+
+  public void writeInt(int value) {
+    INT.set(reserve(Integer.BYTES), length, value);
+    length += Integer.BYTES;
+  }
+
+  public void writeLong(long value) {
+    LONG.set(reserve(Long.BYTES), length, value);
+    length += Long.BYTES;
+  }
+
+  public void writeVarLong(long value) {
+    byte[] target = reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      target[length++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    target[length++] = (byte) rest;
+  }
+
+  public void writeSignedVarLong(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  public void write(byte[] source, int offset, int count) {
+    System.arraycopy(source, offset, reserve(count), length, count);
+    length += count;
+  }
+
+  public void write(Slice slice) {
+    write(slice.array(), slice.offset(), slice.length());
+  }
+
+  /** Writes a varint of the length plus one, then the bytes; a lone zero stands for null. */
+  public void writeSized(@Nullable Slice slice) {
+    if (slice == null) {
+      writeByte(0);
+    } else {
+      writeVarLong(slice.length() + 1L);
+      write(slice);
+    }
+  }
+
+  /** A view of the content, valid until the next write. */
+  public Slice slice() {
+    return new Slice(array, 0, length);
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(array, length);
+  }
+}

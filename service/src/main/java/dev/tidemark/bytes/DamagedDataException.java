@@ -1,0 +1,14 @@
+package dev.tidemark.bytes;
+
+/** Stored or received bytes are not what was written. The message never holds their content. */
+public final class DamagedDataException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public DamagedDataException(String message) {
+    super(message);
+  }
+
+  public DamagedDataException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

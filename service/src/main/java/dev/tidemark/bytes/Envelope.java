@@ -1,0 +1,74 @@
+package dev.tidemark.bytes;
+
+import java.util.zip.CRC32C;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The frame around everything that Tidemark stores for itself.
+ *
+ * <pre>
+ * version: 1 byte | body | CRC-32C of version and body: 4 bytes
+ * </pre>
+ */
+public final class Envelope {
+  /** Unknown fields are ignored so that nodes can be upgraded one at a time. */
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+
+  private Envelope() {}
+
+  public static byte[] seal(int version, Slice... body) {
+    int size = 1 + Integer.BYTES;
+    for (Slice part : body) {
+      size += part.length();
+    }
+    ByteWriter out = new ByteWriter(size);
+    out.writeByte(version);
+    for (Slice part : body) {
+      out.write(part);
+    }
+    out.writeInt(checksum(out.slice()));
+    return out.array();
+  }
+
+  /** Returns the body. {@code what} names the format in errors. */
+  public static Slice open(String what, int version, Slice sealed) {
+    ByteReader in = new ByteReader(sealed);
+    Slice content = in.read(Math.max(1, sealed.length() - Integer.BYTES));
+    if (in.readInt() != checksum(content)) {
+      throw new DamagedDataException(what + " fails its checksum");
+    }
+    ByteReader body = new ByteReader(content);
+    int found = body.readByte();
+    if (found != version) {
+      throw new IllegalStateException(
+          "%s has format version %d and this release reads %d; upgrade Tidemark on this node"
+              .formatted(what, found, version));
+    }
+    return body.rest();
+  }
+
+  public static byte[] sealJson(int version, Object value) {
+    return seal(version, Slice.of(JSON.writeValueAsBytes(value)));
+  }
+
+  public static <T> T openJson(String what, int version, Slice sealed, Class<T> type) {
+    Slice body = open(what, version, sealed);
+    try {
+      return JSON.readValue(body.array(), body.offset(), body.length(), type);
+    } catch (JacksonException e) {
+      throw new DamagedDataException(what + " cannot be parsed", e);
+    }
+  }
+
+  private static int checksum(Slice content) {
+    CRC32C crc = new CRC32C();
+    crc.update(content.array(), content.offset(), content.length());
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,18 @@
+package dev.tidemark.cluster;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The coordinator's word on who does what. Its size does not depend on the number of nodes.
+ *
+ * @param mergers the node of each shard, by shard
+ * @param readers how many reads each of these nodes may run at once, on one connection each
+ * @param readBytesPerSecond the cap for each such read; zero for none
+ */
+public record Assignment(
+    String coordinator,
+    String relay,
+    List<String> mergers,
+    Map<String, Integer> readers,
+    long readBytesPerSecond) {}

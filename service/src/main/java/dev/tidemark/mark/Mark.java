@@ -1,0 +1,110 @@
+package dev.tidemark.mark;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.source.Token;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.Shape;
+import java.util.List;
+
+/**
+ * A message to mergers. Any mark may be written twice or late by a node that was taken for dead, so
+ * each says what it was based on, and a merger ignores one that has been overtaken.
+ *
+ * <p>A table's generation is the position at which its current copy began.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "mark")
+public sealed interface Mark {
+  int VERSION = 1;
+
+  /**
+   * Moves every table's position on, and tells mergers which commits are no longer doubtful.
+   *
+   * @param token taken on the same session, just before this mark was written
+   * @param since what {@code Session.mark} returned for this session's previous mark, or zero. This
+   *     mark's transaction id is a barrier for all commits below that position.
+   */
+  record Heartbeat(Token token, long since) implements Mark {}
+
+  /** Pauses or resumes the copying of every table, future ones included. */
+  record PauseAll(boolean paused) implements Mark {}
+
+  /** A mark for the lanes of one table. */
+  sealed interface ForTable extends Mark {
+    Placement placement();
+  }
+
+  /**
+   * Begins a generation: a copy, or a repair if rows have been emitted.
+   *
+   * @param basis the highest generation that the writer saw in any lane; zero for a new table
+   * @param estimatedBytes for planning only, as is {@code estimatedRows}
+   */
+  record Start(Capture capture, long basis, long estimatedBytes, long estimatedRows)
+      implements ForTable {
+    @Override
+    public Placement placement() {
+      return capture.placement();
+    }
+  }
+
+  /** The table cannot be captured. With {@code retry}, the coordinator keeps asking the source. */
+  record Refuse(Placement placement, long basis, String reason, boolean retry)
+      implements ForTable {}
+
+  /** The table is no longer captured. If it was dropped, its output is emptied. */
+  record Retire(Placement placement, long basis, boolean dropped) implements ForTable {}
+
+  /** An operator wants the table read again. Also clears a failure. */
+  record Resnapshot(Placement placement) implements ForTable {}
+
+  /** Pauses or resumes the copying of one table. */
+  record Pause(Placement placement, boolean paused) implements ForTable {}
+
+  /** A reader found that the table does not have this shape. */
+  record Stale(Placement placement, long generation, Shape shape) implements ForTable {}
+
+  /** A reader found that the retained output is not what was emitted, so it cannot be repaired. */
+  record OutputLost(Placement placement, long generation) implements ForTable {}
+
+  /** Bounds that cut the table into regions, which can be read side by side. */
+  record Regions(Placement placement, long generation, List<List<String>> bounds)
+      implements ForTable {}
+
+  /** Opens the window of a read inside {@code range}. Written before the read's token is taken. */
+  record Low(Placement placement, long generation, long read, Range range) implements ForTable {}
+
+  /**
+   * Offers a chunk. Written on the session that took the token, once the rows are staged durably.
+   *
+   * @param staged one entry per lane
+   * @param repair whether the rows emitted before this generation have been subtracted
+   * @param closes whether this is the read's last chunk
+   */
+  record High(
+      Placement placement,
+      long generation,
+      long read,
+      Token token,
+      Chunk chunk,
+      List<Staged> staged,
+      boolean repair,
+      boolean closes)
+      implements ForTable {}
+
+  /** Closes the window of a read that will not finish. */
+  record GiveUp(Placement placement, long read) implements ForTable {}
+
+  default byte[] encode() {
+    return Envelope.sealJson(VERSION, this);
+  }
+
+  static Mark decode(Slice bytes) {
+    return Envelope.openJson("a mark", VERSION, bytes, Mark.class);
+  }
+}

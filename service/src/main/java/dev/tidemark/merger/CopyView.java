@@ -1,0 +1,42 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.table.Capture;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a planner may know about a table that is being copied or repaired. */
+public interface CopyView {
+  Capture capture();
+
+  long generation();
+
+  /** Whether reads would count: the barrier has been passed and the table is not paused. */
+  boolean readable();
+
+  /** Whether a read must subtract the rows emitted before this generation. */
+  boolean repair();
+
+  /** Whether the output is being emptied, so a read must take the source table as empty. */
+  boolean retracting();
+
+  long estimatedBytes();
+
+  long estimatedRows();
+
+  /** The rows, and the bytes of their images, that this generation's chunks have held so far. */
+  long copiedRows();
+
+  long copiedBytes();
+
+  /** Empty until a regions mark has arrived. */
+  Optional<List<List<String>>> regions();
+
+  /** The chunks that are left, in order, cut at the regions' bounds. */
+  List<Chunk> uncovered();
+
+  /** The open windows: each read's id, and its range. */
+  Map<Long, Range> windows();
+}

@@ -1,0 +1,20 @@
+package dev.tidemark.output;
+
+import dev.tidemark.row.Segment;
+
+/** Takes one shard's records in order. They reach consumers when the shard next commits. */
+public interface Output {
+  void change(Lane lane, Change change, Ending ending);
+
+  /**
+   * Copied rows: reads for positive counts and, in a repair, deletes for negative ones. They take
+   * one seq per entry, or per copy in a format without counts. {@code ending} is the last row's.
+   */
+  void rows(Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending ending);
+
+  /** A change to a part that is not covered. Its seq counts the lane's early records. */
+  void early(Lane lane, Change change);
+
+  /** The lane's records from {@code seq} on have this shape. */
+  void schema(Lane lane, long seq, long pos);
+}

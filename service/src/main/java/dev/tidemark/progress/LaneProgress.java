@@ -1,0 +1,48 @@
+package dev.tidemark.progress;
+
+import dev.tidemark.row.Digest;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.Settings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's committed output.
+ *
+ * @param relation zero until the table has been started, as is {@code layout}
+ * @param settings null until the table has been started
+ * @param generation the position of the latest start, or of a later event that ended its copy
+ * @param seq of the last record; the first is 1
+ * @param firstSeq records below this one add up to nothing, and may have another shape or format
+ * @param frozen what a repair subtracts; null outside one
+ * @param retry whether a failure ends by itself once the source accepts the table
+ * @param waiting whether the copy waits for transactions that were open when it started
+ * @param gap the latest stretch of the log that was lost
+ */
+public record LaneProgress(
+    Placement placement,
+    int lane,
+    TableState state,
+    long relation,
+    int layout,
+    @Nullable Settings settings,
+    long generation,
+    long seq,
+    long earlySeq,
+    long firstSeq,
+    Digest digest,
+    @Nullable Frozen frozen,
+    long copiedRows,
+    long copiedBytes,
+    long estimatedRows,
+    boolean paused,
+    boolean waiting,
+    @Nullable String error,
+    boolean retry,
+    @Nullable Gap gap) {
+
+  /** The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}. */
+  public record Frozen(long lastSeq, Digest digest) {}
+
+  /** Commits above {@code from} and up to {@code to} were never captured one by one. */
+  public record Gap(long from, long to) {}
+}

@@ -1,0 +1,58 @@
+package dev.tidemark.shard;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Output;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.staging.StagingReader;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's hold on a shard's topics, for one thread. Opening it fences every earlier owner. Once
+ * a call has thrown, close it and open another.
+ */
+public interface ShardLog extends AutoCloseable {
+  /** The latest saved state and the latest commit's place; empty for a new shard. */
+  Optional<Saved> recover();
+
+  /** Makes the next poll begin at this offset. A negative one means the oldest that is kept. */
+  void seek(long offset);
+
+  /**
+   * A bounded number of bytes of the journal, in order, waiting at most this long for the first.
+   *
+   * @throws JournalLostException if the offset to read is no longer, or not yet, in the journal
+   */
+  List<Stored> poll(int waitMillis);
+
+  StagingReader staging();
+
+  /** Writes into the open transaction. */
+  Output output();
+
+  /**
+   * Commits everything since the last commit, or nothing. It may return before the commit is
+   * complete; if that then fails, a later call throws.
+   *
+   * @param place opaque and small
+   * @param state opaque; null to keep the last one
+   */
+  void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress);
+
+  /**
+   * Once all commits so far are complete, deletes the journal and staging below these offsets,
+   * checkpoints older than the latest state, and progress older than the last full report but one.
+   * Best effort, and does not wait.
+   */
+  void trim(long journalOffset, long stagingOffset);
+
+  @Override
+  void close();
+
+  /** A journal batch and where it is. */
+  record Stored(long offset, Slice batch) {}
+
+  /** What {@link #commit} was last given. */
+  record Saved(Slice state, Slice place) {}
+}

@@ -1,0 +1,16 @@
+package dev.tidemark.source;
+
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+
+/** What the source says about a table. */
+public sealed interface Description {
+  /** The table can be captured. */
+  record Usable(Shape shape) implements Description {}
+
+  /** The table cannot be captured safely. The reason names the remedy. */
+  record Refused(TableName name, String reason) implements Description {}
+
+  /** The table has been dropped. */
+  record Dropped() implements Description {}
+}

@@ -1,0 +1,30 @@
+package dev.tidemark.source;
+
+import dev.tidemark.bytes.Slice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives committed transactions, one after another in log order. A transaction that is delivered
+ * again has the same calls in the same order. Slices are valid only during the call.
+ */
+public interface LogListener {
+  /** Positions rise strictly. */
+  void begin(long pos, long txid, long commitMicros);
+
+  /** One row changed. An insert has no {@code before} and a delete has no {@code after}. */
+  void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after);
+
+  void truncate(long relation);
+
+  /**
+   * The table's definition changed here, or a change to it could not be delivered whole.
+   *
+   * @param imagesChanged whether existing rows may now have other images, with no change logged
+   */
+  void altered(long relation, Description now, boolean imagesChanged);
+
+  /** A mark that one of this pipeline's sessions wrote. Forged ones are never delivered. */
+  void mark(Slice mark);
+
+  void commit();
+}

@@ -1,0 +1,25 @@
+package dev.tidemark.source;
+
+/** The source's log from some position on, for one thread. */
+public interface LogTail extends AutoCloseable {
+  /** As {@link Session#identity}. */
+  String identity();
+
+  /** Every commit with a position above this one will be delivered. */
+  long start();
+
+  /**
+   * Delivers whole transactions that have arrived, waiting at most {@code waitMillis} for the
+   * first. It returns after a bounded amount of work.
+   *
+   * @throws SourceException if the connection fails or the next commit has expired
+   */
+  void poll(LogListener listener, int waitMillis);
+
+  /** Lets the source forget the log up to this position. May be called from the listener. */
+  void confirm(long pos);
+
+  /** May be called from another thread, to abort a call. */
+  @Override
+  void close();
+}

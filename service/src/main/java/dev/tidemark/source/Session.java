@@ -1,0 +1,71 @@
+package dev.tidemark.source;
+
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** One connection to the source, for one thread. Any call may throw {@link SourceException}. */
+public interface Session extends AutoCloseable {
+  /** Differs between two databases, even if one replaces the other at the same address. */
+  String identity();
+
+  /** Creates what capture needs and is missing, or refuses a source that is not safe to use. */
+  void setUp();
+
+  /** Every table that holds rows of its own, in name order. Cheap enough to call each second. */
+  List<Listing> list();
+
+  /**
+   * Makes the log carry these tables' changes, for transactions that begin from now on, and
+   * describes each. A table that no longer exists is left out.
+   */
+  List<Description> capture(List<TableName> tables);
+
+  /** Stops logging these tables' changes for Tidemark, where the source can. */
+  void release(List<TableName> tables);
+
+  /** What a read that began now would see. */
+  Token token();
+
+  /**
+   * Logs the marks, in order, as one new transaction, and returns once it has committed. The result
+   * lies above the position of every commit that returned before this call, and no higher than the
+   * marks' own position. The transaction's id is handed out during this call.
+   */
+  long mark(List<byte[]> marks);
+
+  /**
+   * Begins a read. Nothing else may be called on the session until it is closed.
+   *
+   * @throws ShapeChangedException if the table does not have this shape
+   * @throws TableException if a read could miss rows
+   */
+  Snapshot snapshot(Shape shape);
+
+  /**
+   * Begins a read that sees what a {@linkplain Snapshot#share shared} one sees. Empty if that one
+   * has been closed.
+   */
+  Optional<Snapshot> join(Shape shape, String shared);
+
+  /** How much more log the source will keep for the tail; empty if there is no limit. */
+  OptionalLong headroomBytes();
+
+  /**
+   * Ends each of Tidemark's reads, on any node, that others are waiting for. Returns the number of
+   * the application's connections that are at work, as a sign of strain.
+   */
+  int yieldToWriters();
+
+  /** Ends the connections of a node that is taken for dead. */
+  void disconnect(String owner);
+
+  /** May be called from another thread, to abort a call. */
+  @Override
+  void close();
+
+  /** A table, with rough figures that may be stale. {@code writes} is a running count. */
+  record Listing(TableName name, long relation, long bytes, long rows, long writes) {}
+}

@@ -1,0 +1,48 @@
+package dev.tidemark.source;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Range;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A read of one table that sees exactly the commits in its token and blocks no writer. {@code
+ * columns} are the table's chunk columns. Images are encoded as the log encodes them, and are valid
+ * only during the call that receives them.
+ */
+public interface Snapshot extends AutoCloseable {
+  Token token();
+
+  /**
+   * Up to {@code parts} distinct bounds in rising order that cut the table into roughly equal
+   * parts, at far less than the cost of reading it. The last is the highest value. Empty if the
+   * table has no values.
+   */
+  List<List<String>> sample(List<Integer> columns, int parts);
+
+  /**
+   * A bound strictly inside the range with about {@code rows} of the range's rows below it. If the
+   * range begins with a tie longer than that, it is the first value after the tie. Empty if there
+   * is none, because the range is that small or holds one value.
+   */
+  Optional<List<String>> boundAfter(List<Integer> columns, Range range, long rows);
+
+  /** Gives every row in the range, in any order, one call per copy. */
+  void read(List<Integer> columns, Range range, Consumer<Slice> images);
+
+  /** An id with which other sessions can {@linkplain Session#join join} while this one is open. */
+  String share();
+
+  /**
+   * Gives one of {@code pieces} physical parts of the table. Over all snapshots that share a token,
+   * and with the same {@code extent}, the pieces hold each row once.
+   */
+  void readPiece(long extent, int piece, int pieces, Consumer<Slice> images);
+
+  /** The table's physical size, in the source's own unit. */
+  long extent();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,33 @@
+package dev.tidemark.source;
+
+import java.util.List;
+
+/**
+ * A database. It holds no connection itself and is safe to share between threads. Each session and
+ * each tail is exactly one connection, which never reconnects.
+ */
+public interface Source {
+  /** Host, port and database, without credentials. */
+  String address();
+
+  /** Opens a connection. {@code owner} names the node, for {@link Session#disconnect}. */
+  Session connect(String owner);
+
+  /**
+   * Follows the log from the last confirmed position, ending any other tail's connection. If that
+   * position is gone, or there is none, it starts at a later one.
+   */
+  LogTail tail(String owner);
+
+  /** Looks for problems and changes nothing. */
+  List<Problem> check();
+
+  /** A script that sets the source up by hand, followed by its undo. */
+  String setUpScript();
+
+  /** Lists what Tidemark made in the source and, if {@code remove}, removes it. */
+  List<String> destroy(boolean remove);
+
+  /** Something wrong with the source. A fatal problem stops all capture. */
+  record Problem(String cause, String remedy, boolean fatal) {}
+}

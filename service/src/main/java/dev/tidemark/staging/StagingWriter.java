@@ -1,0 +1,14 @@
+package dev.tidemark.staging;
+
+import dev.tidemark.row.Segment;
+import dev.tidemark.table.Placement;
+import java.util.List;
+
+/** A reader's side of staging. Safe to share between threads. */
+public interface StagingWriter {
+  /**
+   * Stages each lane's segments with its shard, and returns once all are durable. A lane with no
+   * segments gets {@link Staged#NOTHING}.
+   */
+  List<Staged> stage(Placement placement, List<List<Segment>> lanes);
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.table;
+
+import java.util.List;
+
+/**
+ * A table's definition, without its excluded columns. Columns are named by their index in {@code
+ * columns}, which is also their place in an image.
+ *
+ * @param relation the source's id for the table; it survives a rename and is never zero
+ * @param layout a hash of the columns' names and types. The source puts the same value on every
+ *     change logged under this definition. Never zero.
+ * @param key the primary key; empty if there is none or part of it is excluded
+ * @param indexes the leading columns of each index that can serve a range of values
+ */
+public record Shape(
+    TableName name,
+    long relation,
+    int layout,
+    List<Column> columns,
+    List<Integer> key,
+    List<List<Integer>> indexes) {
+
+  /** Whether an image under {@code older} means the same, and hashes the same, under this shape. */
+  public boolean continues(Shape older) {
+    if (!name.equals(older.name) || !key.equals(older.key)) {
+      return false;
+    }
+    for (int index = 0; index < older.columns.size(); index++) {
+      Column old = older.columns.get(index);
+      if (index >= columns.size()
+          || !columns.get(index).name().equals(old.name())
+          || !columns.get(index).type().equals(old.type())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
