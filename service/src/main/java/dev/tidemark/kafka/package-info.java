@@ -1,0 +1,11 @@
+/**
+ * The ports, on Kafka. No other part of a node knows Kafka.
+ *
+ * <p>Each shard has its own transactional id, and its own partition of the checkpoint, progress,
+ * schemas and early topics, so one shard's open transaction never hides another's records. No
+ * client creates a topic or resets an offset by itself: lost data is reported, never skipped.
+ */
+@NullMarked
+package dev.tidemark.kafka;
+
+import org.jspecify.annotations.NullMarked;
