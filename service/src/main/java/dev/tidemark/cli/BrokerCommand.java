@@ -1,0 +1,54 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.config.Addresses;
+import dev.tidemark.config.ConfigException;
+import dev.tidemark.local.BrokerMain;
+import dev.tidemark.local.BrokerSettings;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "broker", description = "Runs a Kafka broker in the foreground, for trials.")
+final class BrokerCommand implements Runnable {
+  @Option(names = "--dir", required = true, description = "Holds the broker's data.")
+  private Path directory;
+
+  @Option(
+      names = "--bootstrap",
+      defaultValue = "127.0.0.1:9092",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Every broker of the cluster, the same on each. Default: ${DEFAULT-VALUE}.")
+  private String bootstrap;
+
+  @Option(names = "--index", description = "This broker's place in that list, from 0.")
+  private int index;
+
+  @Option(
+      names = "--controllers",
+      paramLabel = "HOST:PORT[,...]",
+      description = "Each broker's controller address. Default: its own port plus one.")
+  private @Nullable String controllers;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A broker property.")
+  private Map<String, String> properties = new TreeMap<>();
+
+  @Override
+  public void run() {
+    List<InetSocketAddress> brokers = Addresses.parseAll("--bootstrap", bootstrap);
+    List<InetSocketAddress> voters =
+        controllers != null
+            ? Addresses.parseAll("--controllers", controllers)
+            : brokers.stream()
+                .map(at -> InetSocketAddress.createUnresolved(at.getHostString(), at.getPort() + 1))
+                .toList();
+    if (index < 0 || index >= brokers.size() || voters.size() != brokers.size()) {
+      throw new ConfigException("--index and --controllers must fit the list in --bootstrap");
+    }
+    BrokerMain.run(new BrokerSettings(directory, brokers, voters, index, properties).write());
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tidemark.config;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Settings;
+import dev.tidemark.table.TableName;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A pipeline's configuration, with every default filled in.
+ *
+ * @param shards used only when the pipeline is created
+ * @param tables by the name that users see
+ */
+public record Config(
+    String name,
+    int shards,
+    Source source,
+    Kafka kafka,
+    Output output,
+    Copy copy,
+    Node node,
+    Map<String, Table> tables) {
+
+  /**
+   * The database.
+   *
+   * @param maxReadBytesPerSecond for the whole cluster; zero for no cap
+   */
+  public record Source(
+      String url,
+      TablePatterns include,
+      TablePatterns exclude,
+      int maxConnections,
+      long maxReadBytesPerSecond,
+      Set<String> acceptRisks,
+      boolean stopOnSchemaChange) {
+    /** Leaves out the URL, which may hold a password. */
+    @Override
+    public String toString() {
+      return "Source[include=" + include + ", exclude=" + exclude + "]";
+    }
+  }
+
+  /** The brokers, and what to pass to their clients. */
+  public record Kafka(String bootstrap, boolean embedded, Map<String, String> properties) {
+    /** Leaves out the properties' values, which may hold passwords. */
+    @Override
+    public String toString() {
+      return "Kafka[" + bootstrap + ", " + properties.keySet() + "]";
+    }
+  }
+
+  public record Output(
+      Format format, boolean sharedTopics, boolean debeziumSchemas, boolean tombstones) {}
+
+  public record Copy(long chunkBytes) {}
+
+  /**
+   * What may differ from node to node.
+   *
+   * @param listen unresolved; port zero stands for any free port
+   */
+  public record Node(Path spillDirectory, InetSocketAddress listen) {}
+
+  public record Table(
+      Optional<String> chunkColumn,
+      Set<String> excludeColumns,
+      Format format,
+      int partitions,
+      boolean stopOnSchemaChange) {}
+
+  /** Reads a file. Relative paths in it start at its folder. */
+  public static Config load(Path file) {
+    try {
+      Path folder = requireNonNull(file.toAbsolutePath().getParent());
+      return ConfigParser.parse(Files.readString(file), System.getenv(), folder);
+    } catch (ConfigException e) {
+      throw new ConfigException(file + ": " + e.getMessage());
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file + ": no such file");
+    } catch (CharacterCodingException e) {
+      throw new ConfigException(file + ": not UTF-8 text; save it as UTF-8");
+    } catch (IOException e) {
+      throw new ConfigException(file + ": cannot be read (" + e + ")");
+    }
+  }
+
+  public static Config parse(String toml) {
+    return ConfigParser.parse(toml, System.getenv(), Path.of("").toAbsolutePath());
+  }
+
+  public boolean includes(TableName table) {
+    return source.include().matches(table) && !source.exclude().matches(table);
+  }
+
+  /** The table's section, or the defaults if it has none. */
+  public Table table(TableName table) {
+    Table own = tables.get(table.toString());
+    return own != null
+        ? own
+        : new Table(Optional.empty(), Set.of(), output.format(), 1, source.stopOnSchemaChange());
+  }
+
+  public Settings settings(TableName name) {
+    Table table = table(name);
+    // Other formats ignore these two, so changing them must not restart such a table.
+    boolean debezium = table.format() == Format.DEBEZIUM;
+    return new Settings(
+        table.format(),
+        table.stopOnSchemaChange(),
+        debezium && output.debeziumSchemas(),
+        debezium && output.tombstones());
+  }
+
+  public SourceOptions sourceOptions() {
+    return new SourceOptions(
+        source.url(),
+        name,
+        this::includes,
+        table -> table(table).excludeColumns(),
+        source.acceptRisks(),
+        node.spillDirectory());
+  }
+}

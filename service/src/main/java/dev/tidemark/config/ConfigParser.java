@@ -1,0 +1,162 @@
+package dev.tidemark.config;
+
+import dev.tidemark.table.Format;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Holds every key, with its default and its limits. */
+final class ConfigParser {
+  private ConfigParser() {}
+
+  static Config parse(String toml, Map<String, String> environment, Path folder) {
+    Section root =
+        new Section("", tree(toml), environment)
+            .allowing("name", "shards", "source", "kafka", "output", "copy", "node", "tables");
+    String name = root.required("name");
+    // The name is part of the names of topics and of objects in the source.
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,39}")) {
+      throw root.invalid(
+          "name", "must be 1 to 40 letters, digits, - or _, starting with a letter or a digit");
+    }
+    int shards = root.integer("shards", 16, 1, 1024);
+    Config.Source source = source(root.section("source"));
+    Config.Output output = output(root.section("output"));
+    Section sections = root.section("tables");
+    Map<String, Config.Table> tables = new TreeMap<>();
+    for (String table : sections.keys()) {
+      if (!table.contains(".") || table.contains("*")) {
+        throw sections.invalid(
+            table, "must name one table with its schema, in quotes: [tables.\"public.orders\"]");
+      }
+      tables.put(table, table(sections.section(table), source, output, shards));
+    }
+    Section copy = root.section("copy").allowing("chunk_mb");
+    return new Config(
+        name,
+        shards,
+        source,
+        kafka(root.section("kafka")),
+        output,
+        new Config.Copy(copy.mebibytes("chunk_mb", "4", "0.001", "32")),
+        node(root.section("node"), folder),
+        Collections.unmodifiableMap(tables));
+  }
+
+  private static JsonNode tree(String toml) {
+    try {
+      return new TomlMapper().readTree(toml.startsWith("\uFEFF") ? toml.substring(1) : toml);
+    } catch (JacksonException e) {
+      // The full message quotes the file, which may hold a password.
+      String where = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+      throw new ConfigException("not valid TOML" + where + ": " + e.getOriginalMessage());
+    }
+  }
+
+  private static Config.Source source(Section section) {
+    section.allowing(
+        "url",
+        "include",
+        "exclude",
+        "max_connections",
+        "max_read_mb_s",
+        "accept_risks",
+        "on_schema_change");
+    String url = section.required("url");
+    if (!url.matches("(?s)(postgresql|postgres|store)://.+")) {
+      throw section.invalid("url", "must start with postgresql:// or store://");
+    }
+    return new Config.Source(
+        url,
+        patterns(section, "include", List.of("*")),
+        patterns(section, "exclude", List.of()),
+        section.integer("max_connections", 16, 6, 10_000),
+        section.mebibytes("max_read_mb_s", "0", "0", "1000000"),
+        sorted(section.texts("accept_risks", List.of())),
+        stopsOnSchemaChange(section));
+  }
+
+  private static TablePatterns patterns(Section section, String key, List<String> fallback) {
+    List<String> patterns = section.texts(key, fallback);
+    for (String pattern : patterns) {
+      if (!pattern.contains(".") && !pattern.startsWith("*")) {
+        throw section.invalid(key, "needs a schema in each pattern, as in public." + pattern);
+      }
+    }
+    return new TablePatterns(patterns);
+  }
+
+  private static Config.Kafka kafka(Section section) {
+    section.allowing("bootstrap", "embedded", "properties");
+    String bootstrap = section.required("bootstrap");
+    int brokers = Addresses.parseAll("kafka.bootstrap", bootstrap).size();
+    boolean embedded = section.flag("embedded", false);
+    if (embedded && brokers > 1) {
+      throw section.invalid("embedded", "starts one broker, so kafka.bootstrap must name just one");
+    }
+    return new Config.Kafka(bootstrap, embedded, section.section("properties").flattened());
+  }
+
+  private static Config.Output output(Section section) {
+    section.allowing("format", "topics", "debezium_schemas", "tombstones");
+    return new Config.Output(
+        format(section),
+        section.choice("topics", "per-table", "shared").equals("shared"),
+        section.flag("debezium_schemas", false),
+        section.flag("tombstones", false));
+  }
+
+  private static Config.Node node(Section section, Path folder) {
+    section.allowing("spill_directory", "listen");
+    String spill = section.text("spill_directory").orElse(System.getProperty("java.io.tmpdir"));
+    try {
+      return new Config.Node(
+          folder.resolve(spill),
+          Addresses.parse("node.listen", section.text("listen").orElse("127.0.0.1:0")));
+    } catch (InvalidPathException e) {
+      throw section.invalid("spill_directory", "is not a path: " + e.getReason());
+    }
+  }
+
+  private static Config.Table table(
+      Section section, Config.Source source, Config.Output output, int shards) {
+    section.allowing("chunk_column", "exclude_columns", "format", "partitions", "on_schema_change");
+    Optional<String> chunkColumn = section.text("chunk_column");
+    Set<String> excluded = sorted(section.texts("exclude_columns", List.of()));
+    if (chunkColumn.filter(excluded::contains).isPresent()) {
+      throw section.invalid("chunk_column", "is in exclude_columns; choose another column");
+    }
+    List<String> own = section.keys();
+    return new Config.Table(
+        chunkColumn,
+        excluded,
+        own.contains("format") ? format(section) : output.format(),
+        section.integer("partitions", 1, 1, shards),
+        own.contains("on_schema_change")
+            ? stopsOnSchemaChange(section)
+            : source.stopOnSchemaChange());
+  }
+
+  private static Format format(Section section) {
+    return Format.valueOf(
+        section.choice("format", "json", "debezium", "arrow").toUpperCase(Locale.ROOT));
+  }
+
+  private static boolean stopsOnSchemaChange(Section section) {
+    return section.choice("on_schema_change", "copy", "stop").equals("stop");
+  }
+
+  private static Set<String> sorted(List<String> values) {
+    return Collections.unmodifiableSet(new TreeSet<>(values));
+  }
+}
