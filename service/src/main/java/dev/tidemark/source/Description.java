@@ -1,9 +1,11 @@
 package dev.tidemark.source;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 
 /** What the source says about a table. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 public sealed interface Description {
   /** The table can be captured. */
   record Usable(Shape shape) implements Description {}

@@ -8,6 +8,9 @@ public interface LogTail extends AutoCloseable {
   /** Every commit with a position above this one will be delivered. */
   long start();
 
+  /** Where the log ended when the tail opened: at or above every position ever delivered. */
+  long end();
+
   /**
    * Delivers whole transactions that have arrived, waiting at most {@code waitMillis} for the
    * first. It returns after a bounded amount of work.

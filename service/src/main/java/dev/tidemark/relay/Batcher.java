@@ -1,0 +1,117 @@
+package dev.tidemark.relay;
+
+import dev.tidemark.journal.BatchBuilder;
+import dev.tidemark.journal.Cursor;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.journal.JournalWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Cuts the log into each shard's chain of batches. */
+final class Batcher {
+  /** A batch ends after the transaction that takes it to this size. */
+  private static final int BATCH_BYTES = 64 << 10;
+
+  private final JournalWriter journal;
+  private final int epoch;
+  private final int splitBytes;
+  private final Feed[] feeds;
+  private final List<Feed> inTransaction = new ArrayList<>();
+
+  private long floor;
+  private long appends;
+  private long committedPos;
+  private long committedStamp;
+  private Entry.Begin transaction = new Entry.Begin(0, 0, 0);
+
+  private static final class Feed {
+    final int shard;
+    final BatchBuilder builder = new BatchBuilder();
+    Cursor from;
+    boolean open;
+
+    Feed(int shard, long start) {
+      this.shard = shard;
+      this.from = Cursor.after(start);
+    }
+  }
+
+  /** A transaction is split over batches only once it has taken one past {@code splitBytes}. */
+  Batcher(JournalWriter journal, int epoch, long start, int splitBytes) {
+    this.journal = journal;
+    this.epoch = epoch;
+    this.splitBytes = splitBytes;
+    this.floor = start;
+    this.committedPos = start;
+    this.feeds = new Feed[journal.shards()];
+    Arrays.setAll(feeds, shard -> new Feed(shard, start));
+  }
+
+  long appends() {
+    return appends;
+  }
+
+  long committedPos() {
+    return committedPos;
+  }
+
+  void confirmed(long pos) {
+    floor = pos;
+  }
+
+  void begin(Entry.Begin begin) {
+    transaction = begin;
+  }
+
+  /** The builder to which this shard's entry with this number is to be added. */
+  BatchBuilder builder(int shard, long number) {
+    Feed feed = feeds[shard];
+    if (!feed.open) {
+      feed.open = true;
+      inTransaction.add(feed);
+      open(feed);
+    } else if (feed.builder.bytes() >= splitBytes) {
+      send(feed, new Cursor(transaction.pos(), number - 1), stamp());
+      open(feed);
+      flush(false);
+    }
+    return feed.builder;
+  }
+
+  void commit() {
+    committedPos = transaction.pos();
+    committedStamp = stamp();
+    for (Feed feed : inTransaction) {
+      feed.open = false;
+      feed.builder.commit();
+      if (feed.builder.bytes() >= BATCH_BYTES) {
+        send(feed, Cursor.after(committedPos), committedStamp);
+      }
+    }
+    inTransaction.clear();
+  }
+
+  /** Sends the whole transactions that wait; with {@code all}, tells idle shards the position. */
+  void flush(boolean all) {
+    for (Feed feed : feeds) {
+      if (!feed.open && (feed.builder.bytes() > 0 || (all && feed.from.pos() < committedPos))) {
+        send(feed, Cursor.after(committedPos), committedStamp);
+      }
+    }
+  }
+
+  private void open(Feed feed) {
+    feed.builder.begin(transaction.pos(), transaction.txid(), transaction.commitMicros());
+  }
+
+  private long stamp() {
+    return History.stamp(transaction.txid(), transaction.commitMicros());
+  }
+
+  private void send(Feed feed, Cursor to, long stamp) {
+    journal.append(feed.shard, feed.builder.finish(epoch, floor, feed.from, to, stamp));
+    feed.from = to;
+    appends++;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tidemark.relay;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Batch;
+import dev.tidemark.journal.BatchParser;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.source.LogTail;
+import dev.tidemark.source.SourceException;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Notices that the source no longer has the log that the journal was made from, because it was
+ * restored or replaced, and then starts a new epoch.
+ *
+ * <p>Each shard's last batch names a transaction. The source must have that very transaction at
+ * that position. What a relay sends before it gets there only repeats positions, so mergers ignore
+ * it. The journal is read before the tail opens, so that another relay's newer batches cannot make
+ * the source look short.
+ */
+final class History {
+  private final Catalog catalog;
+  private final Optional<Catalog.Binding> bound;
+  private final NavigableMap<Long, Long> expectedStamps = new TreeMap<>();
+
+  History(Catalog catalog, JournalWriter journal) {
+    this.catalog = catalog;
+    this.bound = catalog.binding();
+    for (int shard = 0; shard < journal.shards(); shard++) {
+      journal
+          .last(shard)
+          .flatMap(History::parse)
+          .filter(batch -> batch.epoch() == epoch() && batch.stamp() != 0)
+          .ifPresent(batch -> expectedStamps.put(batch.to().pos(), batch.stamp()));
+    }
+  }
+
+  /** Only the low half of the id is in every source's log. */
+  static long stamp(long txid, long commitMicros) {
+    return (commitMicros * 0x9E3779B97F4A7C15L + (int) txid) | 1;
+  }
+
+  /** Returns the binding under which this tail may be relayed. */
+  Catalog.Binding open(String address, LogTail tail) {
+    Catalog.Binding binding = bound.orElse(null);
+    boolean same = binding != null && binding.identity().equals(tail.identity());
+    if (binding != null && !same && !binding.address().equals(address)) {
+      throw new WrongSourceException(binding.address(), address);
+    }
+    if (binding != null && same && expectedStamps.higherKey(tail.end()) == null) {
+      expectedStamps.headMap(tail.start(), true).clear();
+      return binding;
+    }
+    expectedStamps.clear();
+    Catalog.Binding next = new Catalog.Binding(address, tail.identity(), epoch() + 1);
+    if (!catalog.bind(next).equals(next)) {
+      throw new SourceException("another relay bound the source first");
+    }
+    return next;
+  }
+
+  /** Called for each transaction before it is relayed. */
+  void check(Catalog.Binding binding, long pos, long stamp) {
+    if (expectedStamps.isEmpty() || pos < expectedStamps.firstKey()) {
+      return;
+    }
+    if (!Map.entry(pos, stamp).equals(expectedStamps.pollFirstEntry())) {
+      catalog.bind(new Catalog.Binding(binding.address(), binding.identity(), binding.epoch() + 1));
+      throw new SourceException("the source was restored; every table will be copied again");
+    }
+  }
+
+  private int epoch() {
+    return bound.map(Catalog.Binding::epoch).orElse(0);
+  }
+
+  /** A damaged batch is the merger's to deal with, and must not stop the other shards. */
+  private static Optional<Batch> parse(Slice bytes) {
+    try {
+      return Optional.of(BatchParser.parse(bytes));
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+  }
+}

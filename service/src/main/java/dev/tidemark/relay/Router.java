@@ -1,0 +1,78 @@
+package dev.tidemark.relay;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Hands each entry of the log to the shards that need it. */
+final class Router implements LogListener {
+  private final Batcher batcher;
+  private final Consumer<Entry.Begin> check;
+  private final Routes routes = new Routes();
+  private final int[] allShards;
+  private long number;
+
+  Router(Batcher batcher, int shards, List<Catalog.Route> known, Consumer<Entry.Begin> check) {
+    this.batcher = batcher;
+    this.check = check;
+    this.allShards = IntStream.range(0, shards).toArray();
+    known.forEach(route -> routes.add(route.relation(), route.placement()));
+  }
+
+  @Override
+  public void begin(long pos, long txid, long commitMicros) {
+    Entry.Begin begin = new Entry.Begin(pos, txid, commitMicros);
+    check.accept(begin);
+    batcher.begin(begin);
+    number = 0;
+  }
+
+  @Override
+  public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+    number++;
+    for (int shard : routes.of(relation)) {
+      batcher.builder(shard, number).row(number, relation, layout, before, after);
+    }
+  }
+
+  @Override
+  public void truncate(long relation) {
+    number++;
+    for (int shard : routes.of(relation)) {
+      batcher.builder(shard, number).truncate(number, relation);
+    }
+  }
+
+  @Override
+  public void altered(long relation, Description now, boolean imagesChanged) {
+    number++;
+    for (int shard : routes.of(relation)) {
+      batcher.builder(shard, number).altered(number, relation, now, imagesChanged);
+    }
+  }
+
+  @Override
+  public void mark(Slice bytes) {
+    number++;
+    Mark mark = Mark.decode(bytes);
+    if (mark instanceof Mark.Start start) {
+      routes.add(start.capture().shape().relation(), start.placement());
+    }
+    int[] shards = mark instanceof Mark.ForTable one ? Routes.lanes(one.placement()) : allShards;
+    for (int shard : shards) {
+      batcher.builder(shard, number).mark(number, bytes);
+    }
+  }
+
+  @Override
+  public void commit() {
+    batcher.commit();
+  }
+}

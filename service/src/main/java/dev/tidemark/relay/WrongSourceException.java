@@ -1,0 +1,12 @@
+package dev.tidemark.relay;
+
+/** The pipeline's name is bound to another database. */
+public final class WrongSourceException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  WrongSourceException(String bound, String found) {
+    super(
+        "this name already captures the database at %s, and %s is another one; choose another name, or run tidemark destroy first"
+            .formatted(bound, found));
+  }
+}
