@@ -32,6 +32,10 @@
 set -euf
 [ "${MVNW_VERBOSE-}" != debug ] || set -x
 
+# Tidemark's one addition to this script: Maven runs on the JDK that ./tidemark finds.
+JAVA_HOME=$(sh "$(dirname "$0")/tidemark" --java-home)
+export JAVA_HOME
+
 # OS specific support.
 native_path() { printf %s\\n "$1"; }
 case "$(uname)" in

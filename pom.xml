@@ -19,6 +19,10 @@
     <kafka.version>4.4.0</kafka.version>
     <jackson.version>3.3.0</jackson.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
+    <!-- Test classes run side by side in this many JVMs per core, and in at least one. -->
+    <unit.forks>0.25C</unit.forks>
+    <process.forks>0.16C</process.forks>
+    <excluded.tags>long</excluded.tags>
   </properties>
 
   <dependencies>
@@ -65,6 +69,8 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED -Xmx2g</argLine>
+            <forkCount>${unit.forks}</forkCount>
+            <excludedGroups>${excluded.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
@@ -73,6 +79,8 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
+            <forkCount>${process.forks}</forkCount>
+            <excludedGroups>${excluded.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
@@ -93,6 +101,13 @@
   </build>
 
   <profiles>
+    <!-- Adds the tests tagged "long". -->
+    <profile>
+      <id>long</id>
+      <properties>
+        <excluded.tags>nothing</excluded.tags>
+      </properties>
+    </profile>
     <!-- The formatter, Error Prone and NullAway. -Dquick leaves them out. -->
     <profile>
       <id>checks</id>
