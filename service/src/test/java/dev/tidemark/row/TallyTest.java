@@ -37,7 +37,7 @@ class TallyTest {
           for (int added = random.nextInt(1500); added > 0; added--) {
             String payload = "x".repeat(random.nextInt(300) == 0 ? 70_000 : random.nextInt(values));
             Slice image = Image.of(List.of("" + random.nextInt(values), payload));
-            long count = random.nextInt(5) - 2;
+            long count = random.nextInt(5) - 2L;
             tally.add(image, count);
             expected.merge(image, count, Long::sum);
           }
