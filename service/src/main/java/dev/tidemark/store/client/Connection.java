@@ -1,0 +1,123 @@
+package dev.tidemark.store.client;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.store.protocol.Fields;
+import dev.tidemark.store.protocol.Reply;
+import dev.tidemark.store.protocol.Request;
+import dev.tidemark.store.protocol.StoreException;
+import dev.tidemark.store.protocol.Wire;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.util.function.Consumer;
+
+/** A logged-in socket to one server. A failure of the socket or of a frame closes it for good. */
+public final class Connection implements AutoCloseable {
+  private static final int CONNECT_MILLIS = 5_000;
+  private static final int SILENCE_MILLIS = 120_000;
+
+  private final StoreUrl url;
+  private final Socket socket = new Socket();
+  private final Wire wire;
+  private final String identity;
+
+  public Connection(StoreUrl url, String owner) {
+    this.url = url;
+    try {
+      socket.connect(StoreUrl.socketAddress(url.address()), CONNECT_MILLIS);
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(CONNECT_MILLIS);
+      wire = new Wire(socket.getInputStream(), socket.getOutputStream());
+      Slice greeting = wire.read(Wire.MAX_LOGIN_BYTES).body();
+      String challenge = Fields.json(greeting, Reply.Greeting.class).challenge();
+      Request login = new Request.Login(owner, Wire.proof(url.secret(), challenge));
+      identity = call(login, Reply.Welcome.class).identity();
+      socket.setSoTimeout(SILENCE_MILLIS);
+    } catch (IOException | DamagedDataException e) {
+      throw failed(e);
+    } catch (StoreException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public String identity() {
+    return identity;
+  }
+
+  public <T> T call(Request request, Class<T> replyType) {
+    send(request);
+    return Fields.json(receive().body(), replyType);
+  }
+
+  /** Asks for log bytes. */
+  public Slice fetch(Request request) {
+    send(request);
+    return receive().body();
+  }
+
+  /** Gives each frame of a run to the consumer, and returns the JSON that ends the run. */
+  public Slice stream(Request request, Consumer<Slice> frames) {
+    send(request);
+    Wire.Frame frame = receive();
+    for (; frame.kind() == Wire.Kind.DATA; frame = receive()) {
+      try {
+        frames.accept(frame.body());
+      } catch (RuntimeException | Error e) {
+        // The rest of the run would be taken for the answer to the next request.
+        close();
+        throw e;
+      }
+    }
+    return frame.body();
+  }
+
+  void send(Wire.Kind kind, Slice body) {
+    try {
+      wire.write(kind, body);
+      wire.flush();
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
+  private void send(Request request) {
+    send(Wire.Kind.JSON, Slice.of(Envelope.sealJson(Wire.VERSION, request)));
+  }
+
+  Wire.Frame receive() {
+    try {
+      Wire.Frame frame = wire.read(Wire.MAX_FRAME_BYTES);
+      if (frame.kind() == Wire.Kind.FAILURE) {
+        Reply.Failure failure = Fields.json(frame.body(), Reply.Failure.class);
+        throw new StoreException(failure.reason(), failure.message());
+      }
+      return frame;
+    } catch (IOException | DamagedDataException e) {
+      throw failed(e);
+    }
+  }
+
+  boolean isClosed() {
+    return socket.isClosed();
+  }
+
+  /** May be called from another thread, to abort a call. */
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private StoreException failed(Exception cause) {
+    close();
+    String detail = cause instanceof EOFException ? "it closed the connection" : cause.getMessage();
+    return new StoreException("cannot reach the store at " + url.address() + ": " + detail, cause);
+  }
+}
