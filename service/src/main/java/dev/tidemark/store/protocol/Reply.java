@@ -35,6 +35,8 @@ public final class Reply {
   public record Sight(String run, Visibility visibility, long logEnd) {}
 
   /**
+   * The state of the log.
+   *
    * @param logStart the lowest position known to be both readable and between transactions
    * @param cursors each cursor's confirmed position
    * @param writers connections that are running or committing an application's transaction
