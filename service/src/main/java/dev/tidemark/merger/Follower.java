@@ -1,0 +1,144 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.output.Change;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.row.Segment;
+import dev.tidemark.source.TableException;
+import dev.tidemark.staging.Staged;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Merges a table's row changes and chunks into one lane. */
+final class Follower {
+  private Follower() {}
+
+  static void row(LaneState lane, Entry.Row row) {
+    if (row.layout() != lane.capture().shape().layout()) {
+      // The table changed shape and no mark said so, or nodes disagree on its excluded columns.
+      if (lane.state != TableState.PENDING) {
+        lane.freeze();
+      }
+    } else if (lane.state == TableState.LIVE && lane.placement.lanes() == 1) {
+      lane.ledger.change(lane.lane(), row.before(), row.after(), null);
+    } else {
+      halves(lane, row);
+    }
+  }
+
+  /** Puts back into the windows a change that was merged before the lane's state was saved. */
+  static void restore(LaneState lane, Entry.Row row) {
+    Copy copy = lane.copy;
+    if (copy != null && lane.shard.pos() >= copy.generation()) {
+      Half before = half(lane, row.before());
+      Half after = half(lane, row.after());
+      if (before != null && !before.covered()) {
+        copy.windows.restore(before.hash(), -1, before.image());
+      }
+      if (after != null && !after.covered()) {
+        copy.windows.restore(after.hash(), 1, after.image());
+      }
+    }
+  }
+
+  static void high(LaneState lane, Mark.High high) {
+    Copy copy = lane.copy;
+    if (copy == null) {
+      return;
+    }
+    if (copy.counts(high)) {
+      emit(lane, copy, high);
+    }
+    if (high.closes()) {
+      copy.windows.close(high.read());
+    }
+  }
+
+  private record Half(Slice image, long hash, boolean covered) {}
+
+  private static void halves(LaneState lane, Entry.Row row) {
+    Half before = half(lane, row.before());
+    Half after = half(lane, row.after());
+    boolean early = keepIfUncovered(lane, before, -1);
+    early |= keepIfUncovered(lane, after, 1);
+    if (early) {
+      lane.ledger.early(lane.lane(), image(before, true), image(after, true));
+    }
+    if (image(before, false) != null || image(after, false) != null) {
+      Change.Origin origin = early ? Change.Origin.BOUNDARY : null;
+      lane.ledger.change(lane.lane(), image(before, false), image(after, false), origin);
+    }
+  }
+
+  /** Null if there is no such half, or it belongs to another lane. */
+  private static @Nullable Half half(LaneState lane, @Nullable Slice image) {
+    if (image == null) {
+      return null;
+    }
+    long hash = lane.hasher.hash(image);
+    if (RowHasher.lane(hash, lane.placement.lanes()) != lane.index) {
+      return null;
+    }
+    Copy copy = lane.copy;
+    return new Half(
+        image, hash, copy == null ? lane.state == TableState.LIVE : copy.covers(image, hash));
+  }
+
+  private static boolean keepIfUncovered(LaneState lane, @Nullable Half half, long count) {
+    if (half == null || half.covered()) {
+      return false;
+    }
+    if (lane.copy != null) {
+      lane.copy.windows.add(half.hash(), count, half.image());
+    }
+    return true;
+  }
+
+  private static @Nullable Slice image(@Nullable Half half, boolean evenUncovered) {
+    return half != null && (evenUncovered || half.covered()) ? half.image() : null;
+  }
+
+  private static void emit(LaneState lane, Copy copy, Mark.High high) {
+    Staged staged = high.staged().get(lane.index);
+    Optional<List<Segment>> rows =
+        staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : lane.shard.staging.fetch(staged);
+    if (rows.isEmpty() || (copy.repair() && !high.repair() && !emptyForCopy(lane, copy))) {
+      lane.freeze();
+      lane.damage = LaneState.Damage.LOST;
+      return;
+    }
+    lane.written = true;
+    copy.reconcile(
+        high,
+        rows.get(),
+        lane.hasher,
+        segment -> {
+          if (segment.hasNegativeCounts() && !high.repair()) {
+            throw new TableException(
+                "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
+          }
+          lane.ledger.rows(lane.lane(), segment, high.repair());
+        });
+    if (copy.isComplete() && copy.retracting()) {
+      lane.ledger.emptied();
+      lane.written = false;
+      lane.enter(TableState.PENDING);
+    } else if (copy.isComplete()) {
+      lane.dropCopy();
+      lane.state = TableState.LIVE;
+    }
+  }
+
+  /** A lane that missed some log may hold rows although the lane that plans holds none. */
+  private static boolean emptyForCopy(LaneState lane, Copy copy) {
+    if (copy.terms.frozen().lastSeq() < lane.ledger.save().firstSeq()) {
+      return true;
+    }
+    lane.tryToEmpty();
+    return lane.canTruncate();
+  }
+}

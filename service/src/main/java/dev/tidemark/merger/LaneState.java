@@ -1,0 +1,241 @@
+package dev.tidemark.merger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.output.Lane;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Placement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane of one table: its state, and the few moves between states. {@link Lifecycle} decides
+ * which move a mark calls for, and {@link Follower} merges rows.
+ *
+ * <pre>
+ * pending ──start──► copying or repairing ──all covered──► live
+ *    ▲                        │                              │
+ *    └──── gap, change of shape, resnapshot ─────────────────┘      any ──► failed, retired
+ * </pre>
+ */
+final class LaneState {
+  /** Why the lane's output has to be emptied before anything else happens to it. */
+  enum Damage {
+    NONE,
+    /** The source has another history. */
+    RESTORED,
+    /** Journal or staged data is gone, so records that were sent cannot be sent again alike. */
+    LOST
+  }
+
+  record Failure(String reason, boolean retry) {}
+
+  record Saved(
+      Placement placement,
+      @Nullable Capture capture,
+      TableState state,
+      long generation,
+      boolean following,
+      boolean written,
+      boolean approved,
+      boolean paused,
+      Damage damage,
+      @Nullable Failure failure,
+      LaneProgress.@Nullable Gap gap,
+      Ledger.Saved ledger,
+      Copy.@Nullable Saved copy) {
+
+    static Saved of(Placement placement) {
+      return new Saved(
+          placement,
+          null,
+          TableState.PENDING,
+          0,
+          false,
+          false,
+          false,
+          false,
+          Damage.NONE,
+          null,
+          null,
+          Ledger.Saved.NEW,
+          null);
+    }
+  }
+
+  final Shard shard;
+  final Placement placement;
+  final int index;
+  final Ledger ledger;
+
+  TableState state;
+  long generation;
+
+  /** Whether the relation's changes belong to this table. */
+  boolean following;
+
+  /** Whether any lane may have emitted rows. Set by marks alone, so that lanes agree on it. */
+  boolean written;
+
+  /** Whether an operator has asked for the next start, and so accepts a change of shape. */
+  boolean approved;
+
+  boolean paused;
+  Damage damage;
+  @Nullable Failure failure;
+  LaneProgress.@Nullable Gap gap;
+  @Nullable Copy copy;
+  RowHasher hasher = new RowHasher(List.of());
+
+  /** Whether the current transaction, and whether any since the last report, has touched it. */
+  boolean touched;
+
+  boolean unreported;
+
+  private @Nullable Lane lane;
+
+  LaneState(Shard shard, Saved saved) {
+    this.shard = shard;
+    placement = saved.placement();
+    index = placement.shards().indexOf(shard.index);
+    ledger = new Ledger(shard, saved.ledger());
+    state = saved.state();
+    generation = saved.generation();
+    following = saved.following();
+    written = saved.written();
+    approved = saved.approved();
+    paused = saved.paused();
+    damage = saved.damage();
+    failure = saved.failure();
+    gap = saved.gap();
+    if (saved.capture() != null) {
+      setCapture(saved.capture());
+    }
+    if (saved.copy() != null) {
+      setCopy(saved.copy(), new Windows(shard, saved.copy().windows()));
+    }
+  }
+
+  Saved save() {
+    return new Saved(
+        placement,
+        isKnown() ? capture() : null,
+        state,
+        generation,
+        following,
+        written,
+        approved,
+        paused,
+        damage,
+        failure,
+        gap,
+        ledger.save(),
+        copy == null ? null : copy.save());
+  }
+
+  LaneProgress progress() {
+    Ledger.Saved emitted = ledger.save();
+    return new LaneProgress(
+        placement,
+        index,
+        state,
+        isKnown() ? capture().shape().relation() : 0,
+        isKnown() ? capture().shape().layout() : 0,
+        isKnown() ? capture().settings() : null,
+        generation,
+        emitted.seq(),
+        emitted.earlySeq(),
+        emitted.firstSeq(),
+        emitted.digest(),
+        copy != null && copy.repair() ? copy.terms.frozen() : null,
+        copy == null ? 0 : copy.copiedRows(),
+        copy == null ? 0 : copy.copiedBytes(),
+        copy == null ? 0 : copy.estimatedRows(),
+        paused || shard.paused,
+        copy != null && !copy.isPastBarrier(),
+        failure == null ? null : failure.reason(),
+        failure != null && failure.retry(),
+        gap);
+  }
+
+  /** Whether the table has ever been started. */
+  boolean isKnown() {
+    return lane != null;
+  }
+
+  Lane lane() {
+    return requireNonNull(lane);
+  }
+
+  Capture capture() {
+    return lane().capture();
+  }
+
+  boolean canTruncate() {
+    return capture().settings().format().hasTruncate();
+  }
+
+  boolean awaitsOperator() {
+    return failure != null && !failure.retry();
+  }
+
+  /** A copy under way carries on, with its covered part and windows. */
+  void setCapture(Capture capture) {
+    lane = new Lane(capture, index);
+    hasher = new RowHasher(capture.shape().key());
+    if (copy != null) {
+      setCopy(copy.save(), copy.windows);
+    }
+  }
+
+  /** Ends the generation. What was emitted stays as it is. */
+  void enter(TableState next) {
+    dropCopy();
+    state = next;
+    generation = shard.pos();
+    failure = null;
+  }
+
+  /** Asks for a new start, unless the lane is not being captured anyway. */
+  void freeze() {
+    if (state != TableState.FAILED && state != TableState.RETIRED) {
+      enter(TableState.PENDING);
+    }
+  }
+
+  void fail(String reason, boolean retry) {
+    enter(TableState.FAILED);
+    failure = new Failure(reason, retry);
+  }
+
+  void beginCopy(Copy.Mode mode, long estimatedBytes, long estimatedRows) {
+    enter(mode == Copy.Mode.FRESH ? TableState.COPYING : TableState.REPAIRING);
+    LaneProgress.Frozen frozen =
+        new LaneProgress.Frozen(ledger.save().seq(), ledger.save().digest());
+    Copy.Terms terms = new Copy.Terms(generation, mode, frozen, estimatedBytes, estimatedRows);
+    setCopy(Copy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
+  }
+
+  /** Empties the output with a truncate record, if it has rows and its format has one. */
+  void tryToEmpty() {
+    if (written && canTruncate()) {
+      ledger.truncate(lane(), false);
+      written = false;
+    }
+  }
+
+  void dropCopy() {
+    if (copy != null) {
+      copy.close();
+      copy = null;
+    }
+  }
+
+  private void setCopy(Copy.Saved saved, Windows windows) {
+    copy = new Copy(shard, capture(), saved, windows);
+    copy.setPaused(paused);
+  }
+}

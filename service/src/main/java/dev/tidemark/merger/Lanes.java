@@ -1,0 +1,57 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One shard's lanes, by name and by the relation that they follow. */
+final class Lanes {
+  private final Shard shard;
+  private final Map<TableName, LaneState> byName = new TreeMap<>();
+  private final Map<Long, List<LaneState>> byRelation = new HashMap<>();
+  private boolean indexed;
+
+  Lanes(Shard shard, List<LaneState.Saved> saved) {
+    this.shard = shard;
+    saved.forEach(lane -> byName.put(lane.placement().table(), new LaneState(shard, lane)));
+  }
+
+  /** In name order. */
+  Collection<LaneState> all() {
+    return byName.values();
+  }
+
+  boolean has(Placement placement) {
+    return byName.containsKey(placement.table());
+  }
+
+  LaneState of(Placement placement) {
+    return byName.computeIfAbsent(
+        placement.table(), name -> new LaneState(shard, LaneState.Saved.of(placement)));
+  }
+
+  /** To be called when a lane may have taken on another relation. */
+  void reindex() {
+    indexed = false;
+  }
+
+  /** The lanes whose shape has this relation. After a gap hid a rename, there can be two. */
+  List<LaneState> of(long relation) {
+    if (!indexed) {
+      byRelation.clear();
+      for (LaneState lane : all()) {
+        if (lane.isKnown()) {
+          long key = lane.capture().shape().relation();
+          byRelation.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(lane);
+        }
+      }
+      indexed = true;
+    }
+    return byRelation.getOrDefault(relation, List.of());
+  }
+}

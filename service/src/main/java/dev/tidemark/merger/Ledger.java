@@ -1,0 +1,116 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Lane;
+import dev.tidemark.row.Digest;
+import dev.tidemark.row.Segment;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one lane has emitted. It numbers records, keeps their digest, and holds back the latest
+ * until it is known whether that is the last at its position.
+ */
+final class Ledger {
+  /** More records than an aborted transaction can have held. */
+  private static final long SEQ_JUMP = 1L << 32;
+
+  record Saved(long seq, long earlySeq, long firstSeq, Digest digest) {
+    static final Saved NEW = new Saved(0, 0, 1, Digest.EMPTY);
+  }
+
+  private final Shard shard;
+  private long seq;
+  private long earlySeq;
+  private long firstSeq;
+  private Digest digest;
+  private @Nullable Consumer<Ending> held;
+
+  Ledger(Shard shard, Saved saved) {
+    this.shard = shard;
+    seq = saved.seq();
+    earlySeq = saved.earlySeq();
+    firstSeq = saved.firstSeq();
+    digest = saved.digest();
+  }
+
+  Saved save() {
+    return new Saved(seq, earlySeq, firstSeq, digest);
+  }
+
+  void change(
+      Lane lane, @Nullable Slice before, @Nullable Slice after, Change.@Nullable Origin origin) {
+    digest = before == null ? digest : digest.plus(before, -1);
+    digest = after == null ? digest : digest.plus(after, 1);
+    Change change = inTransaction(take(1), before, after, origin);
+    hold(ending -> shard.output.change(lane, change, ending));
+  }
+
+  void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
+    shard.emitted++;
+    shard.output.early(lane, inTransaction(++earlySeq, before, after, null));
+  }
+
+  void rows(Lane lane, Segment rows, boolean repair) {
+    digest = digest.plus(rows.digest());
+    boolean counts = lane.capture().settings().format().hasCounts();
+    long first = take(counts ? rows.entries() : rows.copies());
+    long pos = shard.pos();
+    hold(ending -> shard.output.rows(lane, first, pos, rows, repair, ending));
+  }
+
+  /** {@code bySource} tells the source's own truncate from one that precedes a fresh copy. */
+  void truncate(Lane lane, boolean bySource) {
+    Change change =
+        bySource
+            ? inTransaction(take(1), null, null, null)
+            : new Change(take(1), shard.pos(), null, null, 0, 0, Change.Origin.REPAIR);
+    hold(ending -> shard.output.change(lane, change, ending));
+    emptied();
+  }
+
+  void emptied() {
+    digest = Digest.EMPTY;
+    firstSeq = seq + 1;
+  }
+
+  void schema(Lane lane) {
+    shard.output.schema(lane, seq + 1, shard.pos());
+  }
+
+  /**
+   * Moves both seqs past any that may have been sent and cannot be sent again alike. The source's
+   * time is above them even if the lane's state was lost too.
+   */
+  void jump() {
+    seq = Math.max(seq + SEQ_JUMP, shard.transaction.commitMicros());
+    earlySeq = Math.max(earlySeq + SEQ_JUMP, shard.transaction.commitMicros());
+  }
+
+  void release(Ending ending) {
+    if (held != null) {
+      held.accept(ending);
+      held = null;
+    }
+  }
+
+  private void hold(Consumer<Ending> record) {
+    release(Ending.MORE);
+    held = record;
+  }
+
+  private long take(long count) {
+    shard.emitted += count;
+    seq += count;
+    return seq - count + 1;
+  }
+
+  private Change inTransaction(
+      long id, @Nullable Slice before, @Nullable Slice after, Change.@Nullable Origin origin) {
+    Entry.Begin begin = shard.transaction;
+    return new Change(id, begin.pos(), before, after, begin.txid(), begin.commitMicros(), origin);
+  }
+}

@@ -1,0 +1,230 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.journal.Entry;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.source.Description;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.List;
+
+/** Decides what marks, truncates and changes of shape mean for a lane. */
+final class Lifecycle {
+  private static final String SHAPE_CHANGED =
+      "its schema changed and on_schema_change is \"stop\"; run tidemark resnapshot to go on";
+
+  private Lifecycle() {}
+
+  static void mark(LaneState lane, Mark.ForTable mark) {
+    Copy copy = lane.copy;
+    switch (mark) {
+      case Mark.High high -> Follower.high(lane, high);
+      case Mark.Low low -> {
+        if (copy != null && low.generation() == lane.generation) {
+          copy.windows.open(low.read(), low.range());
+        }
+      }
+      case Mark.GiveUp giveUp -> {
+        if (copy != null) {
+          copy.windows.close(giveUp.read());
+        }
+      }
+      case Mark.Regions regions -> {
+        if (copy != null && regions.generation() == lane.generation) {
+          copy.cut(regions.bounds());
+        }
+      }
+      case Mark.Start start -> start(lane, start);
+      case Mark.Retire retire -> retire(lane, retire);
+      case Mark.Refuse refuse -> {
+        if (heeds(lane, refuse.basis())) {
+          lane.fail(refuse.reason(), refuse.retry());
+        }
+      }
+      case Mark.Resnapshot _ -> {
+        if (lane.state != TableState.RETIRED) {
+          lane.enter(TableState.PENDING);
+          lane.approved = true;
+        }
+      }
+      case Mark.Pause pause -> {
+        lane.paused = pause.paused();
+        if (copy != null) {
+          copy.setPaused(pause.paused());
+        }
+      }
+      case Mark.Stale stale -> {
+        if (isCurrent(lane, stale.generation()) && stale.shape().equals(lane.capture().shape())) {
+          lane.freeze();
+        }
+      }
+      case Mark.OutputLost lost -> {
+        if (copy != null && isCurrent(lane, lost.generation())) {
+          outputLost(lane);
+        }
+      }
+    }
+  }
+
+  static void truncate(LaneState lane) {
+    if (lane.state != TableState.LIVE && lane.copy == null) {
+      return;
+    }
+    // Only a read shows that the shape was still right when the generation began.
+    boolean confirmed = lane.copy == null || (!lane.copy.repair() && lane.written);
+    if (lane.canTruncate()) {
+      lane.ledger.truncate(lane.lane(), true);
+      lane.written = confirmed;
+    }
+    lane.enter(confirmed && lane.canTruncate() ? TableState.LIVE : TableState.PENDING);
+  }
+
+  static void altered(LaneState lane, Entry.Altered altered) {
+    switch (altered.now()) {
+      case Description.Usable(Shape shape) when shape.name().equals(lane.placement.table()) ->
+          reshape(lane, shape, altered.imagesChanged());
+      case Description.Refused(TableName name, String reason)
+          when name.equals(lane.placement.table()) -> {
+        if (!lane.awaitsOperator()) {
+          lane.fail(reason, true);
+        }
+        lane.following = false;
+      }
+      case Description.Usable _, Description.Refused _ -> {
+        invalidate(lane);
+        lane.following = false;
+      }
+      case Description.Dropped _ -> {
+        lane.tryToEmpty();
+        lane.freeze();
+        lane.following = false;
+      }
+    }
+  }
+
+  /** Empties a damaged lane where its format allows; else the next repair settles it. */
+  static void heal(LaneState lane) {
+    boolean lost = lane.damage == LaneState.Damage.LOST;
+    lane.damage = LaneState.Damage.NONE;
+    if (lane.isKnown()) {
+      if (lost) {
+        lane.ledger.jump();
+        lane.written = true;
+      }
+      lane.tryToEmpty();
+      lane.written |= lost && lane.placement.lanes() > 1;
+    }
+    lane.freeze();
+    lane.generation = lane.shard.pos();
+  }
+
+  private static void start(LaneState lane, Mark.Start start) {
+    if (!heeds(lane, start.basis())) {
+      return;
+    }
+    Capture next = start.capture();
+    if (lane.written) {
+      Capture old = lane.capture();
+      boolean sameRows = next.shape().continues(old.shape());
+      if (!sameRows && next.settings().stopOnSchemaChange() && !lane.approved) {
+        lane.fail(SHAPE_CHANGED, false);
+        return;
+      }
+      if ((!sameRows || next.settings().format() != old.settings().format()) && !empty(lane)) {
+        return;
+      }
+    }
+    lane.dropCopy();
+    lane.setCapture(next);
+    lane.following = true;
+    lane.approved = false;
+    lane.ledger.schema(lane.lane());
+    lane.beginCopy(
+        lane.written ? Copy.Mode.REPAIR : Copy.Mode.FRESH,
+        start.estimatedBytes(),
+        start.estimatedRows());
+  }
+
+  private static void retire(LaneState lane, Mark.Retire retire) {
+    if (heeds(lane, retire.basis()) && (!retire.dropped() || empty(lane))) {
+      lane.enter(TableState.RETIRED);
+      lane.following = false;
+    }
+  }
+
+  private static void reshape(LaneState lane, Shape shape, boolean imagesChanged) {
+    Capture old = lane.capture();
+    boolean sameRows = !imagesChanged && shape.continues(old.shape());
+    if (!sameRows) {
+      invalidate(lane);
+    } else if (lane.state == TableState.PENDING || (lane.copy != null && reorders(old, shape))) {
+      lane.freeze();
+    }
+    // With no rows in the old shape, the new one can serve early changes until the next start.
+    if ((sameRows || !lane.written) && !shape.equals(old.shape())) {
+      List<Integer> chunkColumns = lane.copy == null ? List.of() : old.chunkColumns();
+      lane.setCapture(new Capture(shape, lane.placement, old.settings(), chunkColumns));
+      if (!shape.columns().equals(old.shape().columns())) {
+        lane.ledger.schema(lane.lane());
+      }
+    }
+  }
+
+  /** Whether bounds chosen under the old shape may cut the table differently now. */
+  private static boolean reorders(Capture old, Shape shape) {
+    for (int index : old.chunkColumns()) {
+      Column column = shape.columns().get(index);
+      if (column.order() != old.shape().columns().get(index).order()
+          || (column.nullable() && old.chunkColumns().size() > 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The rows that were emitted are no longer this table's rows. */
+  private static void invalidate(LaneState lane) {
+    if (lane.capture().settings().stopOnSchemaChange() && !lane.approved) {
+      lane.fail(SHAPE_CHANGED, false);
+    } else {
+      lane.tryToEmpty();
+      lane.freeze();
+    }
+  }
+
+  /** Returns whether the output is empty now. If not, its rows are being deleted one by one. */
+  private static boolean empty(LaneState lane) {
+    lane.tryToEmpty();
+    if (lane.written) {
+      Capture old = lane.capture();
+      lane.dropCopy();
+      lane.setCapture(new Capture(old.shape(), lane.placement, old.settings(), List.of()));
+      lane.following = false;
+      lane.beginCopy(Copy.Mode.RETRACT, 0, lane.ledger.save().digest().rows());
+    }
+    return !lane.written;
+  }
+
+  private static void outputLost(LaneState lane) {
+    if (lane.canTruncate()) {
+      lane.tryToEmpty();
+      lane.freeze();
+    } else {
+      lane.fail(
+          "its topic no longer holds what was emitted, and the debezium format has no truncate; capture the table under a new name",
+          false);
+    }
+  }
+
+  private static boolean heeds(LaneState lane, long basis) {
+    return lane.generation <= basis
+        && !lane.awaitsOperator()
+        && (lane.copy == null || !lane.copy.retracting());
+  }
+
+  private static boolean isCurrent(LaneState lane, long generation) {
+    return lane.isKnown() && lane.generation == generation;
+  }
+}

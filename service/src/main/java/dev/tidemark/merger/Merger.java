@@ -1,0 +1,298 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.chunk.UnorderedValueException;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.journal.Sequencer;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Output;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.source.TableException;
+import dev.tidemark.staging.StagingReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Merges one shard's entries, which a {@link Sequencer} gives it once each and in order. */
+public final class Merger implements Sequencer.Listener, AutoCloseable {
+  private final Shard shard;
+  private final Lanes lanes;
+  private final StagingFloor stagingFloor = new StagingFloor();
+  private final List<LaneState> touched = new ArrayList<>();
+  private final boolean orphaned;
+  private long changes;
+  private boolean damaged = true;
+  private boolean replaying;
+  private boolean eventful;
+  private boolean reshaped;
+
+  public Merger(
+      int index,
+      MergerState state,
+      StagingReader staging,
+      Output output,
+      long budgetBytes,
+      Path spillDirectory) {
+    shard = new Shard(index, staging, new Spills(budgetBytes, spillDirectory), output);
+    shard.transaction = state.transaction();
+    shard.emitted = state.emitted();
+    shard.paused = state.paused();
+    lanes = new Lanes(shard, state.lanes());
+    changes = state.changes();
+    orphaned = state.orphaned();
+  }
+
+  /** While replaying what was committed before, lost data is noted, and answered afterwards. */
+  public void setOutput(Output output, boolean isReplaying) {
+    shard.output = output;
+    replaying = isReplaying;
+  }
+
+  @Override
+  public void accept(Entry entry) {
+    switch (entry) {
+      case Entry.Begin begin -> shard.transaction = begin;
+      case Entry.Row row -> {
+        changes++;
+        apply(row.relation(), lane -> Follower.row(lane, row));
+      }
+      case Entry.Commit _ -> commit();
+      case Entry.Marked marked -> mark(marked.mark());
+      case Entry.Truncate truncate -> apply(truncate.relation(), Lifecycle::truncate);
+      case Entry.Altered altered ->
+          apply(altered.relation(), lane -> Lifecycle.altered(lane, altered));
+    }
+  }
+
+  /** Takes an entry from before the saved state, to refill the windows. */
+  public void restore(Entry entry) {
+    if (entry instanceof Entry.Begin begin) {
+      shard.transaction = begin;
+    } else if (entry instanceof Entry.Row row) {
+      for (LaneState lane : lanes.of(row.relation())) {
+        if (lane.following) {
+          Follower.restore(lane, row);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void gap(long from, long to) {
+    interrupt(to, LaneState.Damage.NONE);
+    lanes.all().forEach(lane -> lane.gap = new LaneProgress.Gap(from, to));
+  }
+
+  @Override
+  public void restart(long pos) {
+    interrupt(pos, LaneState.Damage.RESTORED);
+  }
+
+  /** Journal that was, or may have been, merged before is gone. */
+  public void journalLost() {
+    interrupt(shard.pos(), LaneState.Damage.LOST);
+  }
+
+  public MergerState save() {
+    reshaped = false;
+    List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
+    return new MergerState(
+        shard.transaction, changes, shard.emitted, shard.paused, orphaned, saved);
+  }
+
+  public ShardProgress report(int epoch, long pos, boolean full) {
+    eventful = false;
+    List<LaneProgress> reported = new ArrayList<>();
+    for (LaneState lane : lanes.all()) {
+      if (full || lane.unreported) {
+        reported.add(lane.progress());
+        lane.unreported = false;
+      }
+    }
+    long commitMicros = shard.transaction.commitMicros();
+    return new ShardProgress(shard.index, epoch, pos, commitMicros, changes, full, reported);
+  }
+
+  /** Whether something has happened since the last report that others are waiting to hear. */
+  public boolean isEventful() {
+    return eventful;
+  }
+
+  /** Whether the next commit must save the state, as a replay might not lead to it. */
+  public boolean mustSave() {
+    return reshaped;
+  }
+
+  public long emitted() {
+    return shard.emitted;
+  }
+
+  public long spilledBytes() {
+    return shard.spills.spilledBytes();
+  }
+
+  /** The copies that this shard plans. */
+  public List<CopyView> copies() {
+    List<CopyView> copies = new ArrayList<>();
+    for (LaneState lane : lanes.all()) {
+      if (lane.copy != null && lane.index == 0) {
+        copies.add(lane.copy);
+      }
+    }
+    return copies;
+  }
+
+  /** The lowest position that a window needs; the maximum if none does. */
+  public long neededPos() {
+    long pos = Long.MAX_VALUE;
+    for (LaneState lane : lanes.all()) {
+      pos = lane.copy == null ? pos : Math.min(pos, lane.copy.windows.neededPos());
+    }
+    return pos;
+  }
+
+  /** The staging offset below which no chunk can count any more. */
+  public long stagingFloor() {
+    long oldestLow = Long.MAX_VALUE;
+    for (LaneState lane : lanes.all()) {
+      if (lane.copy != null) {
+        for (Windows.Window window : lane.copy.windows.all()) {
+          oldestLow = Math.min(oldestLow, window.lowPos());
+        }
+      }
+    }
+    return stagingFloor.floor(oldestLow);
+  }
+
+  @Override
+  public void close() {
+    lanes.all().forEach(LaneState::dropCopy);
+  }
+
+  private void mark(Mark mark) {
+    switch (mark) {
+      case Mark.Heartbeat heartbeat -> heartbeat(heartbeat);
+      case Mark.PauseAll pause -> {
+        shard.paused = pause.paused();
+        for (LaneState lane : lanes.all()) {
+          // Resuming all also lifts the pauses of single tables.
+          if (!pause.paused()) {
+            Lifecycle.mark(lane, new Mark.Pause(lane.placement, false));
+          }
+          lane.unreported = true;
+        }
+        eventful = true;
+      }
+      case Mark.ForTable one -> markTable(one);
+    }
+  }
+
+  private void markTable(Mark.ForTable mark) {
+    boolean isNew = !lanes.has(mark.placement());
+    LaneState lane = lanes.of(mark.placement());
+    if (mark instanceof Mark.High high) {
+      stagingFloor.saw(high.staged().get(lane.index), shard.pos());
+    }
+    boolean wasKnown = lane.isKnown();
+    apply(lane, same -> Lifecycle.mark(same, mark));
+    if (orphaned && !wasKnown && lane.isKnown()) {
+      lane.damage = LaneState.Damage.LOST;
+      lane.freeze();
+      damaged = true;
+    }
+    if (isNew || mark instanceof Mark.Start) {
+      lanes.reindex();
+      reshaped |= !wasKnown;
+    }
+    eventful |= !(mark instanceof Mark.Low);
+  }
+
+  private void heartbeat(Mark.Heartbeat heartbeat) {
+    for (LaneState lane : lanes.all()) {
+      Copy copy = lane.copy;
+      if (copy != null) {
+        lane.unreported |= !copy.isPastBarrier();
+        copy.heartbeat(heartbeat);
+      }
+    }
+  }
+
+  private void apply(long relation, Consumer<LaneState> step) {
+    for (LaneState lane : lanes.of(relation)) {
+      if (lane.following) {
+        apply(lane, step);
+      }
+    }
+  }
+
+  private void apply(LaneState lane, Consumer<LaneState> step) {
+    if (lane.damage != LaneState.Damage.NONE) {
+      return;
+    }
+    touch(lane);
+    TableState before = lane.state;
+    try {
+      step.accept(lane);
+    } catch (UnorderedValueException e) {
+      lane.freeze();
+    } catch (TableException e) {
+      lane.fail(String.valueOf(e.getMessage()), false);
+    }
+    eventful |= lane.state != before;
+    damaged |= lane.damage != LaneState.Damage.NONE;
+  }
+
+  private void touch(LaneState lane) {
+    lane.unreported = true;
+    if (!lane.touched) {
+      lane.touched = true;
+      touched.add(lane);
+    }
+  }
+
+  private void commit() {
+    if (damaged) {
+      heal();
+    }
+    release();
+  }
+
+  private void heal() {
+    damaged = false;
+    for (LaneState lane : lanes.all()) {
+      if (lane.damage == LaneState.Damage.LOST && replaying) {
+        damaged = true;
+      } else if (lane.damage != LaneState.Damage.NONE) {
+        touch(lane);
+        Lifecycle.heal(lane);
+        eventful = true;
+        reshaped = true;
+      }
+    }
+  }
+
+  private void release() {
+    for (LaneState lane : touched) {
+      lane.ledger.release(lane.state == TableState.LIVE ? Ending.EXACT : Ending.LAST);
+      lane.touched = false;
+    }
+    touched.clear();
+  }
+
+  private void interrupt(long pos, LaneState.Damage damage) {
+    shard.transaction = new Entry.Begin(pos, 0, shard.transaction.commitMicros());
+    for (LaneState lane : lanes.all()) {
+      touch(lane);
+      lane.freeze();
+      lane.damage = damage.compareTo(lane.damage) > 0 ? damage : lane.damage;
+    }
+    release();
+    stagingFloor.forget();
+    damaged = true;
+    eventful = true;
+    reshaped = true;
+  }
+}

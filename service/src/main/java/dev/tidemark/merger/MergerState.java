@@ -1,0 +1,23 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.journal.Entry;
+import java.util.List;
+
+/**
+ * A merger between two transactions, less its windows' changes, which are read from the journal
+ * again.
+ *
+ * @param orphaned whether earlier state was lost, so that a new table's topic may hold records
+ */
+public record MergerState(
+    Entry.Begin transaction,
+    long changes,
+    long emitted,
+    boolean paused,
+    boolean orphaned,
+    List<LaneState.Saved> lanes) {
+
+  public static MergerState empty(boolean orphaned) {
+    return new MergerState(new Entry.Begin(0, 0, 0), 0, 0, false, orphaned, List.of());
+  }
+}

@@ -1,0 +1,33 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.journal.Entry;
+import dev.tidemark.output.Output;
+import dev.tidemark.staging.StagingReader;
+
+/**
+ * What the lanes of one shard share.
+ *
+ * <p>{@code transaction} is the one being merged, or else the last one.
+ */
+final class Shard {
+  final int index;
+  final StagingReader staging;
+  final Spills spills;
+  Output output;
+  Entry.Begin transaction = new Entry.Begin(0, 0, 0);
+  boolean paused;
+
+  /** Counts the seqs handed out, so that a replay can be checked against the first run. */
+  long emitted;
+
+  Shard(int index, StagingReader staging, Spills spills, Output output) {
+    this.index = index;
+    this.staging = staging;
+    this.spills = spills;
+    this.output = output;
+  }
+
+  long pos() {
+    return transaction.pos();
+  }
+}

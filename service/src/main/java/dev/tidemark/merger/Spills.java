@@ -1,0 +1,70 @@
+package dev.tidemark.merger;
+
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.row.Tally;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one shard's windows within its memory budget, by spilling the largest. */
+final class Spills {
+  /** Files are left behind at this size, so that trimmed windows give their room back. */
+  private static final long FILE_BYTES = 256L << 20;
+
+  private final long budgetBytes;
+  private final Path directory;
+  private final Set<Backlog> backlogs = new LinkedHashSet<>();
+  private long heldBytes;
+  private long spilledBytes;
+  private @Nullable SpillFile file;
+
+  /** Half of the budget holds windows, and half folds one. */
+  Spills(long budgetBytes, Path directory) {
+    this.budgetBytes = budgetBytes / 2;
+    this.directory = directory;
+  }
+
+  Tally newTally(RowHasher hasher) {
+    return new Tally(hasher, budgetBytes, directory);
+  }
+
+  long spilledBytes() {
+    return spilledBytes;
+  }
+
+  void opened(Backlog backlog) {
+    backlogs.add(backlog);
+  }
+
+  void closed(Backlog backlog) {
+    backlogs.remove(backlog);
+    if (backlogs.isEmpty()) {
+      leaveFile();
+    }
+  }
+
+  void resized(long deltaBytes) {
+    heldBytes += deltaBytes;
+    while (deltaBytes > 0 && heldBytes > budgetBytes) {
+      if (file == null) {
+        file = new SpillFile(directory);
+      }
+      long before = file.size();
+      Collections.max(backlogs, Comparator.comparingLong(Backlog::heldBytes)).spill(file);
+      spilledBytes += file.size() - before;
+      if (file.size() >= FILE_BYTES) {
+        leaveFile();
+      }
+    }
+  }
+
+  private void leaveFile() {
+    if (file != null) {
+      file.release();
+      file = null;
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package dev.tidemark.shard;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.journal.Batch;
+import dev.tidemark.journal.BatchParser;
+import dev.tidemark.journal.Cursor;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.journal.Sequencer;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.merger.Merger;
+import dev.tidemark.staging.Staged;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds a shard's journal to its merger. After a takeover it first refills the windows, then
+ * replays up to the last commit with the output muted, and only then emits.
+ *
+ * <pre>
+ * ── windowsFrom ── refill ── checkpoint ── replay ── last commit ── emit ──►
+ * </pre>
+ */
+final class Playback implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Playback.class);
+
+  private enum Phase {
+    REFILL,
+    REPLAY,
+    EMIT
+  }
+
+  final Merger merger;
+
+  private final int shard;
+  private final ShardLog log;
+  private final Bookmark checkpoint;
+  private final Checkpoint.Place committed;
+  private final Sequencer.Listener refill;
+
+  /** Places from which windows could be refilled, oldest first. */
+  private final Deque<Bookmark> bookmarks = new ArrayDeque<>();
+
+  private Phase phase = Phase.REFILL;
+  private Sequencer sequencer;
+  private long offset;
+
+  Playback(int shard, ShardLog log, Merger merger, Checkpoint saved, Checkpoint.Place committed) {
+    this.shard = shard;
+    this.log = log;
+    this.merger = merger;
+    this.checkpoint = saved.at();
+    this.committed = committed;
+    this.refill = new Refill(merger);
+    sequencer = saved.windowsFrom().sequencer();
+    offset = saved.windowsFrom().offset();
+    bookmarks.add(saved.windowsFrom());
+    log.seek(offset);
+    advancePhase();
+  }
+
+  /** Whether the merger is emitting and between transactions, so that it may commit and plan. */
+  boolean isAtRest() {
+    return phase == Phase.EMIT && sequencer.cursor().betweenTransactions();
+  }
+
+  Bookmark here() {
+    return new Bookmark(offset, sequencer.epoch(), sequencer.cursor());
+  }
+
+  Checkpoint checkpoint() {
+    Bookmark here = here();
+    bookmarks.add(here);
+    long neededPos = merger.neededPos();
+    Bookmark from = bookmarks.removeFirst();
+    while (!bookmarks.isEmpty()
+        && (bookmarks.getFirst().cursor().pos() < neededPos
+            || bookmarks.getFirst().epoch() < here.epoch())) {
+      from = bookmarks.removeFirst();
+    }
+    bookmarks.addFirst(from);
+    return new Checkpoint(from, here, merger.save());
+  }
+
+  /** Merges what one poll brings, and calls back after each batch. */
+  void poll(int waitMillis, Runnable afterBatch) {
+    List<ShardLog.Stored> stored;
+    List<Batch> batches = new ArrayList<>();
+    try {
+      stored = log.poll(waitMillis);
+    } catch (JournalLostException e) {
+      lost(e, -1);
+      return;
+    }
+    try {
+      stored.forEach(batch -> batches.add(BatchParser.parse(batch.batch())));
+    } catch (DamagedDataException e) {
+      if (batches.isEmpty()) {
+        lost(e, stored.getFirst().offset() + 1);
+        return;
+      }
+      log.seek(stored.get(batches.size()).offset());
+    }
+    batches.forEach(this::announceChunks);
+    for (int index = 0; index < batches.size(); index++) {
+      sequencer.accept(batches.get(index), phase == Phase.REFILL ? refill : merger);
+      offset = stored.get(index).offset() + 1;
+      advancePhase();
+      afterBatch.run();
+    }
+  }
+
+  @Override
+  public void close() {
+    merger.close();
+  }
+
+  private void announceChunks(Batch batch) {
+    if (phase == Phase.REFILL) {
+      return;
+    }
+    for (Entry entry : batch.entries()) {
+      if (entry instanceof Entry.Marked(long _, Mark.High high)) {
+        Staged staged = high.staged().get(high.placement().shards().indexOf(shard));
+        if (!staged.equals(Staged.NOTHING)) {
+          log.staging().expect(staged);
+        }
+      }
+    }
+  }
+
+  private void advancePhase() {
+    if (phase == Phase.REFILL && offset >= checkpoint.offset()) {
+      phase = Phase.REPLAY;
+      merger.setOutput(new MutedOutput(), true);
+      if (!here().equals(checkpoint)) {
+        diverged();
+      }
+    }
+    if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
+      phase = Phase.EMIT;
+      merger.setOutput(log.output(), false);
+      if (!new Checkpoint.Place(here(), merger.emitted()).equals(committed)) {
+        diverged();
+      }
+    }
+  }
+
+  private void diverged() {
+    LOG.warn("Shard {} cannot be replayed as it was merged; its tables are copied again", shard);
+    giveUpHistory();
+  }
+
+  private void lost(RuntimeException cause, long nextOffset) {
+    LOG.warn("Shard {}: {}; its tables are copied again", shard, cause.getMessage());
+    offset = nextOffset;
+    log.seek(offset);
+    giveUpHistory();
+  }
+
+  /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
+  private void giveUpHistory() {
+    merger.journalLost();
+    Bookmark last = committed.at();
+    boolean behind =
+        sequencer.epoch() != last.epoch()
+            ? sequencer.epoch() < last.epoch()
+            : sequencer.cursor().compareTo(last.cursor()) < 0;
+    sequencer =
+        behind
+            ? last.sequencer()
+            : new Sequencer(sequencer.epoch(), Cursor.after(sequencer.cursor().pos()));
+    phase = Phase.EMIT;
+    merger.setOutput(log.output(), false);
+    bookmarks.clear();
+  }
+
+  /** A gap or a restart ends every window, so none that is open can need what lies before one. */
+  private record Refill(Merger merger) implements Sequencer.Listener {
+    @Override
+    public void accept(Entry entry) {
+      merger.restore(entry);
+    }
+
+    @Override
+    public void gap(long from, long to) {}
+
+    @Override
+    public void restart(long pos) {}
+  }
+}

@@ -1,0 +1,134 @@
+package dev.tidemark.shard;
+
+import dev.tidemark.merger.Merger;
+import dev.tidemark.merger.MergerState;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** One owner's run of a shard, from taking it over until a call throws. */
+public final class ShardRunner implements AutoCloseable {
+  private static final int IDLE_WAIT_MILLIS = 50;
+  private static final int COMMIT_MILLIS = 20;
+  private static final int PROGRESS_MILLIS = 200;
+  private static final int PLAN_MILLIS = 20;
+
+  /** Bounds the replay after a takeover. A chunk takes far longer to replay than a change. */
+  private static final int SAVE_MILLIS = 2000;
+
+  private static final int SAVE_AFTER_SEQS = 500_000;
+
+  private final ShardLog log;
+  private final Planning planning;
+  private final Playback playback;
+  private final Merger merger;
+
+  private Bookmark reported;
+  private long committedEmitted;
+  private long savedEmitted;
+  private long plannedEmitted;
+  private long fullMillis = Long.MIN_VALUE;
+  private long committedMillis = Long.MIN_VALUE;
+  private long reportedMillis = Long.MIN_VALUE;
+  private long savedMillis = Long.MIN_VALUE;
+  private long plannedMillis = Long.MIN_VALUE;
+
+  /** Takes over the log, and closes it also if recovery fails. */
+  public ShardRunner(
+      int shard, ShardLog log, Planning planning, long budgetBytes, Path spillDirectory) {
+    this.log = log;
+    this.planning = planning;
+    try {
+      Optional<ShardLog.Saved> saved = log.recover();
+      Checkpoint checkpoint =
+          saved.map(found -> Checkpoint.decode(found.state())).orElseGet(() -> first(log));
+      Checkpoint.Place place =
+          saved
+              .map(found -> Checkpoint.Place.decode(found.place()))
+              .orElse(new Checkpoint.Place(Bookmark.START, 0));
+      merger =
+          new Merger(
+              shard, checkpoint.merger(), log.staging(), log.output(), budgetBytes, spillDirectory);
+      playback = new Playback(shard, log, merger, checkpoint, place);
+      reported = Bookmark.START;
+    } catch (RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  /** Does a slice of work, waiting briefly if there is none. */
+  public void step(long nowMillis) {
+    planIfDue(nowMillis);
+    if (playback.isAtRest() && nowMillis >= committedMillis + COMMIT_MILLIS) {
+      commit(playback.here(), nowMillis);
+    }
+    boolean commitSoon = nowMillis < committedMillis + COMMIT_MILLIS;
+    int wait = commitSoon ? (int) (committedMillis + COMMIT_MILLIS - nowMillis) : IDLE_WAIT_MILLIS;
+    playback.poll(wait, () -> planIfDue(nowMillis));
+  }
+
+  /** The bytes of windows that this run has spilled to disk. */
+  public long spilledBytes() {
+    return merger.spilledBytes();
+  }
+
+  /** Drops what is not committed; the next owner emits it. */
+  @Override
+  public void close() {
+    try (log) {
+      playback.close();
+    }
+  }
+
+  /** Only a merger trims the journal, so a trimmed one with no checkpoint means that was lost. */
+  private static Checkpoint first(ShardLog log) {
+    log.seek(-1);
+    List<ShardLog.Stored> oldest = log.poll(IDLE_WAIT_MILLIS);
+    boolean orphaned = !oldest.isEmpty() && oldest.getFirst().offset() > 0;
+    return new Checkpoint(Bookmark.START, Bookmark.START, MergerState.empty(orphaned));
+  }
+
+  private void planIfDue(long nowMillis) {
+    boolean afterChunk = merger.isEventful() && merger.emitted() != plannedEmitted;
+    if (playback.isAtRest() && (afterChunk || nowMillis >= plannedMillis + PLAN_MILLIS)) {
+      planning.plan(merger.copies(), playback.here().cursor().pos(), nowMillis);
+      plannedMillis = nowMillis;
+      plannedEmitted = merger.emitted();
+    }
+  }
+
+  private void commit(Bookmark here, long nowMillis) {
+    boolean moved = !here.equals(reported);
+    boolean save =
+        merger.mustSave()
+            || (moved && nowMillis >= savedMillis + SAVE_MILLIS)
+            || merger.emitted() >= savedEmitted + SAVE_AFTER_SEQS;
+    boolean full = save && nowMillis >= fullMillis + SAVE_MILLIS;
+    boolean report =
+        full || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
+    if (!save && !report && merger.emitted() == committedEmitted) {
+      return;
+    }
+    Checkpoint checkpoint = save ? playback.checkpoint() : null;
+    log.commit(
+        new Checkpoint.Place(here, merger.emitted()).encode(),
+        checkpoint == null ? null : checkpoint.encode(),
+        report ? merger.report(here.epoch(), here.cursor().pos(), full) : null);
+    committedEmitted = merger.emitted();
+    committedMillis = nowMillis;
+    if (report) {
+      reported = here;
+      reportedMillis = nowMillis;
+    }
+    if (checkpoint != null) {
+      savedEmitted = merger.emitted();
+      savedMillis = nowMillis;
+    }
+    if (checkpoint != null && full) {
+      fullMillis = nowMillis;
+      // The last batch stays, for the next relay to compare with the source.
+      log.trim(Math.max(0, checkpoint.windowsFrom().offset() - 1), merger.stagingFloor());
+    }
+  }
+}
