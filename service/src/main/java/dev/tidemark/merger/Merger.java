@@ -22,7 +22,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final Lanes lanes;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
-  private final boolean orphaned;
+  private boolean orphaned;
   private long changes;
   private boolean damaged = true;
   private boolean replaying;
@@ -94,6 +94,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** Journal that was, or may have been, merged before is gone. */
   public void journalLost() {
     interrupt(shard.pos(), LaneState.Damage.LOST);
+  }
+
+  /** An earlier merger's state is gone, so any table's topic may already hold records. */
+  public void stateLost() {
+    orphaned = true;
   }
 
   public MergerState save() {

@@ -17,7 +17,6 @@ public record MergerState(
     boolean orphaned,
     List<LaneState.Saved> lanes) {
 
-  public static MergerState empty(boolean orphaned) {
-    return new MergerState(new Entry.Begin(0, 0, 0), 0, 0, false, orphaned, List.of());
-  }
+  public static final MergerState EMPTY =
+      new MergerState(new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
 }

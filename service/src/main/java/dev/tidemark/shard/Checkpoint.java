@@ -10,6 +10,8 @@ import dev.tidemark.merger.MergerState;
  * @param windowsFrom where the changes that its windows need begin
  */
 record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
+  static final Checkpoint FIRST = new Checkpoint(Bookmark.START, Bookmark.START, MergerState.EMPTY);
+
   private static final int VERSION = 1;
 
   byte[] encode() {

@@ -10,7 +10,6 @@ import dev.tidemark.mark.Mark;
 import dev.tidemark.merger.Merger;
 import dev.tidemark.staging.Staged;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.slf4j.Logger;
@@ -33,8 +32,10 @@ final class Playback implements AutoCloseable {
     EMIT
   }
 
-  final Merger merger;
+  private record Parsed(long offset, Batch batch, boolean hasChunks) {}
 
+  private final Merger merger;
+  private final Deque<Parsed> waiting = new ArrayDeque<>();
   private final int shard;
   private final ShardLog log;
   private final Bookmark checkpoint;
@@ -85,31 +86,18 @@ final class Playback implements AutoCloseable {
     return new Checkpoint(from, here, merger.save());
   }
 
-  /** Merges what one poll brings, and calls back after each batch. */
-  void poll(int waitMillis, Runnable afterBatch) {
-    List<ShardLog.Stored> stored;
-    List<Batch> batches = new ArrayList<>();
-    try {
-      stored = log.poll(waitMillis);
-    } catch (JournalLostException e) {
-      lost(e, -1);
-      return;
+  /** Merges waiting batches, and stops early after a slow one so that the caller can commit. */
+  void advance(int waitMillis) {
+    if (waiting.isEmpty()) {
+      fetch(waitMillis);
     }
-    try {
-      stored.forEach(batch -> batches.add(BatchParser.parse(batch.batch())));
-    } catch (DamagedDataException e) {
-      if (batches.isEmpty()) {
-        lost(e, stored.getFirst().offset() + 1);
-        return;
-      }
-      log.seek(stored.get(batches.size()).offset());
-    }
-    batches.forEach(this::announceChunks);
-    for (int index = 0; index < batches.size(); index++) {
-      sequencer.accept(batches.get(index), phase == Phase.REFILL ? refill : merger);
-      offset = stored.get(index).offset() + 1;
+    boolean slow = false;
+    while (!waiting.isEmpty() && !slow) {
+      Parsed next = waiting.removeFirst();
+      slow = next.hasChunks() || !next.batch().from().betweenTransactions();
+      sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
+      offset = next.offset() + 1;
       advancePhase();
-      afterBatch.run();
     }
   }
 
@@ -118,18 +106,45 @@ final class Playback implements AutoCloseable {
     merger.close();
   }
 
-  private void announceChunks(Batch batch) {
-    if (phase == Phase.REFILL) {
+  private void fetch(int waitMillis) {
+    List<ShardLog.Stored> fetched;
+    try {
+      fetched = log.poll(waitMillis);
+    } catch (JournalLostException e) {
+      lost(e, -1);
       return;
     }
+    if (here().equals(Bookmark.START) && !fetched.isEmpty() && fetched.getFirst().offset() > 0) {
+      // Only a merger trims the journal, so there has been one before.
+      merger.stateLost();
+    }
+    for (ShardLog.Stored stored : fetched) {
+      try {
+        Batch batch = BatchParser.parse(stored.batch());
+        waiting.add(new Parsed(stored.offset(), batch, announceChunks(batch)));
+      } catch (DamagedDataException e) {
+        if (waiting.isEmpty()) {
+          lost(e, stored.offset() + 1);
+        } else {
+          log.seek(stored.offset());
+        }
+        return;
+      }
+    }
+  }
+
+  private boolean announceChunks(Batch batch) {
+    boolean any = false;
     for (Entry entry : batch.entries()) {
-      if (entry instanceof Entry.Marked(long _, Mark.High high)) {
+      if (entry instanceof Entry.Marked(long _, Mark.High high) && phase != Phase.REFILL) {
         Staged staged = high.staged().get(high.placement().shards().indexOf(shard));
         if (!staged.equals(Staged.NOTHING)) {
           log.staging().expect(staged);
+          any = true;
         }
       }
     }
+    return any;
   }
 
   private void advancePhase() {

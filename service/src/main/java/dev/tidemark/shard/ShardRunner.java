@@ -1,9 +1,7 @@
 package dev.tidemark.shard;
 
 import dev.tidemark.merger.Merger;
-import dev.tidemark.merger.MergerState;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 
 /** One owner's run of a shard, from taking it over until a call throws. */
@@ -41,7 +39,7 @@ public final class ShardRunner implements AutoCloseable {
     try {
       Optional<ShardLog.Saved> saved = log.recover();
       Checkpoint checkpoint =
-          saved.map(found -> Checkpoint.decode(found.state())).orElseGet(() -> first(log));
+          saved.map(found -> Checkpoint.decode(found.state())).orElse(Checkpoint.FIRST);
       Checkpoint.Place place =
           saved
               .map(found -> Checkpoint.Place.decode(found.place()))
@@ -65,7 +63,7 @@ public final class ShardRunner implements AutoCloseable {
     }
     boolean commitSoon = nowMillis < committedMillis + COMMIT_MILLIS;
     int wait = commitSoon ? (int) (committedMillis + COMMIT_MILLIS - nowMillis) : IDLE_WAIT_MILLIS;
-    playback.poll(wait, () -> planIfDue(nowMillis));
+    playback.advance(wait);
   }
 
   /** The bytes of windows that this run has spilled to disk. */
@@ -79,14 +77,6 @@ public final class ShardRunner implements AutoCloseable {
     try (log) {
       playback.close();
     }
-  }
-
-  /** Only a merger trims the journal, so a trimmed one with no checkpoint means that was lost. */
-  private static Checkpoint first(ShardLog log) {
-    log.seek(-1);
-    List<ShardLog.Stored> oldest = log.poll(IDLE_WAIT_MILLIS);
-    boolean orphaned = !oldest.isEmpty() && oldest.getFirst().offset() > 0;
-    return new Checkpoint(Bookmark.START, Bookmark.START, MergerState.empty(orphaned));
   }
 
   private void planIfDue(long nowMillis) {
