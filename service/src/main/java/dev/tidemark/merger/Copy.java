@@ -2,6 +2,7 @@ package dev.tidemark.merger;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.CopyMap;
 import dev.tidemark.chunk.Coverage;
 import dev.tidemark.chunk.Plane;
 import dev.tidemark.chunk.Point;
@@ -109,6 +110,10 @@ final class Copy implements CopyView, AutoCloseable {
 
   boolean isComplete() {
     return coverage.isComplete();
+  }
+
+  String map() {
+    return CopyMap.draw(plane, List.copyOf(regionPoints.keySet()), uncovered(), windows().values());
   }
 
   boolean isPastBarrier() {

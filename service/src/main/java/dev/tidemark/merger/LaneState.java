@@ -158,7 +158,8 @@ final class LaneState {
         copy != null && !copy.isPastBarrier(),
         failure == null ? null : failure.reason(),
         failure != null && failure.retry(),
-        gap);
+        gap,
+        copy == null ? "" : copy.map());
   }
 
   /** Whether the table has ever been started. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param retry whether a failure ends by itself once the source accepts the table
  * @param waiting whether the copy waits for transactions that were open when it started
  * @param gap the latest stretch of the log that was lost
+ * @param map a {@link dev.tidemark.chunk.CopyMap}; empty outside a copy or a repair
  */
 public record LaneProgress(
     Placement placement,
@@ -38,7 +39,8 @@ public record LaneProgress(
     boolean waiting,
     @Nullable String error,
     boolean retry,
-    @Nullable Gap gap) {
+    @Nullable Gap gap,
+    String map) {
 
   /** The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}. */
   public record Frozen(long lastSeq, Digest digest) {}
