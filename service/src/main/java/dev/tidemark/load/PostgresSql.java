@@ -1,0 +1,87 @@
+package dev.tidemark.load;
+
+import dev.tidemark.row.Image;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The load's statements in PostgreSQL's dialect. */
+final class PostgresSql {
+  private PostgresSql() {}
+
+  static String name(Table table) {
+    return "public.\"" + table.name().replace("\"", "\"\"") + '"';
+  }
+
+  static String create(Table table) {
+    String columns =
+        table.shape().fields().stream()
+            .map(field ->
+                field.name() + " " + type(field.type()) + (field.nullable() ? "" : " NOT NULL"))
+            .collect(Collectors.joining(", "));
+    return "CREATE TABLE %1$s (%2$s); ALTER TABLE %1$s REPLICA IDENTITY FULL;"
+        .formatted(name(table), columns);
+  }
+
+  /** Empty for a heap. */
+  static String index(Table table) {
+    if (table.layout() == Layout.KEYED) {
+      return "ALTER TABLE " + name(table) + " ADD PRIMARY KEY (id)";
+    }
+    return table.layout().indexed() ? "CREATE INDEX ON " + name(table) + " (id)" : "";
+  }
+
+  /** The statement for this write and all like it. Its parameters are the {@link #arguments}. */
+  static String template(Write write) {
+    Table table = write.table();
+    List<Field> fields = table.shape().fields();
+    return switch (write) {
+      case Write.Insert _ ->
+          IntStream.rangeClosed(1, fields.size())
+              .mapToObj(number -> "$" + number)
+              .collect(Collectors.joining(",", "INSERT INTO " + name(table) + " VALUES (", ")"));
+      case Write.Update update ->
+          "UPDATE %s SET %s = $2 WHERE %s"
+              .formatted(
+                  name(table),
+                  fields.get(update.setColumn()).name(),
+                  oneRow(table, update.column()));
+      case Write.Delete delete ->
+          "DELETE FROM " + name(table) + " WHERE " + oneRow(table, delete.column());
+    };
+  }
+
+  static void arguments(Write write, StringBuilder sql) {
+    switch (write) {
+      case Write.Insert insert -> {
+        String separator = "";
+        for (String value : Image.values(insert.image(), insert.table().shape().fields().size())) {
+          sql.append(separator);
+          if (value == null) {
+            sql.append("NULL");
+          } else {
+            sql.append('\'').append(value.replace("'", "''")).append('\'');
+          }
+          separator = ",";
+        }
+      }
+      case Write.Update update -> sql.append(update.value()).append(',').append(update.setValue());
+      case Write.Delete delete -> sql.append(delete.value());
+    }
+  }
+
+  private static String oneRow(Table table, int column) {
+    String match = table.shape().fields().get(column).name() + " = $1";
+    return table.layout() == Layout.KEYED && column == RowShape.ID
+        ? match
+        : "ctid = (SELECT ctid FROM " + name(table) + " WHERE " + match + " LIMIT 1)";
+  }
+
+  private static String type(Field.Type type) {
+    return switch (type) {
+      case INTEGER, BIGINT, BOOLEAN, DATE, TEXT -> type.name();
+      case MONEY -> "NUMERIC(12,2)";
+      case TIMESTAMP -> "TIMESTAMPTZ";
+    };
+  }
+}
