@@ -73,7 +73,7 @@ final class LoadCommand implements Callable<Integer> {
     if (rate == 0) {
       return 0;
     }
-    Traffic traffic = load.start(rate);
+    Traffic traffic = load.start((double) rate);
     try (traffic) {
       long before = 0;
       for (long second = 1; seconds == 0 || second <= seconds; second++) {
