@@ -4,7 +4,6 @@ import static dev.tidemark.load.Field.optional;
 import static dev.tidemark.load.Field.required;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.load.Field.Type;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,38 +12,38 @@ import java.util.stream.Stream;
 public enum RowShape {
   /** Ten columns and about 200 bytes. */
   ORDER(
-      required("customer_id", Type.BIGINT),
-      optional("qty", Type.INTEGER),
-      optional("status", Type.INTEGER),
-      optional("ref", Type.TEXT),
-      optional("city", Type.TEXT),
-      optional("note", Type.TEXT),
-      optional("amount", Type.MONEY),
-      optional("created_at", Type.TIMESTAMP),
-      optional("updated_at", Type.TIMESTAMP)),
+      required("customer_id", Field.Type.BIGINT),
+      optional("qty", Field.Type.INTEGER),
+      optional("status", Field.Type.INTEGER),
+      optional("ref", Field.Type.TEXT),
+      optional("city", Field.Type.TEXT),
+      optional("note", Field.Type.TEXT),
+      optional("amount", Field.Type.MONEY),
+      optional("created_at", Field.Type.TIMESTAMP),
+      optional("updated_at", Field.Type.TIMESTAMP)),
   SCAN(
-      required("status", Type.INTEGER),
-      required("code", Type.TEXT),
-      optional("city", Type.TEXT),
-      optional("scanned_on", Type.DATE)),
+      required("status", Field.Type.INTEGER),
+      required("code", Field.Type.TEXT),
+      optional("city", Field.Type.TEXT),
+      optional("scanned_on", Field.Type.DATE)),
   LEDGER(
-      required("status", Type.INTEGER),
-      required("amount", Type.MONEY),
-      required("posted", Type.BOOLEAN),
-      required("booked_at", Type.TIMESTAMP),
-      optional("memo", Type.TEXT)),
+      required("status", Field.Type.INTEGER),
+      required("amount", Field.Type.MONEY),
+      required("posted", Field.Type.BOOLEAN),
+      required("booked_at", Field.Type.TIMESTAMP),
+      optional("memo", Field.Type.TEXT)),
   /** Many NULLs, and text that needs escaping everywhere. */
   LEGACY(
-      optional("status", Type.INTEGER),
-      optional("field_a", Type.TEXT),
-      optional("field_b", Type.TEXT)),
+      optional("status", Field.Type.INTEGER),
+      optional("field_a", Field.Type.TEXT),
+      optional("field_b", Field.Type.TEXT)),
   /** Two integers. */
-  NARROW(required("status", Type.INTEGER)),
+  NARROW(required("status", Field.Type.INTEGER)),
   /** About 2,000 bytes. */
   WIDE(
-      required("status", Type.INTEGER),
-      required("created_at", Type.TIMESTAMP),
-      required("document", Type.TEXT));
+      required("status", Field.Type.INTEGER),
+      required("created_at", Field.Type.TIMESTAMP),
+      required("document", Field.Type.TEXT));
 
   /** The place of {@code id}, the column that is indexed unless the table is a heap. */
   public static final int ID = 0;
@@ -86,7 +85,8 @@ public enum RowShape {
   private final int statusColumn;
 
   RowShape(Field... others) {
-    fields = Stream.concat(Stream.of(required("id", Type.BIGINT)), Stream.of(others)).toList();
+    fields =
+        Stream.concat(Stream.of(required("id", Field.Type.BIGINT)), Stream.of(others)).toList();
     statusColumn = fields.stream().map(Field::name).toList().indexOf("status");
   }
 

@@ -29,7 +29,7 @@ import org.postgresql.copy.CopyIn;
  * The load's connection to PostgreSQL. A transaction is one simple query of {@code EXECUTE}s, which
  * costs one round trip and no planning however many tables it touches.
  */
-final class PostgresClient implements Client {
+final class PostgresWriter implements Client {
   private static final int COPY_BYTES = 64 << 10;
 
   // Tables start tiny and grow, so a plan made now must not be one that scans.
@@ -51,7 +51,7 @@ final class PostgresClient implements Client {
     void run() throws SQLException;
   }
 
-  PostgresClient(String url) {
+  PostgresWriter(String url) {
     URI uri = URI.create(url);
     Properties properties = new Properties();
     if (uri.getUserInfo() != null) {
