@@ -37,7 +37,7 @@ final class Script {
     }
     double[] held = new double[writers];
     for (Table table :
-        tables.stream().sorted(Comparator.comparing(Table::weight).reversed()).toList()) {
+        tables.stream().sorted(Comparator.comparingDouble(Table::weight).reversed()).toList()) {
       boolean divisible = table.layout().indexed() && !table.layout().crowded();
       if (divisible && table.weight() * writers * 4 > total) {
         for (int writer = 0; writer < writers; writer++) {
