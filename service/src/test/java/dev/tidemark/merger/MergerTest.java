@@ -1,0 +1,200 @@
+package dev.tidemark.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Output;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.row.Image;
+import dev.tidemark.row.RowCursor;
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.row.Segment;
+import dev.tidemark.row.Tally;
+import dev.tidemark.source.Token;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.Settings;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The three hard cases, at the merger. The simulator covers how they combine with faults. */
+class MergerTest {
+  private static final long RELATION = 7;
+  private static final int LAYOUT = 1;
+  private static final int BUDGET_BYTES = 256 << 10;
+  private static final Placement PLACEMENT =
+      new Placement(new TableName("public", "scans"), "topic", false, List.of(0));
+
+  private final RowHasher hasher = new RowHasher(List.of());
+  private final List<List<Segment>> staging = new ArrayList<>();
+  private final Mirror mirror = new Mirror();
+  private Merger merger;
+  private long txid = 100;
+  private long generation;
+
+  @TempDir Path spills;
+
+  private static final class Mirror implements Output {
+    final Map<Slice, Long> counts = new HashMap<>();
+    final List<Segment> segments = new ArrayList<>();
+    final List<Change> changes = new ArrayList<>();
+    Ending ending;
+    int early;
+
+    @Override
+    public void change(Lane lane, Change change, Ending end) {
+      changes.add(change);
+      ending = end;
+    }
+
+    @Override
+    public void rows(Lane lane, long seq, long pos, Segment rows, boolean repair, Ending end) {
+      rows.forEach((image, count) -> counts.merge(image, count, Long::sum));
+      segments.add(rows);
+      ending = end;
+    }
+
+    @Override
+    public void early(Lane lane, Change change) {
+      early++;
+    }
+
+    @Override
+    public void schema(Lane lane, long seq, long pos) {}
+  }
+
+  @BeforeEach
+  void startACopy() {
+    StagingReader reader = staged -> Optional.of(staging.get((int) staged.offset()));
+    merger = new Merger(0, MergerState.EMPTY, reader, mirror, BUDGET_BYTES, spills);
+    Column column =
+        new Column("c", "int", Column.Kind.INTEGER, Column.Order.NUMBER, true, List.of());
+    Shape shape =
+        new Shape(
+            PLACEMENT.table(), RELATION, LAYOUT, List.of(column, column), List.of(), List.of());
+    Settings settings = new Settings(Format.JSON, false, false, false);
+    mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, 0, 0));
+    generation = txid;
+    mark(new Mark.Heartbeat(seeingAll(), generation));
+    mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
+  }
+
+  @Test
+  void theTokenSettlesEachDeleteOfADuplicate() {
+    change(row(7, 0), null);
+    Token token = seeingAll();
+    change(row(7, 0), null);
+    high(token, Chunk.of(Range.ALL), Map.of(row(7, 0), 199_999L));
+
+    assertThat(mirror.counts).isEqualTo(Map.of(row(7, 0), 199_998L));
+    assertThat(mirror.ending).isEqualTo(Ending.EXACT);
+    assertThat(mirror.early).isEqualTo(2);
+  }
+
+  @Test
+  void anUpdateAcrossTheEdgeIsEmittedAsItsCoveredHalf() {
+    high(seeingAll(), Chunk.of(new Range(List.of(), List.of("5"))), Map.of(row(1, 0), 1L));
+    change(row(1, 0), row(9, 0));
+
+    assertThat(mirror.changes)
+        .containsExactly(new Change(2, txid, row(1, 0), null, txid, 1, Change.Origin.BOUNDARY));
+    assertThat(mirror.ending).isEqualTo(Ending.LAST);
+  }
+
+  @Test
+  void aWindowOfManyTimesTheBudgetIsSpilledAndBucketed() {
+    Token token = seeingAll();
+    Map<Slice, Long> read = new HashMap<>();
+    Map<Slice, Long> expected = new HashMap<>();
+    for (int index = 0; index < 200_000; index++) {
+      read.put(row(7, index), 2L);
+      change(row(7, index), row(7, -index - 1));
+      expected.put(row(7, index), 1L);
+      expected.put(row(7, -index - 1), 1L);
+    }
+    long bucket = RowHasher.LIMIT / 4;
+    IntStream.of(2, 0, 3, 1)
+        .forEach(n -> high(token, new Chunk(Range.ALL, n * bucket, (n + 1) * bucket), read));
+
+    assertThat(merger.spilledBytes()).isGreaterThan(10L * BUDGET_BYTES);
+    assertThat(mirror.counts.equals(expected)).isTrue();
+    assertThat(mirror.ending).isEqualTo(Ending.EXACT);
+  }
+
+  @Test
+  void untouchedSegmentsPassThroughUnread() {
+    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
+
+    assertThat(mirror.segments.getFirst()).isSameAs(staging.getFirst().getFirst());
+  }
+
+  @Test
+  void aNegativeCountStopsTheTableAndIsNotEmitted() {
+    Token token = seeingAll();
+    change(row(1, 0), null);
+    high(token, Chunk.of(Range.ALL), Map.of(row(2, 0), 1L));
+
+    assertThat(mirror.counts).isEmpty();
+    assertThat(merger.report(1, txid, true).lanes().getFirst().state())
+        .isEqualTo(TableState.FAILED);
+  }
+
+  private void high(Token token, Chunk chunk, Map<Slice, Long> rows) {
+    List<Segment> segments = new ArrayList<>();
+    Segment.Builder builder = new Segment.Builder(segments::add);
+    try (Tally tally = new Tally(hasher, 64 << 20, spills)) {
+      rows.forEach(tally::add);
+      for (RowCursor cursor = tally.sorted(); cursor.next(); ) {
+        if (chunk.hasHash(cursor.hash())) {
+          builder.add(cursor.hash(), cursor.image(), cursor.count());
+        }
+      }
+    }
+    builder.flush();
+    staging.add(segments);
+    List<Staged> staged = List.of(new Staged(staging.size() - 1, 1));
+    mark(new Mark.High(PLACEMENT, generation, 1, token, chunk, staged, false, false));
+  }
+
+  private Token seeingAll() {
+    return new Token(txid + 1, List.of());
+  }
+
+  private void change(Slice before, Slice after) {
+    commit(new Entry.Row(1, RELATION, LAYOUT, before, after));
+  }
+
+  private void mark(Mark mark) {
+    commit(new Entry.Marked(1, mark));
+  }
+
+  private void commit(Entry entry) {
+    txid++;
+    List.of(new Entry.Begin(txid, txid, 1), entry, new Entry.Commit()).forEach(merger::accept);
+  }
+
+  private static Slice row(int value, int payload) {
+    return Image.of(List.of("" + value, "" + payload));
+  }
+}

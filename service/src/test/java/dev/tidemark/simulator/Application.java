@@ -1,0 +1,211 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Image;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The source's own users: they write rows with many duplicates and ties, and change tables. */
+final class Application {
+  private static final String[] CHUNK_VALUES = {
+    "0", "0", "0", "0", "1", "2", "3", "5", "9", "-7", null
+  };
+
+  private final World world;
+  private final Database database;
+  private final Host host = new Host("application");
+  private final int rows;
+
+  Application(World world, Database database, int rows) {
+    this.world = world;
+    this.database = database;
+    this.rows = rows;
+  }
+
+  /** Starts transactions until the world ends, some of which stay open or hidden for long. */
+  void write(int meanGapMillis, double slowRate) {
+    world.after(
+        1 + world.random.nextInt(2 * meanGapMillis),
+        () -> {
+          if (world.now() >= database.downUntil && !database.relations.isEmpty()) {
+            world.spawn(host, () -> transact(slowRate));
+          }
+          write(meanGapMillis, slowRate);
+        });
+  }
+
+  void create(TableName name) {
+    Relation relation = new Relation(database.newId(), name, world.chance(0.3), world.chance(0.75));
+    for (int count = world.random.nextInt(rows); count > 0; count--) {
+      long id = database.newId();
+      relation.logged.put(id, randomRow(relation, id));
+    }
+    relation.visible.putAll(relation.logged);
+    database.relations.add(relation);
+    commit(List.of(), name);
+  }
+
+  /** Makes one change of definition, unless a writer holds the table. */
+  void alter(TableName spare) {
+    if (database.relations.isEmpty() || world.chance(0.1)) {
+      if (database.find(spare).isEmpty()) {
+        create(spare);
+      }
+      return;
+    }
+    Relation relation = world.pick(database.relations);
+    if (!lock(relation)) {
+      return;
+    }
+    TableName name = relation.name;
+    switch (world.random.nextInt(8)) {
+      case 0 -> {
+        relation.columns++;
+        commit(List.of(altered(relation, false)), name);
+      }
+      case 1 -> {
+        relation.renames++;
+        commit(List.of(altered(relation, false)), name);
+      }
+      case 2 -> {
+        relation.logged.replaceAll((id, _) -> randomRow(relation, id));
+        relation.visible.putAll(relation.logged);
+        commit(List.of(altered(relation, true)), name);
+      }
+      case 3 -> {
+        database.relations.remove(relation);
+        commit(List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), name);
+      }
+      case 4 -> swap(relation, spare);
+      case 5 -> {
+        relation.usable = false;
+        relation.published = false;
+        commit(List.of(altered(relation, false)), name);
+        world.after(world.random.nextInt(1000), this::repairAll);
+      }
+      default -> truncate(relation);
+    }
+  }
+
+  void truncate(Relation relation) {
+    if (lock(relation)) {
+      relation.logged.clear();
+      relation.visible.clear();
+      commit(
+          relation.published ? List.of(log -> log.truncate(relation.id)) : List.of(),
+          relation.name);
+    }
+  }
+
+  void repairAll() {
+    database.relations.forEach(relation -> relation.usable = true);
+  }
+
+  private void swap(Relation relation, TableName to) {
+    TableName from = relation.name;
+    Optional<Relation> other = database.find(to);
+    if (!from.equals(to) && other.map(this::lock).orElse(true)) {
+      List<Consumer<LogListener>> entries = new ArrayList<>();
+      relation.name = to;
+      entries.add(altered(relation, false));
+      if (other.isPresent()) {
+        other.get().name = from;
+        entries.add(altered(other.get(), false));
+      }
+      commit(entries, from, to);
+    }
+  }
+
+  /** Readers that hold the table are ended, as the coordinator's guard would end them. */
+  private boolean lock(Relation relation) {
+    if (relation.writers == 0) {
+      List.copyOf(database.connections).stream()
+          .filter(connection -> connection.reading == relation.id)
+          .forEach(Connection::kill);
+    }
+    return relation.writers == 0;
+  }
+
+  private static Consumer<LogListener> altered(Relation relation, boolean imagesChanged) {
+    Description now = relation.describe();
+    return log -> log.altered(relation.id, now, imagesChanged);
+  }
+
+  private void commit(List<Consumer<LogListener>> entries, TableName... changed) {
+    long txid = database.begin();
+    database.log(txid, entries);
+    database.running.remove(txid);
+    Arrays.stream(changed).forEach(database::recordTruth);
+  }
+
+  private void transact(double slowRate) {
+    if (database.relations.isEmpty()) {
+      return;
+    }
+    Relation relation = world.pick(database.relations);
+    int crashes = database.crashes;
+    long txid = database.begin();
+    Map<Long, Slice> writes = new TreeMap<>();
+    List<Consumer<LogListener>> entries = new ArrayList<>();
+    relation.writers++;
+    for (int count = world.chance(0.05) ? 12 : 1 + world.random.nextInt(2); count > 0; count--) {
+      writeRow(relation, writes, entries);
+    }
+    world.sleep(delay(slowRate));
+    if (crashes != database.crashes) {
+      return;
+    }
+    apply(writes, relation.logged);
+    database.log(txid, entries);
+    database.recordTruth(relation.name);
+    world.sleep(delay(slowRate));
+    if (crashes == database.crashes) {
+      apply(writes, relation.visible);
+      database.running.remove(txid);
+      relation.lockedRows.removeAll(writes.keySet());
+      relation.writers--;
+    }
+  }
+
+  private void writeRow(
+      Relation relation, Map<Long, Slice> writes, List<Consumer<LogListener>> entries) {
+    List<Long> free =
+        relation.visible.keySet().stream().filter(id -> !relation.lockedRows.contains(id)).toList();
+    boolean insert = free.isEmpty() || world.chance(free.size() < rows ? 0.4 : 0.1);
+    long id = insert ? database.newId() : world.pick(free);
+    Slice before = relation.visible.get(id);
+    Slice after = insert || world.chance(0.6) ? randomRow(relation, id) : null;
+    int layout = relation.layout();
+    relation.lockedRows.add(id);
+    writes.put(id, after);
+    if (relation.published) {
+      entries.add(log -> log.change(relation.id, layout, before, after));
+    }
+  }
+
+  private long delay(double slowRate) {
+    return world.random.nextInt(world.stormy && world.chance(slowRate) ? 900 : 10);
+  }
+
+  private static void apply(Map<Long, Slice> writes, Map<Long, Slice> rows) {
+    writes.forEach((id, image) -> rows.compute(id, (_, _) -> image));
+  }
+
+  private Slice randomRow(Relation relation, long id) {
+    List<String> values = new ArrayList<>();
+    values.add(CHUNK_VALUES[world.random.nextInt(CHUNK_VALUES.length)]);
+    values.add(Long.toString(relation.keyed ? id : world.random.nextInt(4)));
+    while (values.size() < relation.columns) {
+      values.add(world.chance(0.7) ? null : "1");
+    }
+    return Image.of(values);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.row.Segment;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The simulated Kafka's state, and the way to it. */
+final class Broker {
+  /** A call to Kafka failed. */
+  static final class Unreachable extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Unreachable(String why) {
+      super(why, null, false, false);
+    }
+  }
+
+  /** A staged lane of a chunk, with the stand-in for its hash. */
+  record StagedRows(long hash, List<Segment> segments) {}
+
+  /** One shard's partitions. */
+  static final class Topics {
+    final Partition<byte[]> journal = new Partition<>();
+    final Partition<StagedRows> staging = new Partition<>();
+    final Map<TableName, LaneProgress> lanes = new TreeMap<>();
+    ShardProgress report;
+    byte[] state;
+    byte[] place;
+    int owner;
+  }
+
+  final World world;
+  final Oracle oracle;
+  final World.Signal journaled;
+  final List<Topics> shards = new ArrayList<>();
+  final List<Catalog.Route> routes = new ArrayList<>();
+  Catalog.Binding binding;
+  long downUntil;
+
+  /** Output that was committed before this time has expired. */
+  final Map<Oracle.LaneId, Integer> expiredRecords = new HashMap<>();
+
+  Broker(World world, Oracle oracle, int shardCount) {
+    this.world = world;
+    this.oracle = oracle;
+    journaled = world.new Signal();
+    while (shards.size() < shardCount) {
+      shards.add(new Topics());
+    }
+  }
+
+  boolean reachable(Host host) {
+    return !host.dead && world.now() >= downUntil && world.now() >= host.cutFromKafkaUntil;
+  }
+
+  /** A call may fail before or after it takes effect. */
+  <T> T call(Host host, Supplier<T> effect) {
+    travel(host);
+    T result = effect.get();
+    travel(host);
+    return result;
+  }
+
+  void travel(Host host) {
+    world.sleep(world.latency());
+    if (!reachable(host) || world.glitch()) {
+      throw new Unreachable("Kafka did not answer");
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.source.SourceException;
+import java.util.function.Supplier;
+
+/** A simulated connection to the source. A call may fail before or after it takes effect. */
+final class Connection {
+  final Host host;
+  final String owner;
+  boolean tailing;
+
+  /** The relation whose snapshot it holds, and the id under which that is shared. */
+  long reading;
+
+  SimulatedSnapshot snapshot;
+
+  private final Database database;
+  private boolean killed;
+
+  Connection(Database database, Host host, String owner) {
+    this.database = database;
+    this.host = host;
+    this.owner = owner;
+    travel();
+    database.connections.add(this);
+  }
+
+  <T> T call(Supplier<T> effect) {
+    travel();
+    T result = effect.get();
+    travel();
+    return result;
+  }
+
+  void check() {
+    World world = database.world;
+    if (host.dead) {
+      throw new World.Killed();
+    }
+    long now = world.now();
+    if (killed || now < database.downUntil || now < host.cutFromSourceUntil || world.glitch()) {
+      kill();
+      throw new SourceException("the connection is lost");
+    }
+  }
+
+  void kill() {
+    killed = true;
+    database.connections.remove(this);
+    database.changed.fire();
+  }
+
+  boolean isKilled() {
+    return killed;
+  }
+
+  private void travel() {
+    database.world.sleep(database.world.latency());
+    check();
+  }
+}

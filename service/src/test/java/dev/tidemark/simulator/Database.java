@@ -1,0 +1,128 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.Token;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The simulated source's state. A commit is logged first and becomes visible later, in any order. A
+ * table's changes are logged only if it was published when they were made.
+ */
+final class Database {
+  record Commit(long pos, long txid, long micros, List<Consumer<LogListener>> entries) {}
+
+  /** A table's true content from some position on. */
+  record Truth(Map<Slice, Long> counts, List<Integer> key) {
+    static final Truth ABSENT = new Truth(Map.of(), List.of());
+  }
+
+  /** Enough to restore the database, slot included. */
+  record Backup(List<Relation> relations, List<Commit> log, long pos, long txid, long confirmed) {}
+
+  final World world;
+  final World.Signal changed;
+  final List<Relation> relations = new ArrayList<>();
+  final TreeMap<Long, Commit> log = new TreeMap<>();
+  final TreeSet<Long> running = new TreeSet<>();
+  final List<Connection> connections = new ArrayList<>();
+
+  /** One entry for each history that the source has had. */
+  final List<Map<TableName, TreeMap<Long, Truth>>> histories = new ArrayList<>();
+
+  String identity = "first";
+  long pos = 100;
+  long confirmed = -1;
+  long downUntil;
+  int crashes;
+
+  private long nextTxid = 1000;
+  private long nextId = 1;
+
+  Database(World world) {
+    this.world = world;
+    changed = world.new Signal();
+    histories.add(new TreeMap<>());
+  }
+
+  long newId() {
+    return nextId++;
+  }
+
+  long begin() {
+    running.add(nextTxid);
+    return nextTxid++;
+  }
+
+  long log(long txid, List<Consumer<LogListener>> entries) {
+    pos += 1 + world.random.nextInt(3);
+    log.put(pos, new Commit(pos, txid, 1_800_000_000_000_000L + world.now() * 1000, entries));
+    changed.fire();
+    return pos;
+  }
+
+  Token token() {
+    return new Token(nextTxid, List.copyOf(running));
+  }
+
+  Optional<Relation> find(TableName name) {
+    return relations.stream().filter(relation -> relation.name.equals(name)).findFirst();
+  }
+
+  /** Notes what the table with this name holds at the present position. */
+  void recordTruth(TableName name) {
+    Truth truth = find(name).map(r -> new Truth(r.counts(), r.shape().key())).orElse(Truth.ABSENT);
+    histories.getLast().computeIfAbsent(name, _ -> new TreeMap<>()).put(pos, truth);
+  }
+
+  /** What the table held at this position, in each history. */
+  List<Truth> truths(TableName name, long at) {
+    List<Truth> truths = new ArrayList<>();
+    for (Map<TableName, TreeMap<Long, Truth>> history : histories) {
+      Map.Entry<Long, Truth> entry = history.getOrDefault(name, new TreeMap<>()).floorEntry(at);
+      truths.add(entry == null ? Truth.ABSENT : entry.getValue());
+    }
+    return truths;
+  }
+
+  /** Ends all connections and open transactions. What was logged becomes visible. */
+  void crash() {
+    crashes++;
+    downUntil = world.now() + world.random.nextInt(500);
+    List.copyOf(connections).forEach(Connection::kill);
+    running.clear();
+    relations.replaceAll(Relation::copy);
+  }
+
+  /** Drops the log that nobody has confirmed, and the slot with it. */
+  void expireLog() {
+    List.copyOf(connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
+    log.clear();
+    confirmed = -1;
+  }
+
+  Backup backUp() {
+    List<Relation> copies = relations.stream().map(Relation::copy).toList();
+    return new Backup(copies, List.copyOf(log.values()), pos, nextTxid, confirmed);
+  }
+
+  void restore(Backup backup) {
+    crash();
+    relations.clear();
+    backup.relations().forEach(relation -> relations.add(relation.copy()));
+    log.clear();
+    backup.log().forEach(commit -> log.put(commit.pos(), commit));
+    pos = backup.pos();
+    nextTxid = backup.txid();
+    confirmed = backup.confirmed();
+    histories.add(new TreeMap<>());
+    relations.forEach(relation -> recordTruth(relation.name));
+  }
+}

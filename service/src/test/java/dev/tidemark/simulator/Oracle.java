@@ -1,0 +1,167 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Op;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.row.Digest;
+import dev.tidemark.row.Image;
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Checks P1 to P3 on everything that any merger sends or commits. */
+final class Oracle {
+  record LaneId(TableName table, int lane) {}
+
+  /** A row of output. It takes {@code seqs} ids. */
+  record Sent(LaneId id, int lanes, boolean early, long seqs, Emission row, Ending ending) {}
+
+  /** What a consumer of one lane has. */
+  static final class Mirror {
+    final List<Sent> records = new ArrayList<>();
+    final Map<Slice, Long> counts = new TreeMap<>();
+    long seq;
+    long pos;
+    boolean closed = true;
+    LaneProgress progress;
+  }
+
+  private record RecordId(LaneId lane, boolean early, long seq) {}
+
+  private final World world;
+  private final Database database;
+  private final Map<RecordId, Sent> everSent = new HashMap<>();
+  private final Map<LaneId, Mirror> mirrors = new LinkedHashMap<>();
+
+  Oracle(World world, Database database) {
+    this.world = world;
+    this.database = database;
+  }
+
+  Mirror mirror(LaneId id) {
+    return mirrors.computeIfAbsent(id, _ -> new Mirror());
+  }
+
+  /** P3: a consumer that reads aborted records too sees the same content under the same id. */
+  void sent(Sent sent) {
+    Sent first =
+        everSent.putIfAbsent(new RecordId(sent.id(), sent.early(), sent.row().seq()), sent);
+    if (first != null) {
+      world.count("resend");
+      require(first.equals(sent), "a resend differs: %s, then %s", first, sent);
+    }
+  }
+
+  void committed(Sent sent) {
+    Emission row = sent.row();
+    if (sent.early()) {
+      world.count("early");
+      return;
+    }
+    Mirror mirror = mirror(sent.id());
+    boolean truncate = row.op() == Op.TRUNCATE;
+    boolean restored = database.histories.size() > 1;
+    require(row.seq() == mirror.seq + 1 || (truncate && row.seq() > mirror.seq), "seq: %s", sent);
+    require(
+        (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
+            || (truncate && restored),
+        "pos or last is wrong after %d: %s",
+        mirror.pos,
+        sent);
+    world.count(row.origin() == null ? row.op().name() : row.origin() + " " + row.op());
+    if (row.seq() > mirror.seq + 1) {
+      world.count("seq jump");
+    }
+    mirror.records.add(sent);
+    mirror.seq = row.seq() + sent.seqs() - 1;
+    mirror.pos = row.pos();
+    mirror.closed = sent.ending() != Ending.MORE;
+    if (truncate) {
+      mirror.counts.clear();
+    }
+    add(mirror, row.before(), -row.count());
+    add(mirror, row.after(), row.count());
+    if (sent.ending() == Ending.EXACT) {
+      compare(sent.id(), sent.lanes(), row.pos(), true);
+    }
+  }
+
+  /** P1 and P2: a report vouches for every lane of its shard, changed or not. */
+  void reported(ShardProgress report) {
+    for (LaneProgress lane : report.lanes()) {
+      mirror(new LaneId(lane.placement().table(), lane.lane())).progress = lane;
+      world.count("state " + lane.state());
+      if (lane.gap() != null) {
+        world.count("gap");
+      }
+      require(
+          lane.state() != TableState.FAILED || lane.retry(), "a table failed: %s", lane.error());
+    }
+    mirrors.forEach((id, mirror) -> {
+      LaneProgress lane = mirror.progress;
+      if (lane != null
+          && lane.placement().shards().get(id.lane()) == report.shard()
+          && (lane.state() == TableState.LIVE || lane.state() == TableState.COPYING)) {
+        require(lane.seq() == mirror.seq && mirror.closed, "progress is off: %s", lane);
+        require(lane.digest().equals(digest(mirror)), "the digest is off: %s", lane);
+        compare(id, lane.placement().lanes(), report.pos(), lane.state() == TableState.LIVE);
+      }
+    });
+  }
+
+  private void compare(LaneId id, int lanes, long pos, boolean whole) {
+    Map<Slice, Long> output = mirror(id).counts;
+    Map<Slice, Long> expected = Map.of();
+    for (Database.Truth truth : database.truths(id.table(), pos)) {
+      RowHasher hasher = new RowHasher(truth.key());
+      expected = new TreeMap<>(truth.counts());
+      expected
+          .keySet()
+          .removeIf(image ->
+              RowHasher.lane(hasher.hash(image), lanes) != id.lane()
+                  || !(whole || output.containsKey(image)));
+      if (expected.equals(output)) {
+        return;
+      }
+    }
+    require(false, "%s at %d has %s and not %s", id, pos, text(output), text(expected));
+  }
+
+  private static void add(Mirror mirror, Slice image, long count) {
+    if (image != null) {
+      long sum = mirror.counts.getOrDefault(image, 0L) + count;
+      require(sum >= 0, "a count is negative after seq %d", mirror.seq);
+      mirror.counts.compute(image, (_, _) -> sum == 0 ? null : sum);
+    }
+  }
+
+  private static Digest digest(Mirror mirror) {
+    Digest digest = Digest.EMPTY;
+    for (Map.Entry<Slice, Long> row : mirror.counts.entrySet()) {
+      digest = digest.plus(row.getKey(), row.getValue());
+    }
+    return digest;
+  }
+
+  private static List<String> text(Map<Slice, Long> counts) {
+    return counts.entrySet().stream()
+        .map(row -> Image.values(row.getKey(), 3) + "x" + row.getValue())
+        .toList();
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static void require(boolean holds, String format, Object... values) {
+    if (!holds) {
+      throw new AssertionError(format.formatted(values));
+    }
+  }
+}

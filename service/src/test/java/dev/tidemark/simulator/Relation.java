@@ -1,0 +1,82 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.Description;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A simulated table. A row is (chunk value, payload, extra columns); rows have hidden ids. */
+final class Relation {
+  final long id;
+  final boolean keyed;
+  final boolean indexed;
+  TableName name;
+  int columns = 2;
+  int renames;
+  boolean published;
+  boolean usable = true;
+
+  /** What a read that began now would see, and what the log says. */
+  final Map<Long, Slice> visible = new TreeMap<>();
+
+  final Map<Long, Slice> logged = new TreeMap<>();
+  final Set<Long> lockedRows = new HashSet<>();
+  int writers;
+
+  Relation(long id, TableName name, boolean keyed, boolean indexed) {
+    this.id = id;
+    this.name = name;
+    this.keyed = keyed;
+    this.indexed = indexed;
+  }
+
+  Relation copy() {
+    Relation copy = new Relation(id, name, keyed, indexed);
+    copy.columns = columns;
+    copy.renames = renames;
+    copy.published = published;
+    copy.usable = usable;
+    copy.visible.putAll(logged);
+    copy.logged.putAll(logged);
+    return copy;
+  }
+
+  int layout() {
+    return 1 + columns + 100 * renames;
+  }
+
+  Shape shape() {
+    List<Column> all =
+        IntStream.range(0, columns)
+            .mapToObj(index ->
+                new Column(
+                    "c" + index + "_" + renames,
+                    "bigint",
+                    Column.Kind.INTEGER,
+                    Column.Order.NUMBER,
+                    !(keyed && index == 1),
+                    List.of()))
+            .toList();
+    List<List<Integer>> indexes = indexed ? List.of(List.of(0)) : List.of();
+    return new Shape(name, id, layout(), all, keyed ? List.of(1) : List.of(), indexes);
+  }
+
+  Description describe() {
+    return usable
+        ? new Description.Usable(shape())
+        : new Description.Refused(name, "its log has no full images");
+  }
+
+  Map<Slice, Long> counts() {
+    Map<Slice, Long> counts = new TreeMap<>();
+    logged.values().forEach(image -> counts.merge(image, 1L, Long::sum));
+    return counts;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.JournalWriter;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** Appends land in order within a shard. One may be lost while later ones land, leaving a hole. */
+final class SimulatedJournalWriter implements JournalWriter {
+  private final Broker broker;
+  private final Host host;
+  private final long[] landsAt;
+  private final TreeSet<Long> inFlight = new TreeSet<>();
+  private long appends;
+  private long failsAt = Long.MAX_VALUE;
+
+  SimulatedJournalWriter(Broker broker, Host host) {
+    this.broker = broker;
+    this.host = host;
+    landsAt = new long[shards()];
+  }
+
+  @Override
+  public int shards() {
+    return broker.shards.size();
+  }
+
+  @Override
+  public Optional<Slice> last(int shard) {
+    Partition<byte[]> journal = broker.shards.get(shard).journal;
+    return broker.call(host, () -> journal.get(journal.end() - 1).map(Slice::of));
+  }
+
+  @Override
+  public void append(int shard, byte[] batch) {
+    World world = broker.world;
+    long number = appends++;
+    inFlight.add(number);
+    landsAt[shard] = Math.max(landsAt[shard], world.now() + world.latency());
+    world.after(
+        landsAt[shard] - world.now(),
+        () -> {
+          if (broker.reachable(host) && !world.glitch()) {
+            broker.shards.get(shard).journal.append(batch);
+            broker.journaled.fire();
+            inFlight.remove(number);
+          } else {
+            world.count("append lost");
+            failsAt = Math.min(failsAt, world.now() + world.random.nextInt(300));
+          }
+        });
+  }
+
+  @Override
+  public long durable() {
+    if (broker.world.now() >= failsAt) {
+      throw new Broker.Unreachable("an append failed");
+    }
+    return inFlight.isEmpty() ? appends : inFlight.first();
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,116 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Emitted;
+import dev.tidemark.output.Lane;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.row.Segment;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.staging.StagingWriter;
+import dev.tidemark.table.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The rest of the simulated Kafka, as one host reaches it. */
+record SimulatedPipeline(Broker broker, Host host)
+    implements Catalog, StagingWriter, ProgressView, Emitted {
+
+  @Override
+  public Optional<Binding> binding() {
+    return broker.call(host, () -> Optional.ofNullable(broker.binding));
+  }
+
+  @Override
+  public Binding bind(Binding binding) {
+    return broker.call(
+        host,
+        () -> {
+          if (broker.binding == null || broker.binding.epoch() < binding.epoch()) {
+            broker.binding = binding;
+          }
+          return broker.binding;
+        });
+  }
+
+  @Override
+  public List<Route> routes() {
+    return broker.call(host, () -> List.copyOf(broker.routes));
+  }
+
+  @Override
+  public List<Route> add(List<Route> routes) {
+    return broker.call(host, () -> routes.stream().map(this::addOne).toList());
+  }
+
+  private Route addOne(Route route) {
+    Placement placement =
+        broker.routes.stream()
+            .map(Route::placement)
+            .filter(first -> first.table().equals(route.placement().table()))
+            .findFirst()
+            .orElse(route.placement());
+    broker.routes.add(new Route(route.relation(), placement));
+    return broker.routes.getLast();
+  }
+
+  @Override
+  public List<Staged> stage(Placement placement, List<List<Segment>> lanes) {
+    List<Staged> staged = new ArrayList<>();
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      Broker.StagedRows rows =
+          new Broker.StagedRows(broker.world.random.nextLong(), List.copyOf(lanes.get(lane)));
+      Partition<Broker.StagedRows> staging = topics(placement.shards().get(lane)).staging;
+      staged.add(
+          rows.segments().isEmpty()
+              ? Staged.NOTHING
+              : new Staged(broker.call(host, () -> staging.append(rows)), rows.hash()));
+    }
+    return staged;
+  }
+
+  @Override
+  public Optional<ShardProgress> shard(int shard) {
+    List<LaneProgress> lanes = List.copyOf(topics(shard).lanes.values());
+    return Optional.ofNullable(topics(shard).report)
+        .map(last ->
+            new ShardProgress(
+                shard, last.epoch(), last.pos(), last.commitMicros(), last.changes(), true, lanes));
+  }
+
+  @Override
+  public long pos(int shard) {
+    return topics(shard).report == null ? 0 : topics(shard).report.pos();
+  }
+
+  @Override
+  public List<LaneProgress> lanes(Placement placement) {
+    return placement.shards().stream()
+        .map(shard -> topics(shard).lanes.get(placement.table()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @Override
+  public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<Emission> sink) {
+    Oracle.LaneId id = new Oracle.LaneId(lane.capture().name(), lane.index());
+    List<Oracle.Sent> all = broker.call(host, () -> List.copyOf(broker.oracle.mirror(id).records));
+    long seq = firstSeq - 1;
+    for (Oracle.Sent sent : all.subList(broker.expiredRecords.getOrDefault(id, 0), all.size())) {
+      if (sent.row().seq() == seq + 1 && seq < lastSeq && sent.row().pos() <= lastPos) {
+        sink.accept(sent.row());
+        seq += sent.seqs();
+      }
+    }
+    return seq;
+  }
+
+  private Broker.Topics topics(int shard) {
+    return broker.shards.get(shard);
+  }
+}

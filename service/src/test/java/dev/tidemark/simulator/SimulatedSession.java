@@ -1,0 +1,164 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.TableException;
+import dev.tidemark.source.Token;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** A session with the simulated source. */
+final class SimulatedSession implements Session {
+  private final Database database;
+  private final Connection connection;
+
+  SimulatedSession(Database database, Connection connection) {
+    this.database = database;
+    this.connection = connection;
+  }
+
+  @Override
+  public String identity() {
+    return connection.call(() -> database.identity);
+  }
+
+  @Override
+  public void setUp() {
+    connection.check();
+  }
+
+  /** The figures are often far off, as a real source's can be. */
+  @Override
+  public List<Listing> list() {
+    return connection.call(() ->
+        database.relations.stream()
+            .sorted(Comparator.comparing(relation -> relation.name))
+            .map(relation -> {
+              long rows = relation.visible.size() * (relation.id % 3);
+              return new Listing(relation.name, relation.id, rows * 6, rows, 0);
+            })
+            .toList());
+  }
+
+  @Override
+  public List<Description> capture(List<TableName> tables) {
+    return connection.call(() -> {
+      List<Description> descriptions = new ArrayList<>();
+      for (TableName name : tables) {
+        database
+            .find(name)
+            .ifPresent(relation -> {
+              relation.published = relation.usable;
+              descriptions.add(relation.describe());
+            });
+      }
+      return descriptions;
+    });
+  }
+
+  /** As in PostgreSQL, taking a table out of the log is itself logged. */
+  @Override
+  public void release(List<TableName> tables) {
+    connection.call(() -> {
+      for (TableName name : tables) {
+        database.find(name).filter(relation -> relation.published).ifPresent(this::unpublish);
+      }
+      return null;
+    });
+  }
+
+  private void unpublish(Relation relation) {
+    relation.published = false;
+    Description refused = new Description.Refused(relation.name, "it is not published");
+    commit(List.of(listener -> listener.altered(relation.id, refused, false)));
+  }
+
+  @Override
+  public Token token() {
+    return connection.call(database::token);
+  }
+
+  @Override
+  public long mark(List<byte[]> marks) {
+    List<Consumer<LogListener>> entries = new ArrayList<>();
+    marks.forEach(mark -> entries.add(listener -> listener.mark(Slice.of(mark))));
+    return connection.call(() -> commit(entries));
+  }
+
+  private long commit(List<Consumer<LogListener>> entries) {
+    long txid = database.begin();
+    database.running.remove(txid);
+    return database.log(txid, entries);
+  }
+
+  @Override
+  public Snapshot snapshot(Shape shape) {
+    return connection.call(() -> {
+      Relation relation = lock(shape);
+      String id = "snapshot " + database.newId();
+      List<Slice> rows = List.copyOf(relation.visible.values());
+      return new SimulatedSnapshot(connection, id, database.token(), rows);
+    });
+  }
+
+  @Override
+  public Optional<Snapshot> join(Shape shape, String shared) {
+    return connection.call(() -> {
+      for (Connection other : database.connections) {
+        if (other.snapshot != null && other.snapshot.id.equals(shared)) {
+          lock(shape);
+          return Optional.of(other.snapshot.joinOn(connection));
+        }
+      }
+      return Optional.empty();
+    });
+  }
+
+  private Relation lock(Shape shape) {
+    Relation relation =
+        database
+            .find(shape.name())
+            .filter(found -> found.id == shape.relation() && found.layout() == shape.layout())
+            .orElseThrow(() -> new ShapeChangedException(shape.name()));
+    if (!relation.usable || !relation.published) {
+      throw new TableException("its changes are not logged");
+    }
+    connection.reading = relation.id;
+    return relation;
+  }
+
+  @Override
+  public OptionalLong headroomBytes() {
+    return OptionalLong.empty();
+  }
+
+  @Override
+  public int yieldToWriters() {
+    return connection.call(() -> 0);
+  }
+
+  @Override
+  public void disconnect(String owner) {
+    connection.call(() -> {
+      List.copyOf(database.connections).stream()
+          .filter(other -> other.owner.equals(owner))
+          .forEach(Connection::kill);
+      return null;
+    });
+  }
+
+  @Override
+  public void close() {
+    connection.kill();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.row.Image;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Token;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** A read of the simulated source. Its chunk column is always column 0. */
+final class SimulatedSnapshot implements Snapshot {
+  final String id;
+
+  private final Connection connection;
+  private final Token token;
+  private final List<Slice> rows;
+
+  SimulatedSnapshot(Connection connection, String id, Token token, List<Slice> rows) {
+    this.connection = connection;
+    this.id = id;
+    this.token = token;
+    this.rows = rows;
+    connection.snapshot = this;
+  }
+
+  SimulatedSnapshot joinOn(Connection other) {
+    return new SimulatedSnapshot(other, id + "+" + other.owner, token, rows);
+  }
+
+  @Override
+  public Token token() {
+    return token;
+  }
+
+  @Override
+  public List<List<String>> sample(List<Integer> columns, int parts) {
+    List<Long> values = connection.call(() -> values(Range.ALL));
+    TreeSet<Long> bounds = new TreeSet<>();
+    for (int part = 1; part <= parts && !values.isEmpty(); part++) {
+      bounds.add(values.get((values.size() - 1) * part / parts));
+    }
+    return bounds.stream().map(SimulatedSnapshot::bound).toList();
+  }
+
+  @Override
+  public Optional<List<String>> boundAfter(List<Integer> columns, Range range, long count) {
+    List<Long> values = connection.call(() -> values(range));
+    return values.stream()
+        .skip(count)
+        .filter(value -> value > values.getFirst())
+        .findFirst()
+        .map(SimulatedSnapshot::bound);
+  }
+
+  @Override
+  public void read(List<Integer> columns, Range range, Consumer<Slice> images) {
+    connection.call(() -> rows).stream().filter(row -> within(range, row)).forEach(images);
+    connection.check();
+  }
+
+  @Override
+  public String share() {
+    return id;
+  }
+
+  @Override
+  public void readPiece(long extent, int piece, int pieces, Consumer<Slice> images) {
+    int size = rows.size();
+    connection
+        .call(() -> rows.subList(size * piece / pieces, size * (piece + 1) / pieces))
+        .forEach(images);
+  }
+
+  @Override
+  public long extent() {
+    return rows.size();
+  }
+
+  @Override
+  public void close() {
+    connection.snapshot = null;
+    connection.reading = 0;
+  }
+
+  private List<Long> values(Range range) {
+    return rows.stream()
+        .filter(row -> within(range, row) && value(row) != Long.MIN_VALUE)
+        .map(SimulatedSnapshot::value)
+        .sorted()
+        .toList();
+  }
+
+  private static boolean within(Range range, Slice row) {
+    return (range.from().isEmpty() || value(row) >= Long.parseLong(range.from().getFirst()))
+        && (range.to().isEmpty() || value(row) < Long.parseLong(range.to().getFirst()));
+  }
+
+  private static long value(Slice row) {
+    Slice cell = Image.cell(row, 0);
+    return cell == null ? Long.MIN_VALUE : Long.parseLong(cell.text());
+  }
+
+  private static List<String> bound(long value) {
+    return List.of(Long.toString(value));
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.kafka.Problem;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import java.util.List;
+
+/** The simulated source, as one host reaches it. */
+record SimulatedSource(Database database, Host host) implements Source {
+  @Override
+  public String address() {
+    return "simulated";
+  }
+
+  @Override
+  public Session connect(String owner) {
+    return new SimulatedSession(database, new Connection(database, host, owner));
+  }
+
+  @Override
+  public LogTail tail(String owner) {
+    return new Tail(database, new Connection(database, host, owner));
+  }
+
+  @Override
+  public List<Problem> check() {
+    return List.of();
+  }
+
+  @Override
+  public String setUpScript() {
+    return "";
+  }
+
+  @Override
+  public List<String> destroy(boolean remove) {
+    return List.of();
+  }
+
+  private static final class Tail implements LogTail {
+    private final Database database;
+    private final Connection connection;
+    private final String identity;
+    private final long start;
+    private final long end;
+    private long delivered;
+
+    Tail(Database database, Connection connection) {
+      this.database = database;
+      this.connection = connection;
+      List.copyOf(database.connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
+      connection.tailing = true;
+      database.confirmed = database.confirmed < 0 ? database.pos : database.confirmed;
+      identity = database.identity;
+      start = database.confirmed;
+      end = database.pos;
+      delivered = start;
+    }
+
+    @Override
+    public String identity() {
+      return identity;
+    }
+
+    @Override
+    public long start() {
+      return start;
+    }
+
+    @Override
+    public long end() {
+      return end;
+    }
+
+    /** What has arrived is delivered even if the connection has ended since. */
+    @Override
+    public void poll(LogListener listener, int waitMillis) {
+      database.changed.await(
+          () -> connection.isKilled() || database.log.higherKey(delivered) != null, waitMillis);
+      connection.check();
+      List<Database.Commit> arrived =
+          database.log.tailMap(delivered, false).values().stream().limit(20).toList();
+      database.world.sleep(database.world.latency());
+      for (Database.Commit commit : arrived) {
+        listener.begin(commit.pos(), commit.txid(), commit.micros());
+        commit.entries().forEach(entry -> entry.accept(listener));
+        listener.commit();
+        delivered = commit.pos();
+      }
+    }
+
+    @Override
+    public void confirm(long pos) {
+      connection.check();
+      database.confirmed = Math.max(database.confirmed, pos);
+      database.log.headMap(database.confirmed, true).clear();
+    }
+
+    @Override
+    public void close() {
+      connection.kill();
+    }
+  }
+}
