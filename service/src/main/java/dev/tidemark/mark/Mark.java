@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.source.Token;
+import dev.tidemark.staging.Runs;
 import dev.tidemark.staging.Staged;
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Placement;
@@ -80,7 +81,8 @@ public sealed interface Mark {
   record Low(Placement placement, long generation, long read, Range range) implements ForTable {}
 
   /**
-   * Offers a chunk. Written on the session that took the token, once the rows are staged durably.
+   * Offers a chunk. Written once the rows are staged durably, and on the session that took the
+   * token unless the token is in the log already.
    *
    * @param staged one entry per lane
    * @param repair whether the rows emitted before this generation have been subtracted
@@ -96,6 +98,29 @@ public sealed interface Mark {
       boolean repair,
       boolean closes)
       implements ForTable {}
+
+  /**
+   * The whole table has been read under one token, into sorted runs that no merger reads. Written
+   * on a session that held the token's snapshot. It is kept, for planners, while the window is
+   * open.
+   *
+   * @param stretches the number of equal parts of the hash axis by which the runs can be fetched
+   */
+  record Scanned(
+      Placement placement,
+      long generation,
+      long read,
+      Token token,
+      int stretches,
+      List<Runs.Address> runs,
+      boolean repair)
+      implements ForTable {}
+
+  /**
+   * Opens a window that begins where the open window of {@code scan} does, for a read that takes
+   * its rows and token from that scan. Staging is then held back only while such a read lasts.
+   */
+  record Fold(Placement placement, long read, long scan) implements ForTable {}
 
   /** Closes the window of a read that will not finish. */
   record GiveUp(Placement placement, long read) implements ForTable {}

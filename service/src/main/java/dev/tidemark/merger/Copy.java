@@ -16,6 +16,7 @@ import dev.tidemark.table.Capture;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -228,6 +229,11 @@ final class Copy implements CopyView, AutoCloseable {
     Map<Long, Range> ranges = new LinkedHashMap<>();
     windows.all().forEach(window -> ranges.put(window.read(), window.range()));
     return ranges;
+  }
+
+  @Override
+  public List<Mark.Scanned> scans() {
+    return windows.all().stream().map(Windows.Window::scan).filter(Objects::nonNull).toList();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tidemark.merger;
 
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.chunk.Range;
+import dev.tidemark.mark.Mark;
 import dev.tidemark.table.Capture;
 import java.util.List;
 import java.util.Map;
@@ -39,4 +40,7 @@ public interface CopyView {
 
   /** The open windows: each read's id, and its range. */
   Map<Long, Range> windows();
+
+  /** The finished scans whose windows are open, oldest first. */
+  List<Mark.Scanned> scans();
 }

@@ -26,6 +26,16 @@ final class Lifecycle {
           copy.windows.open(low.read(), low.range());
         }
       }
+      case Mark.Scanned scan -> {
+        if (copy != null) {
+          copy.windows.scanned(scan);
+        }
+      }
+      case Mark.Fold fold -> {
+        if (copy != null) {
+          copy.windows.branch(fold.read(), fold.scan());
+        }
+      }
       case Mark.GiveUp giveUp -> {
         if (copy != null) {
           copy.windows.close(giveUp.read());

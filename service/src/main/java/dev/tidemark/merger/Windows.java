@@ -15,11 +15,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One generation's open windows, and the changes that they may need. */
 final class Windows implements AutoCloseable {
   /** The window needs the changes from {@code fromPos} on. Its low mark is at {@code lowPos}. */
-  record Window(long read, Range range, long fromPos, long lowPos) {}
+  record Window(long read, Range range, long fromPos, long lowPos, Mark.@Nullable Scanned scan) {}
 
   record Saved(List<Window> open, long doubtfulFrom) {
     static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE);
@@ -70,7 +71,21 @@ final class Windows implements AutoCloseable {
 
   void open(long read, Range range) {
     open.putIfAbsent(
-        read, new Window(read, range, Math.min(doubtfulFrom(), shard.pos()), shard.pos()));
+        read, new Window(read, range, Math.min(doubtfulFrom(), shard.pos()), shard.pos(), null));
+  }
+
+  /** Nothing is staged under a scan's own window, so from here on it holds no staging back. */
+  void scanned(Mark.Scanned scan) {
+    open.computeIfPresent(
+        scan.read(),
+        (read, window) -> new Window(read, window.range(), window.fromPos(), Long.MAX_VALUE, scan));
+  }
+
+  void branch(long read, long scan) {
+    Window trunk = open.get(scan);
+    if (trunk != null) {
+      open.putIfAbsent(read, new Window(read, trunk.range(), trunk.fromPos(), shard.pos(), null));
+    }
   }
 
   boolean isOpen(long read) {

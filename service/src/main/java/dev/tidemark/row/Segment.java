@@ -28,11 +28,21 @@ public record Segment(Slice rows, int entries, long copies, Digest digest, long 
   }
 
   public void forEach(ObjLongConsumer<Slice> imageAndCount) {
+    forEach(rows, imageAndCount);
+  }
+
+  public static void forEach(Slice rows, ObjLongConsumer<Slice> imageAndCount) {
     ByteReader in = new ByteReader(rows);
     while (in.hasMore()) {
       long count = in.readSignedVarLong();
       imageAndCount.accept(in.read(in.readVarLong()), count);
     }
+  }
+
+  public static void writeRow(ByteWriter rows, Slice image, long count) {
+    rows.writeSignedVarLong(count);
+    rows.writeVarLong(image.length());
+    rows.write(image);
   }
 
   /** Packs rows, given in order, into segments. */
@@ -49,9 +59,7 @@ public record Segment(Slice rows, int entries, long copies, Digest digest, long 
     }
 
     public void add(long hash, Slice image, long count) {
-      rows.writeSignedVarLong(count);
-      rows.writeVarLong(image.length());
-      rows.write(image);
+      writeRow(rows, image, count);
       entries++;
       copies += Math.abs(count);
       digest = digest.plus(image, count);

@@ -1,0 +1,119 @@
+package dev.tidemark.planner;
+
+import dev.tidemark.merger.CopyView;
+import dev.tidemark.task.Status;
+import dev.tidemark.task.Status.Kind;
+import dev.tidemark.task.Status.Phase;
+import dev.tidemark.task.Task;
+import dev.tidemark.task.Work;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The tasks of one table's generation. It gives up on those that fail, fall silent or stall. */
+final class Claims {
+  private static final long RACE_MILLIS = 3_000;
+  private static final long QUEUE_MILLIS = 1_000;
+  private static final long MAX_BACK_OFF_MILLIS = 5_000;
+
+  private final Dispatcher dispatcher;
+  private final Map<Long, Claim> claims = new LinkedHashMap<>();
+
+  /**
+   * Doubles with each race, so that a source that is slow for everyone is not read over and over.
+   */
+  private long patienceMillis = RACE_MILLIS;
+
+  private long backOffMillis;
+  private long failedMillis;
+
+  Claims(Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  Stream<Claim> all() {
+    return claims.values().stream();
+  }
+
+  /** Those that stand in the way of another task for the same work. */
+  Stream<Claim> standing(Kind kind) {
+    return all().filter(claim -> claim.is(kind) && !claim.raced());
+  }
+
+  int inFlight(long pos) {
+    int count = 0;
+    for (Claim claim : claims.values()) {
+      count += !claim.is(Kind.SCAN) && claim.inFlight(pos) ? 1 : 0;
+    }
+    return count;
+  }
+
+  boolean backingOff() {
+    return backOffMillis > 0 && dispatcher.nowMillis() - failedMillis < backOffMillis;
+  }
+
+  Claim issue(CopyView table, Task.Urgency urgency, Work work) {
+    Claim claim = dispatcher.issue(table, urgency, work);
+    claims.put(claim.id(), claim);
+    return claim;
+  }
+
+  void hear(String node, Status status) {
+    Claim claim = claims.computeIfAbsent(status.id(), _ -> dispatcher.adopt(node, status));
+    long ranMillis = claim.millisInPhase(dispatcher.nowMillis());
+    claim.hear(status, dispatcher.nowMillis());
+    if (claim.is(Phase.FINISHED)) {
+      backOffMillis = 0;
+      patienceMillis = Math.clamp(4 * ranMillis, RACE_MILLIS, patienceMillis);
+      dispatcher.release(node, status.id());
+    } else if (claim.is(Phase.FAILED)) {
+      if (!backingOff()) {
+        backOffMillis = Math.clamp(2 * backOffMillis, 50, MAX_BACK_OFF_MILLIS);
+        failedMillis = dispatcher.nowMillis();
+      }
+      dispatcher.shun(node);
+      drop(claim);
+    }
+  }
+
+  /** {@code pos} is what all of the table's lanes have reached. */
+  void review(long pos, long unwatchedMillis) {
+    long now = dispatcher.nowMillis();
+    long patience = patienceMillis;
+    for (Claim claim : List.copyOf(claims.values())) {
+      claim.excuse(unwatchedMillis);
+      boolean hasSlots = dispatcher.hasSlots(claim.node);
+      if (claim.is(Phase.FINISHED)) {
+        if (claim.settled(pos, now)) {
+          claims.remove(claim.id());
+        }
+      } else if (claim.silent(now, hasSlots)) {
+        dispatcher.shun(claim.node);
+        drop(claim);
+      } else if (claim.is(Phase.QUEUED)) {
+        boolean stuck =
+            claim.millisInPhase(now) > QUEUE_MILLIS && dispatcher.hasRoomBeside(claim.node);
+        if (stuck || !hasSlots) {
+          drop(claim);
+        }
+      } else if (!claim.raced() && claim.stalled(now, patience)) {
+        dispatcher.shun(claim.node);
+        claim.race();
+        patienceMillis = 2 * patience;
+      }
+    }
+  }
+
+  void drop(Claim claim) {
+    claims.remove(claim.id());
+    if (!claim.is(Phase.FINISHED)) {
+      dispatcher.release(claim.node, claim.id());
+    }
+  }
+
+  void dropIf(Predicate<Claim> test) {
+    all().filter(test).toList().forEach(this::drop);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.tidemark.planner;
+
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Plane;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.merger.CopyView;
+import dev.tidemark.task.Repair;
+import dev.tidemark.task.Status;
+import dev.tidemark.task.Status.Kind;
+import dev.tidemark.task.Task.Urgency;
+import dev.tidemark.task.Work;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a copy range by range. Each task reads the first chunk's worth of a free range, and hands
+ * the rest back as soon as it knows its bound, so even one long region keeps many slots busy.
+ */
+final class RangePlan {
+  private static final int SURVEY_FROM_CHUNKS = 4;
+  private static final long DEFAULT_ROW_BYTES = 256;
+
+  private final Claims claims;
+  private final long chunkBytes;
+  private int issued;
+  private double seenRows;
+  private double seenBytes;
+
+  /** The bytes that had been copied once half of the regions were done; negative until then. */
+  private long halfwayBytes = -1;
+
+  RangePlan(Claims claims, long chunkBytes) {
+    this.claims = claims;
+    this.chunkBytes = chunkBytes;
+  }
+
+  /** Recent reads count most, because rows may differ from one end of a table to the other. */
+  void learn(Status finished) {
+    seenRows = seenRows / 2 + finished.rows();
+    seenBytes = seenBytes / 2 + finished.bytes();
+  }
+
+  /** Returns how many tasks were issued, at most {@code room}. */
+  int issue(
+      CopyView table, List<Chunk> uncovered, @Nullable Repair repair, Urgency urgency, int room) {
+    boolean ordered = repair == null && !table.capture().chunkColumns().isEmpty();
+    long chunks = table.estimatedBytes() / chunkBytes;
+    if (ordered && table.regions().isEmpty() && Math.max(chunks, issued) >= SURVEY_FROM_CHUNKS) {
+      if (claims.standing(Kind.SURVEY).findAny().isPresent()) {
+        return 0;
+      }
+      claims.issue(table, Urgency.CHORE, new Work.Survey(Math.clamp(chunks / 8, 16, 256)));
+      return 1;
+    }
+    long rowBytes = rowBytes(table);
+    // Rows that are chunks by themselves can exceed a slot's memory, so they go one read at a time.
+    boolean huge = rowBytes > Math.max(chunkBytes, 1 << 20);
+    long allowed = huge ? 1 - claims.inFlight(Long.MAX_VALUE) : room;
+    List<List<String>> bounds = table.regions().orElse(List.of());
+    boolean whole = !ordered || outgrown(table, uncovered, bounds);
+    int count = 0;
+    for (List<Chunk> free : free(table, uncovered)) {
+      if (count >= allowed) {
+        break;
+      }
+      // Above the highest value seen there is only growth, which must not be chased.
+      boolean top = !bounds.isEmpty() && free.getFirst().range().to().isEmpty();
+      Work work = new Work.Read(free, whole || top, rowBytes, repair);
+      claims.issue(table, top ? Urgency.CHORE : urgency, work);
+      count++;
+    }
+    issued += count;
+    return count;
+  }
+
+  private long rowBytes(CopyView table) {
+    if (seenRows >= 1) {
+      return (long) (seenBytes / seenRows);
+    }
+    return table.estimatedRows() > 0
+        ? table.estimatedBytes() / table.estimatedRows()
+        : DEFAULT_ROW_BYTES;
+  }
+
+  /**
+   * Regions were of about one size when they were cut. If the last half of them yields several
+   * times what the first did, they grow as fast as they are read, and only reading them whole will
+   * end it.
+   */
+  private boolean outgrown(CopyView table, List<Chunk> uncovered, List<List<String>> bounds) {
+    if (halfwayBytes < 0 && table.regions().isPresent()) {
+      Set<List<String>> unfinished = new HashSet<>(bounds);
+      unfinished.retainAll(
+          new HashSet<>(uncovered.stream().map(chunk -> chunk.range().to()).toList()));
+      halfwayBytes = 2 * unfinished.size() <= bounds.size() ? table.copiedBytes() : -1;
+    }
+    return halfwayBytes >= 0 && table.copiedBytes() > 4 * halfwayBytes + 16 * chunkBytes;
+  }
+
+  /**
+   * The unclaimed ranges, each with its uncovered hashes; the one that is open above comes first.
+   */
+  private Collection<List<Chunk>> free(CopyView table, List<Chunk> uncovered) {
+    Plane plane = new Plane(table.capture().shape(), table.capture().chunkColumns());
+    RangeSet claimed = new RangeSet(plane);
+    claims.standing(Kind.READ).forEach(claim -> claimed.add(claim.status().claim().range()));
+    Map<Range, List<Chunk>> free = new LinkedHashMap<>();
+    for (Chunk chunk : uncovered) {
+      for (Range range : claimed.gapsIn(chunk.range())) {
+        free.computeIfAbsent(range, _ -> new ArrayList<>())
+            .add(new Chunk(range, chunk.fromHash(), chunk.toHash()));
+      }
+    }
+    List<List<Chunk>> ordered = new ArrayList<>(free.values());
+    if (!ordered.isEmpty() && ordered.getLast().getFirst().range().to().isEmpty()) {
+      ordered.addFirst(ordered.removeLast());
+    }
+    return ordered;
+  }
+}

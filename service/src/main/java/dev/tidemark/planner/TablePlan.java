@@ -1,0 +1,224 @@
+package dev.tidemark.planner;
+
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Plane;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.merger.CopyView;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.row.Digest;
+import dev.tidemark.table.Placement;
+import dev.tidemark.task.Repair;
+import dev.tidemark.task.Status;
+import dev.tidemark.task.Status.Kind;
+import dev.tidemark.task.Status.Phase;
+import dev.tidemark.task.Task.Urgency;
+import dev.tidemark.task.Work;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Plans one generation of one table. */
+final class TablePlan {
+  /** Below this size, one slot reads a table sooner than many can agree to share it. */
+  private static final int SCAN_FROM_CHUNKS = 8;
+
+  private static final int SMALL_CHUNKS = 4;
+
+  /** How long readers get to report a task before its window is taken for abandoned. */
+  private static final long ORPHAN_MILLIS = 3_000;
+
+  /** How long a new planner waits to hear of the tasks behind the windows that it finds. */
+  private static final long ADOPT_MILLIS = 1_000;
+
+  private final long generation;
+  private final Dispatcher dispatcher;
+  private final ProgressView progress;
+  private final long chunkBytes;
+  private final Claims claims;
+  private final RangePlan ranges;
+  private final ScanPlan scans;
+  private final long readyMillis;
+  private final Map<Long, Long> orphanedMillis = new HashMap<>();
+  private CopyView table;
+  private long mergedPos;
+
+  TablePlan(CopyView table, Dispatcher dispatcher, ProgressView progress, long chunkBytes) {
+    this.table = table;
+    this.dispatcher = dispatcher;
+    this.progress = progress;
+    this.chunkBytes = chunkBytes;
+    generation = table.generation();
+    claims = new Claims(dispatcher);
+    ranges = new RangePlan(claims, chunkBytes);
+    scans = new ScanPlan(claims, dispatcher, chunkBytes);
+    readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);
+  }
+
+  long generation() {
+    return generation;
+  }
+
+  CopyView table() {
+    return table;
+  }
+
+  void see(CopyView latest) {
+    table = latest;
+  }
+
+  void hear(String node, Status status) {
+    if (status.scan() != null && !scans.learn(status.scan())) {
+      claims.dropIf(claim -> claim.id() == status.id());
+      dispatcher.release(node, status.id());
+      return;
+    }
+    claims.hear(node, status);
+    if (status.kind() == Kind.READ && status.phase() == Phase.FINISHED) {
+      ranges.learn(status);
+    }
+  }
+
+  void abandon() {
+    claims.dropIf(_ -> true);
+  }
+
+  /** Ends what is no longer of use, and returns how many tasks still weigh on this shard. */
+  int review(long pos, long unwatchedMillis) {
+    List<Integer> shards = table.capture().placement().shards();
+    mergedPos = pos;
+    for (int shard : shards.subList(1, shards.size())) {
+      mergedPos = Math.min(mergedPos, progress.pos(shard));
+    }
+    claims.review(mergedPos, unwatchedMillis);
+    if (!table.readable()) {
+      claims.dropIf(claim -> !claim.is(Kind.GIVE_UP));
+    }
+    claims.dropIf(claim -> claim.raced() && overtaken(claim));
+    closeOrphans();
+    return claims.inFlight(pos);
+  }
+
+  boolean small() {
+    return Math.max(table.estimatedBytes(), table.copiedBytes()) < SMALL_CHUNKS * chunkBytes;
+  }
+
+  boolean idle() {
+    return claims.inFlight(Long.MAX_VALUE) == 0;
+  }
+
+  /** Whether the table is best read in one scan. */
+  boolean needsScan() {
+    boolean unordered =
+        table.repair()
+            || table.capture().chunkColumns().isEmpty()
+            || table.regions().map(List::isEmpty).orElse(false);
+    return unordered
+        && table.readable()
+        && !table.retracting()
+        && (table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes || !table.scans().isEmpty())
+        && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
+  }
+
+  /** Whether there may be a scan of this table, whose runs must be left alone. */
+  boolean scanning() {
+    return dispatcher.nowMillis() < readyMillis
+        || !table.scans().isEmpty()
+        || claims.all().anyMatch(claim -> claim.is(Kind.SCAN));
+  }
+
+  /**
+   * Returns how many tasks were issued.
+   *
+   * @param room how many more the shard can take
+   * @param limit how many the table may have, counting those that wait for its slowest lane
+   */
+  int issue(Urgency urgency, int room, int limit, boolean mayScan) {
+    if (!table.readable() || dispatcher.nowMillis() < readyMillis) {
+      return 0;
+    }
+    int allowed = claims.backingOff() ? 0 : Math.min(room, limit - claims.inFlight(mergedPos));
+    boolean byScan = needsScan();
+    if (byScan && !table.scans().isEmpty()) {
+      scans.reset();
+      return allowed > 0
+          ? scans.fold(table, table.scans().getFirst(), table.uncovered(), allowed)
+          : 0;
+    }
+    if (byScan ? !mayScan : allowed <= 0) {
+      return 0;
+    }
+    Optional<Repair> repair = table.repair() ? frozen() : Optional.empty();
+    if (table.repair() && repair.isEmpty()) {
+      return 0;
+    }
+    if (byScan) {
+      claims.dropIf(claim -> claim.is(Kind.FOLD));
+      scans.scan(table, repair.orElse(null));
+      return 0;
+    }
+    scans.reset();
+    return ranges.issue(table, table.uncovered(), repair.orElse(null), urgency, allowed);
+  }
+
+  /** Empty until every lane has committed the start of this generation. */
+  private Optional<Repair> frozen() {
+    Placement placement = table.capture().placement();
+    List<LaneProgress> lanes = progress.lanes(placement);
+    if (lanes.size() < placement.lanes()
+        || lanes.stream().anyMatch(lane -> lane.generation() != generation)) {
+      return Optional.empty();
+    }
+    List<Repair.Records> records = new ArrayList<>();
+    Digest digest = Digest.EMPTY;
+    for (LaneProgress lane : lanes) {
+      if (lane.frozen() != null) {
+        records.add(new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq()));
+        digest = digest.plus(lane.frozen().digest());
+      }
+    }
+    return Optional.of(new Repair(records, digest, table.retracting()));
+  }
+
+  private boolean overtaken(Claim claim) {
+    Chunk claimed = claim.status().claim();
+    return switch (claim.status().kind()) {
+      case SURVEY -> table.regions().isPresent();
+      case GIVE_UP -> !table.windows().containsKey(claim.status().read());
+      case SCAN -> false;
+      case READ, FOLD -> {
+        Plane plane = new Plane(table.capture().shape(), table.capture().chunkColumns());
+        yield table.uncovered().stream()
+            .noneMatch(left ->
+                left.fromHash() < claimed.toHash()
+                    && claimed.fromHash() < left.toHash()
+                    && plane.overlap(left.range(), claimed.range()));
+      }
+    };
+  }
+
+  /** An open window costs the merger memory for every change, so none may be left behind. */
+  private void closeOrphans() {
+    if (table.windows().isEmpty()) {
+      orphanedMillis.clear();
+      return;
+    }
+    Set<Long> orphans = new TreeSet<>(table.windows().keySet());
+    claims.all().forEach(claim -> orphans.remove(claim.status().read()));
+    if (!table.scans().isEmpty() && needsScan()) {
+      orphans.remove(table.scans().getFirst().read());
+    }
+    orphanedMillis.keySet().retainAll(orphans);
+    long now = dispatcher.nowMillis();
+    for (long read : orphans) {
+      if (now - orphanedMillis.computeIfAbsent(read, _ -> now) > ORPHAN_MILLIS
+          && dispatcher.slots() > 0) {
+        claims.issue(table, Urgency.CHORE, new Work.GiveUp(read));
+      }
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.chunk.Range;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.source.Session;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Placement;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+
+/**
+ * What a job works with. Its session stays the same from first step to last.
+ *
+ * @param retiring whether the slot is being taken away
+ */
+record Bench(
+    Ports ports,
+    Desk desk,
+    Limits limits,
+    Session session,
+    Duty duty,
+    LongConsumer pace,
+    BooleanSupplier retiring) {
+
+  Capture capture() {
+    return duty.task().capture();
+  }
+
+  Placement placement() {
+    return capture().placement();
+  }
+
+  long generation() {
+    return duty.task().generation();
+  }
+
+  long mark(Mark mark) {
+    duty.checkCancelled();
+    return session.mark(List.of(mark.encode()));
+  }
+
+  /** Writes the task's last mark. */
+  Slot.Step finish(Mark mark) {
+    duty.marked(mark(mark));
+    return Slot.Step.IDLE;
+  }
+
+  /** Writes a low mark, and returns the id of the read. */
+  long openWindow(Range range) {
+    return openWindow(read -> new Mark.Low(placement(), generation(), read, range));
+  }
+
+  long openWindow(LongFunction<Mark> opening) {
+    long read = ports.random().nextLong(1, Long.MAX_VALUE);
+    duty.opened(read);
+    mark(opening.apply(read));
+    return read;
+  }
+
+  /** Tells the planner now, as it has more to hand out once it knows. */
+  void report() {
+    desk.report(duty.shard());
+  }
+}

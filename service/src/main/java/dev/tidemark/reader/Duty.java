@@ -1,0 +1,126 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.task.ScanState;
+import dev.tidemark.task.Status;
+import dev.tidemark.task.Task;
+import dev.tidemark.task.Work;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/** A task on this node: what its slot and the desk both see of it. */
+final class Duty {
+  private final int shard;
+  private final Status queued;
+  private Task task;
+  private Status.Phase phase = Status.Phase.QUEUED;
+  private long read;
+  private Chunk claim;
+  private long beats;
+  private long pos;
+  private long rows;
+  private long bytes;
+  private @Nullable ScanState scan;
+  private boolean paced;
+  private boolean cancelled;
+  private Runnable abort = () -> {};
+
+  Duty(int shard, Task task) {
+    this.shard = shard;
+    this.task = task;
+    queued = Status.queued(task);
+    read = queued.read();
+    claim = queued.claim();
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  synchronized Task task() {
+    return task;
+  }
+
+  synchronized Status.Phase phase() {
+    return phase;
+  }
+
+  synchronized Status status() {
+    // Time spent under the rate cap must not make the planner race this task.
+    beats += paced ? 1 : 0;
+    return new Status(
+        queued.id(),
+        queued.table(),
+        queued.generation(),
+        queued.kind(),
+        phase,
+        read,
+        claim,
+        beats,
+        pos,
+        rows,
+        bytes,
+        scan);
+  }
+
+  synchronized void amend(Work.Scan work) {
+    task = task.withWork(work);
+  }
+
+  /** {@code abort} must end whatever call the task is blocked in. */
+  synchronized void start(Runnable abort) {
+    this.abort = abort;
+    phase = Status.Phase.RUNNING;
+  }
+
+  synchronized void end(Status.Phase outcome) {
+    abort = () -> {};
+    phase = outcome;
+  }
+
+  synchronized void cancel() {
+    cancelled = true;
+    abort.run();
+  }
+
+  synchronized boolean cancelled() {
+    return cancelled;
+  }
+
+  synchronized void checkCancelled() {
+    if (cancelled) {
+      throw new CancellationException();
+    }
+  }
+
+  synchronized void opened(long window) {
+    read = window;
+  }
+
+  synchronized void narrow(Range range) {
+    claim = Chunk.of(range);
+  }
+
+  synchronized void scanning(ScanState state) {
+    scan = state;
+    read = state.opened().read();
+  }
+
+  synchronized void marked(long markPos) {
+    pos = markPos;
+  }
+
+  synchronized void count(long moreRows, long moreBytes) {
+    rows += moreRows;
+    bytes += moreBytes;
+  }
+
+  synchronized void beat() {
+    beats++;
+  }
+
+  synchronized void paced(boolean now) {
+    paced = now;
+  }
+}

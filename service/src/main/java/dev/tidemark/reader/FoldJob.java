@@ -1,0 +1,67 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.mark.Mark;
+import dev.tidemark.row.Tally;
+import dev.tidemark.staging.Runs;
+import dev.tidemark.task.Work;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums one stretch of the hash axis over all of a scan's runs, and offers it. It reads no table.
+ */
+final class FoldJob implements Job {
+  /** Many folds of a scan run at once. */
+  private static final int MARKS_AHEAD = 2;
+
+  private final Bench bench;
+  private final Work.Fold work;
+  private final Tally tally;
+  private int runsRead;
+  private @Nullable Offering offering;
+
+  FoldJob(Bench bench, Work.Fold work) {
+    this.bench = bench;
+    this.work = work;
+    tally = bench.limits().newTally(bench.capture());
+  }
+
+  @Override
+  public Slot.Step step(long nowMillis) {
+    Mark.Scanned scan = work.scan();
+    if (runsRead < scan.runs().size()) {
+      // If a run is gone, closing the window makes the planner scan again for what is left.
+      return add(scan.runs().get(runsRead++))
+          ? Slot.Step.BUSY
+          : bench.finish(new Mark.GiveUp(bench.placement(), scan.read()));
+    }
+    if (offering == null) {
+      long read = bench.openWindow(id -> new Mark.Fold(bench.placement(), id, scan.read()));
+      Offering.Terms terms = new Offering.Terms(read, scan.token(), scan.repair(), MARKS_AHEAD);
+      offering = new Offering(bench, terms, tally.sorted(), work.chunks());
+      return Slot.Step.BUSY;
+    }
+    return offering.step();
+  }
+
+  @Override
+  public void close() {
+    tally.close();
+  }
+
+  private boolean add(Runs.Address run) {
+    Runs runs = bench.ports().runs();
+    Optional<byte[]> index = runs.get(run);
+    if (index.isEmpty()) {
+      return false;
+    }
+    for (Runs.Address address : RunFormat.blocksOf(index.get(), work.stretch())) {
+      Optional<byte[]> block = runs.get(address);
+      if (block.isEmpty()) {
+        return false;
+      }
+      RunFormat.readRows(block.get(), tally::add);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Tally;
+import java.util.function.Consumer;
+
+/** Adds a source's rows to a tally, while it keeps to the rate cap and watches for cancelling. */
+final class Intake implements Consumer<Slice>, AutoCloseable {
+  private static final int BATCH_BYTES = 64 << 10;
+
+  private final Bench bench;
+  private final Tally tally;
+  private long rows;
+  private long bytes;
+  private long bytesSinceBeat;
+
+  Intake(Bench bench, Tally tally) {
+    this.bench = bench;
+    this.tally = tally;
+  }
+
+  @Override
+  public void accept(Slice image) {
+    tally.add(image, 1);
+    rows++;
+    bytes += image.length() + 1;
+    if (bytes >= BATCH_BYTES) {
+      bench.duty().checkCancelled();
+      account();
+    }
+  }
+
+  @Override
+  public void close() {
+    account();
+  }
+
+  private void account() {
+    Duty duty = bench.duty();
+    duty.count(rows, bytes);
+    bench.desk().count(rows, bytes);
+    // One beat for each chunk's worth, so that a reader that only trickles is raced too.
+    bytesSinceBeat += bytes;
+    if (bytesSinceBeat >= bench.limits().chunkBytes()) {
+      bytesSinceBeat = 0;
+      duty.beat();
+    }
+    duty.paced(true);
+    bench.pace().accept(bytes);
+    duty.paced(false);
+    rows = 0;
+    bytes = 0;
+  }
+}

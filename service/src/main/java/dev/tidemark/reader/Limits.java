@@ -1,0 +1,28 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.row.Tally;
+import dev.tidemark.table.Capture;
+import java.nio.file.Path;
+
+/**
+ * The sizes that reading keeps to.
+ *
+ * @param chunkBytes the size to aim for
+ * @param budgetBytes the heap that may hold rows
+ */
+public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
+  /** Below this, the marks around a chunk cost more than its rows. */
+  private static final long SMALL_CHUNK_BYTES = 256 << 10;
+
+  /** One slot's share. A chunk is held as a tally, as segments and as the record that is staged. */
+  public Limits sharedBy(int slots) {
+    long share =
+        Math.max(budgetBytes / Math.max(1, slots), 4 * Math.min(chunkBytes, SMALL_CHUNK_BYTES));
+    return new Limits(Math.min(chunkBytes, share / 4), share, spillDirectory);
+  }
+
+  Tally newTally(Capture capture) {
+    return new Tally(new RowHasher(capture.shape().key()), budgetBytes / 2, spillDirectory);
+  }
+}

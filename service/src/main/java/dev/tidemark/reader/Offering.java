@@ -1,0 +1,117 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.row.RowCursor;
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.row.Segment;
+import dev.tidemark.source.Token;
+import dev.tidemark.table.Placement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages a read's sorted rows and offers them in high marks. Rows that exceed a chunk's size are
+ * cut into buckets at hash boundaries, and the buckets tile the chunks that were asked for.
+ */
+final class Offering {
+  /**
+   * The read that the marks belong to.
+   *
+   * @param ahead how many marks may wait for the mergers, which bounds what is staged
+   */
+  record Terms(long read, Token token, boolean repair, int ahead) {}
+
+  private final Bench bench;
+  private final Terms terms;
+  private final RowCursor rows;
+  private final Deque<Chunk> left;
+  private final Deque<Long> unmerged = new ArrayDeque<>();
+  private boolean hasRow;
+  private Mark.@Nullable High staged;
+
+  Offering(Bench bench, Terms terms, RowCursor rows, List<Chunk> chunks) {
+    this.bench = bench;
+    this.terms = terms;
+    this.rows = rows;
+    left = new ArrayDeque<>(chunks);
+    hasRow = rows.next();
+  }
+
+  Slot.Step step() {
+    if (staged != null) {
+      if (left.isEmpty()) {
+        return bench.finish(staged);
+      }
+      unmerged.add(bench.mark(staged));
+      staged = null;
+    } else if (unmerged.size() >= terms.ahead()) {
+      if (mergedPos() < unmerged.getFirst()) {
+        return Slot.Step.WAITING;
+      }
+      unmerged.removeFirst();
+    } else {
+      staged = stageNext();
+    }
+    return Slot.Step.BUSY;
+  }
+
+  private long mergedPos() {
+    ProgressView progress = bench.ports().progress();
+    return bench.placement().shards().stream().mapToLong(progress::pos).min().orElseThrow();
+  }
+
+  private Mark.High stageNext() {
+    Placement placement = bench.placement();
+    List<List<Segment>> lanes = new ArrayList<>();
+    Segment.Builder[] builders = new Segment.Builder[placement.lanes()];
+    for (int lane = 0; lane < builders.length; lane++) {
+      lanes.add(new ArrayList<>());
+      builders[lane] = new Segment.Builder(lanes.getLast()::add);
+    }
+    Chunk wanted = left.removeFirst();
+    long toHash = fill(builders, wanted);
+    if (toHash < wanted.toHash()) {
+      left.addFirst(new Chunk(wanted.range(), toHash, wanted.toHash()));
+    }
+    Arrays.stream(builders).forEach(Segment.Builder::flush);
+    return new Mark.High(
+        placement,
+        bench.generation(),
+        terms.read(),
+        terms.token(),
+        new Chunk(wanted.range(), wanted.fromHash(), toHash),
+        bench.ports().staging().stage(placement, lanes),
+        terms.repair(),
+        left.isEmpty());
+  }
+
+  /** Returns the hash at which the bucket ends. */
+  private long fill(Segment.Builder[] lanes, Chunk wanted) {
+    // The slack keeps a read that is a little above its aim in one piece.
+    long roomBytes = bench.limits().chunkBytes() * 3 / 2;
+    boolean counts = bench.capture().settings().format().hasCounts();
+    long lastHash = -1;
+    for (; hasRow && rows.hash() < wanted.toHash(); hasRow = rows.next()) {
+      long hash = rows.hash();
+      if (hash >= wanted.fromHash()) {
+        if (roomBytes <= 0 && hash != lastHash) {
+          return hash;
+        }
+        Slice image = rows.image();
+        int lane = lanes.length == 1 ? 0 : RowHasher.lane(hash, lanes.length);
+        lanes[lane].add(hash, image, rows.count());
+        roomBytes -=
+            (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * (counts ? 1 : Math.abs(rows.count()));
+        lastHash = hash;
+      }
+    }
+    return wanted.toHash();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.output.Emitted;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.source.Source;
+import dev.tidemark.staging.Runs;
+import dev.tidemark.staging.StagingWriter;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that reading needs from outside.
+ *
+ * @param random draws the ids of tasks and reads, which must never repeat; safe to share
+ */
+public record Ports(
+    Source source,
+    Mailbox mailbox,
+    StagingWriter staging,
+    Runs runs,
+    ProgressView progress,
+    Emitted emitted,
+    RandomGenerator random) {}

@@ -1,0 +1,133 @@
+package dev.tidemark.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.row.Tally;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Token;
+import dev.tidemark.task.Repair;
+import dev.tidemark.task.Work;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one range on one session, from its low mark to its last high mark. */
+final class ReadJob implements Job {
+  /** What a row costs beyond its image, in a tally and again in the output. */
+  static final long ROW_OVERHEAD_BYTES = 32;
+
+  private static final int MARKS_AHEAD = 8;
+
+  private enum Stage {
+    SUBTRACT,
+    OPEN_WINDOW,
+    TAKE_SNAPSHOT,
+    READ,
+    OFFER
+  }
+
+  private final Bench bench;
+  private final Work.Read work;
+  private final @Nullable Repair repair;
+  private final Tally tally;
+  private final Subtraction subtraction;
+  private Stage stage;
+  private Range range;
+  private long read;
+  private @Nullable Snapshot snapshot;
+  private @Nullable Offering offering;
+
+  ReadJob(Bench bench, Work.Read work) {
+    this.bench = bench;
+    this.work = work;
+    repair = work.repair();
+    range = work.chunks().getFirst().range();
+    if (repair != null && !(work.whole() && range.equals(Range.ALL))) {
+      throw new IllegalArgumentException("a repair reads the whole table");
+    }
+    tally = bench.limits().newTally(bench.capture());
+    subtraction = new Subtraction(bench, tally, repair == null ? List.of() : repair.lanes());
+    stage = repair == null ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
+  }
+
+  @Override
+  public Slot.Step step(long nowMillis) {
+    return switch (stage) {
+      case SUBTRACT -> subtract(nowMillis);
+      case OPEN_WINDOW -> {
+        read = bench.openWindow(range);
+        yield next(Stage.TAKE_SNAPSHOT);
+      }
+      case TAKE_SNAPSHOT ->
+          repair != null && repair.retracting() ? offer(bench.session().token()) : takeSnapshot();
+      case READ -> read(requireNonNull(snapshot));
+      case OFFER -> requireNonNull(offering).step();
+    };
+  }
+
+  @Override
+  public void close() {
+    tally.close();
+    closeSnapshot();
+  }
+
+  /** Comes first, so that neither the window nor the snapshot is open meanwhile. */
+  private Slot.Step subtract(long nowMillis) {
+    Slot.Step step = subtraction.step(nowMillis);
+    if (step != Slot.Step.IDLE) {
+      return step;
+    }
+    return requireNonNull(repair).digest().equals(subtraction.digest())
+        ? next(Stage.OPEN_WINDOW)
+        : bench.finish(new Mark.OutputLost(bench.placement(), bench.generation()));
+  }
+
+  private Slot.Step takeSnapshot() {
+    snapshot = bench.session().snapshot(bench.capture().shape());
+    if (!work.whole()) {
+      long rows = Math.max(1, bench.limits().chunkBytes() / (work.rowBytes() + ROW_OVERHEAD_BYTES));
+      Optional<List<String>> bound =
+          snapshot.boundAfter(bench.capture().chunkColumns(), range, rows);
+      if (bound.isPresent()) {
+        // The rest of the range can go to another slot while this one is still reading.
+        range = new Range(range.from(), bound.get());
+        bench.duty().narrow(range);
+        bench.report();
+      }
+    }
+    return next(Stage.READ);
+  }
+
+  private Slot.Step read(Snapshot open) {
+    Token token = open.token();
+    try (Intake intake = new Intake(bench, tally)) {
+      open.read(bench.capture().chunkColumns(), range, intake);
+      closeSnapshot();
+    }
+    return offer(token);
+  }
+
+  private Slot.Step offer(Token token) {
+    List<Chunk> chunks =
+        work.chunks().stream()
+            .map(part -> new Chunk(range, part.fromHash(), part.toHash()))
+            .toList();
+    Offering.Terms terms = new Offering.Terms(read, token, repair != null, MARKS_AHEAD);
+    offering = new Offering(bench, terms, tally.sorted(), chunks);
+    return next(Stage.OFFER);
+  }
+
+  private Slot.Step next(Stage following) {
+    stage = following;
+    return Slot.Step.BUSY;
+  }
+
+  private void closeSnapshot() {
+    Snapshot open = snapshot;
+    snapshot = null;
+    Optional.ofNullable(open).ifPresent(Snapshot::close);
+  }
+}

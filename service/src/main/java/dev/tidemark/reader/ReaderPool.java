@@ -1,0 +1,147 @@
+package dev.tidemark.reader;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Gives each of a node's slots a thread, and keeps their number to the node's share. */
+final class ReaderPool implements AutoCloseable {
+  private static final long TICK_MILLIS = 50;
+  private static final long WAITING_MILLIS = 2;
+  private static final long IDLE_MILLIS = 100;
+
+  /** How long a slot that is taken away may go on with its task. */
+  private static final long NOTICE_MILLIS = 300;
+
+  private static final long CLOSE_MILLIS = 500;
+
+  private final Ports ports;
+  private final Limits limits;
+  private final Desk desk;
+  private final List<Worker> workers = new CopyOnWriteArrayList<>();
+  private volatile int slots;
+  private volatile long bytesPerSecond;
+  private boolean ticking;
+  private boolean closed;
+
+  ReaderPool(Ports ports, Limits limits, Desk desk) {
+    this.ports = ports;
+    this.limits = limits;
+    this.desk = desk;
+  }
+
+  static long nowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  synchronized void resize(int share, long readBytesPerSecond) {
+    slots = closed ? 0 : share;
+    bytesPerSecond = readBytesPerSecond;
+    List<Worker> active = new ArrayList<>(workers);
+    active.removeIf(worker -> worker.retired);
+    if (active.size() > slots) {
+      Map<Worker, Long> stakes = new HashMap<>();
+      active.forEach(worker -> stakes.put(worker, worker.slot.stake()));
+      active.sort(Comparator.comparing(stakes::get));
+      active.subList(0, active.size() - slots).forEach(Worker::retire);
+    }
+    if (slots > 0 && !ticking) {
+      ticking = true;
+      Thread.ofPlatform().name("reader-desk").daemon().start(this::tickWhileNeeded);
+    }
+    fill();
+  }
+
+  void wake() {
+    workers.forEach(worker -> LockSupport.unpark(worker.thread));
+  }
+
+  int activeReads() {
+    return (int) workers.stream().filter(worker -> worker.slot.stake() > 0).count();
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      resize(0, 0);
+    }
+    workers.forEach(worker -> worker.slot.abort());
+    long deadline = nowMillis() + CLOSE_MILLIS;
+    while (!workers.isEmpty() && nowMillis() < deadline) {
+      park(WAITING_MILLIS);
+    }
+  }
+
+  /** A retired worker counts until it has closed its connection. */
+  private synchronized void fill() {
+    while (workers.size() < slots) {
+      Worker worker = new Worker();
+      workers.add(worker);
+      worker.thread.start();
+    }
+  }
+
+  private void tickWhileNeeded() {
+    while (stillNeeded()) {
+      long now = nowMillis();
+      desk.tick(now);
+      for (Worker worker : workers) {
+        if (worker.retired && now - worker.retiredMillis > NOTICE_MILLIS) {
+          worker.slot.abort();
+        }
+      }
+      park(TICK_MILLIS);
+    }
+  }
+
+  private synchronized boolean stillNeeded() {
+    fill();
+    ticking = !workers.isEmpty();
+    return ticking;
+  }
+
+  private static void park(long millis) {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  private final class Worker {
+    final Thread thread = Thread.ofPlatform().name("reader").daemon().unstarted(this::run);
+    final Slot slot;
+    volatile long retiredMillis;
+    volatile boolean retired;
+
+    Worker() {
+      RateCap cap = new RateCap(() -> bytesPerSecond);
+      slot = new Slot(ports, desk, () -> limits.sharedBy(slots), cap, Thread::startVirtualThread);
+    }
+
+    void retire() {
+      retiredMillis = nowMillis();
+      slot.retire();
+      retired = true;
+      LockSupport.unpark(thread);
+    }
+
+    private void run() {
+      try (slot) {
+        while (true) {
+          Slot.Step step = slot.step(nowMillis());
+          if (step == Slot.Step.IDLE && retired) {
+            return;
+          }
+          if (step != Slot.Step.BUSY) {
+            park(step == Slot.Step.IDLE ? IDLE_MILLIS : WAITING_MILLIS);
+          }
+        }
+      } finally {
+        workers.remove(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.planner.Planner;
+import dev.tidemark.shard.Planning;
+import dev.tidemark.task.Message;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's part in copying: the planners of its shards and its reader slots. Safe to share. */
+public final class Reading implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Reading.class);
+
+  private final Ports ports;
+  private final Limits limits;
+  private final Desk desk;
+  private final ReaderPool pool;
+  private final Map<Integer, Planner> planners = new ConcurrentHashMap<>();
+
+  /** {@code limits} are for all of this node's slots together. */
+  public Reading(Ports ports, Limits limits) {
+    this.ports = ports;
+    this.limits = limits;
+    desk = new Desk(ports.mailbox());
+    pool = new ReaderPool(ports, limits, desk);
+  }
+
+  /** A new planner for the shard, which takes the place of any earlier one. */
+  public Planning planning(int shard) {
+    Planner planner =
+        new Planner(
+            shard,
+            ports.mailbox(),
+            ports.progress(),
+            ports.runs(),
+            ports.random(),
+            limits.chunkBytes());
+    planners.put(shard, planner);
+    return planner;
+  }
+
+  /** Never blocks. */
+  public void deliver(String from, int shard, byte[] bytes) {
+    Message message;
+    try {
+      message = Message.decode(bytes);
+    } catch (DamagedDataException | IllegalStateException e) {
+      LOG.warn("Dropped a message from {}: {}", from, e.getMessage());
+      return;
+    }
+    if (message instanceof Message.Report report) {
+      Optional.ofNullable(planners.get(shard)).ifPresent(planner -> planner.deliver(from, report));
+    } else {
+      desk.accept(shard, message, ReaderPool.nowMillis());
+      if (!(message instanceof Message.Release)) {
+        pool.wake();
+      }
+    }
+  }
+
+  public void assign(Assignment assignment) {
+    int slots = assignment.readers().getOrDefault(ports.mailbox().self(), 0);
+    pool.resize(slots, assignment.readBytesPerSecond());
+  }
+
+  public int activeReads() {
+    return pool.activeReads();
+  }
+
+  public long rowsRead() {
+    return desk.rowsRead();
+  }
+
+  public long bytesRead() {
+    return desk.bytesRead();
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Segment;
+import dev.tidemark.staging.Runs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * The blocks of a run, which is one piece of a scan in hash order. A run's address is its index's.
+ *
+ * <pre>
+ * rows  = as in a segment
+ * index = (varint stretch | varint partition | varint offset | hash: 8 bytes)*
+ * </pre>
+ */
+final class RunFormat {
+  static final int VERSION = 1;
+
+  private RunFormat() {}
+
+  static void writeEntry(ByteWriter index, int stretch, Runs.Address block) {
+    index.writeVarLong(stretch);
+    index.writeVarLong(block.partition());
+    index.writeVarLong(block.offset());
+    index.writeLong(block.hash());
+  }
+
+  static byte[] seal(ByteWriter block) {
+    return Envelope.seal(VERSION, block.slice());
+  }
+
+  static void readRows(byte[] block, ObjLongConsumer<Slice> imageAndCount) {
+    Segment.forEach(Envelope.open("a run's rows", VERSION, Slice.of(block)), imageAndCount);
+  }
+
+  /** The blocks that hold a stretch's rows. */
+  static List<Runs.Address> blocksOf(byte[] index, int stretch) {
+    List<Runs.Address> blocks = new ArrayList<>();
+    ByteReader in = new ByteReader(Envelope.open("a run's index", VERSION, Slice.of(index)));
+    while (in.hasMore()) {
+      long found = in.readVarLong();
+      Runs.Address block =
+          new Runs.Address((int) in.readVarLong(), in.readVarLong(), in.readLong());
+      if (found == stretch) {
+        blocks.add(block);
+      }
+    }
+    return blocks;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.row.RowCursor;
+import dev.tidemark.row.Segment;
+import dev.tidemark.staging.Runs;
+import dev.tidemark.task.ScanLayout;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Stages one piece of a scan, in blocks that each lie within one stretch of the hash axis. */
+final class RunWriter {
+  private final Bench bench;
+  private final int piece;
+  private final long blockBytes;
+  private final ByteWriter block = new ByteWriter(4096);
+  private final ByteWriter index = new ByteWriter(256);
+  private final List<byte[]> batch = new ArrayList<>();
+  private final List<Integer> batchStretches = new ArrayList<>();
+  private long batchBytes;
+
+  RunWriter(Bench bench, int piece) {
+    this.bench = bench;
+    this.piece = piece;
+    blockBytes = bench.limits().chunkBytes() / 2;
+  }
+
+  Runs.Address write(RowCursor rows, int stretches) {
+    int stretch = 0;
+    long toHash = 0;
+    while (rows.next()) {
+      if (rows.hash() >= toHash || block.length() >= blockBytes) {
+        endBlock(stretch);
+        stretch = ScanLayout.stretchOf(rows.hash(), stretches);
+        toHash = ScanLayout.stretch(stretch, stretches).toHash();
+      }
+      Segment.writeRow(block, rows.image(), rows.count());
+    }
+    endBlock(stretch);
+    sendBatch();
+    return put(List.of(RunFormat.seal(index))).getFirst();
+  }
+
+  private void endBlock(int stretch) {
+    if (block.length() > 0) {
+      batch.add(RunFormat.seal(block));
+      batchStretches.add(stretch);
+      batchBytes += block.length();
+      block.setLength(0);
+    }
+    if (batchBytes >= bench.limits().chunkBytes()) {
+      sendBatch();
+    }
+  }
+
+  private void sendBatch() {
+    List<Runs.Address> addresses = put(batch);
+    for (int at = 0; at < addresses.size(); at++) {
+      RunFormat.writeEntry(index, batchStretches.get(at), addresses.get(at));
+    }
+    batch.clear();
+    batchStretches.clear();
+    batchBytes = 0;
+  }
+
+  private List<Runs.Address> put(List<byte[]> blocks) {
+    bench.duty().checkCancelled();
+    bench.duty().beat();
+    return bench.ports().runs().put(bench.duty().shard(), piece, blocks);
+  }
+}

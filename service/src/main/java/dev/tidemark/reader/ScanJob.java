@@ -1,0 +1,190 @@
+package dev.tidemark.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.chunk.Range;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.row.Digest;
+import dev.tidemark.row.Tally;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.staging.Runs;
+import dev.tidemark.table.Shape;
+import dev.tidemark.task.Repair;
+import dev.tidemark.task.ScanState;
+import dev.tidemark.task.ScanState.Opened;
+import dev.tidemark.task.ScanState.Piece;
+import dev.tidemark.task.Work;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One slot's part in a scan. It keeps the shared snapshot open from piece to piece, so the scan
+ * survives as long as any of its tasks does, and a single task can finish it alone.
+ */
+final class ScanJob implements Job {
+  private static final int NONE = -1;
+
+  private final Bench bench;
+  private final Map<Integer, Piece> done = new TreeMap<>();
+  private long read;
+  private @Nullable Snapshot snapshot;
+  private @Nullable Opened opened;
+  private String shared = "";
+  private Work.@Nullable Scan answered;
+  private int reading = NONE;
+  private Tally tally;
+  private @Nullable Subtraction subtraction;
+
+  ScanJob(Bench bench) {
+    this.bench = bench;
+    tally = bench.limits().newTally(bench.capture());
+  }
+
+  @Override
+  public Slot.Step step(long nowMillis) {
+    Work.Scan work = (Work.Scan) bench.duty().task().work();
+    if (opened == null) {
+      return begin(work);
+    }
+    if (work.opened() != null && !opened.equals(work.opened())) {
+      // An order that ran twice opened two scans, whose pieces must never be mixed.
+      return Slot.Step.IDLE;
+    }
+    if (reading != NONE) {
+      return readPiece(work, nowMillis);
+    }
+    work.done().forEach(piece -> done.putIfAbsent(piece.number(), piece));
+    if (work.anchor() && done.size() == work.layout().pieces()) {
+      return announce(work);
+    }
+    if (!work.anchor() && (bench.retiring().getAsBoolean() || bench.desk().hasUrgentWork())) {
+      return Slot.Step.IDLE;
+    }
+    reading =
+        work.todo().stream().filter(piece -> !done.containsKey(piece)).findFirst().orElse(NONE);
+    if (reading != NONE || !work.equals(answered)) {
+      publish(work);
+    }
+    return reading == NONE ? Slot.Step.WAITING : Slot.Step.BUSY;
+  }
+
+  @Override
+  public void close() {
+    tally.close();
+    Snapshot open = snapshot;
+    snapshot = null;
+    Optional.ofNullable(open).ifPresent(Snapshot::close);
+  }
+
+  private Slot.Step begin(Work.Scan work) {
+    Shape shape = bench.capture().shape();
+    Opened toJoin = work.opened();
+    if (toJoin != null) {
+      snapshot =
+          work.shared().stream()
+              .flatMap(id -> bench.session().join(shape, id).stream())
+              .limit(1)
+              .findFirst()
+              .orElse(null);
+      // A source that has restarted may use the same id for another snapshot.
+      if (snapshot == null || !snapshot.token().equals(toJoin.token())) {
+        throw new SourceException("the scan's snapshot has been closed");
+      }
+      opened = toJoin;
+    } else if (read == 0) {
+      // A shard has one scan at a time, so whatever is there belongs to an earlier one.
+      bench.ports().runs().clear(bench.duty().shard()).join();
+      read = bench.openWindow(Range.ALL);
+      return Slot.Step.BUSY;
+    } else {
+      snapshot = bench.session().snapshot(shape);
+      opened = new Opened(read, snapshot.token(), snapshot.extent());
+    }
+    shared = snapshot.share();
+    publish(work);
+    bench.report();
+    return Slot.Step.BUSY;
+  }
+
+  private Slot.Step readPiece(Work.Scan work, long nowMillis) {
+    int parts = work.layout().sourcePieces();
+    Digest emitted = Digest.EMPTY;
+    if (reading < parts) {
+      try (Intake intake = new Intake(bench, tally)) {
+        requireNonNull(snapshot).readPiece(requireNonNull(opened).extent(), reading, parts, intake);
+      }
+    } else {
+      if (subtraction == null) {
+        List<Repair.Records> lanes = requireNonNull(work.repair()).lanes();
+        subtraction =
+            new Subtraction(
+                bench,
+                tally,
+                lanes.stream().map(lane -> lane.part(reading - parts, parts)).toList());
+      }
+      Slot.Step step = subtraction.step(nowMillis);
+      if (step != Slot.Step.IDLE) {
+        return step;
+      }
+      emitted = subtraction.digest();
+      subtraction = null;
+    }
+    Runs.Address run =
+        new RunWriter(bench, reading).write(tally.sorted(), work.layout().stretches());
+    done.put(reading, new Piece(reading, run, emitted));
+    tally.close();
+    tally = bench.limits().newTally(bench.capture());
+    reading = NONE;
+    publish(work);
+    bench.report();
+    return Slot.Step.BUSY;
+  }
+
+  private void publish(Work.Scan work) {
+    Map<Integer, Piece> news = new TreeMap<>(done);
+    work.done().forEach(piece -> news.remove(piece.number()));
+    answered = work;
+    bench
+        .duty()
+        .scanning(
+            new ScanState(
+                work.layout(),
+                requireNonNull(opened),
+                shared,
+                reading,
+                List.copyOf(news.values())));
+  }
+
+  private Slot.Step announce(Work.Scan work) {
+    close();
+    Repair repair = work.repair();
+    if (repair != null && !addsUpTo(repair.digest())) {
+      return bench.finish(new Mark.OutputLost(bench.placement(), bench.generation()));
+    }
+    Opened scan = requireNonNull(opened);
+    return bench.finish(
+        new Mark.Scanned(
+            bench.placement(),
+            bench.generation(),
+            scan.read(),
+            scan.token(),
+            work.layout().stretches(),
+            done.values().stream().map(Piece::run).toList(),
+            repair != null));
+  }
+
+  private boolean addsUpTo(Digest expected) {
+    Digest sum = Digest.EMPTY;
+    for (Piece piece : done.values()) {
+      if (piece.emitted() == null) {
+        return false;
+      }
+      sum = sum.plus(piece.emitted());
+    }
+    return sum.equals(expected);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tidemark.reader;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Lane;
+import dev.tidemark.row.Digest;
+import dev.tidemark.row.Tally;
+import dev.tidemark.task.Repair;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Takes records that were emitted earlier away from a tally. */
+final class Subtraction {
+  /** A commit shows in the progress topic a moment before it shows in every other. */
+  private static final long PATIENCE_MILLIS = 1_000;
+
+  private final Bench bench;
+  private final Tally tally;
+  private final Deque<Repair.Records> left;
+  private Digest digest = Digest.EMPTY;
+  private long records;
+  private OptionalLong retryMillis = OptionalLong.empty();
+  private boolean missing;
+
+  Subtraction(Bench bench, Tally tally, List<Repair.Records> records) {
+    this.bench = bench;
+    this.tally = tally;
+    left = new ArrayDeque<>(records);
+    left.removeIf(lane -> lane.firstSeq() > lane.lastSeq());
+  }
+
+  /** Returns {@code IDLE} once there is no more to find. */
+  Slot.Step step(long nowMillis) {
+    if (left.isEmpty() || missing) {
+      return Slot.Step.IDLE;
+    }
+    if (nowMillis < retryMillis.orElse(nowMillis)) {
+      return Slot.Step.WAITING;
+    }
+    Repair.Records next = left.removeFirst();
+    Lane lane = new Lane(bench.capture(), next.lane());
+    long reached =
+        bench
+            .ports()
+            .emitted()
+            .read(lane, next.firstSeq(), next.lastSeq(), Long.MAX_VALUE, this::subtract);
+    if (reached < next.lastSeq()) {
+      missing = retryMillis.isPresent() && reached < next.firstSeq();
+      retryMillis = OptionalLong.of(nowMillis + PATIENCE_MILLIS);
+      left.addFirst(new Repair.Records(next.lane(), reached + 1, next.lastSeq()));
+    }
+    return Slot.Step.BUSY;
+  }
+
+  /** What the records add up to; null if some are gone. */
+  @Nullable Digest digest() {
+    return missing ? null : digest;
+  }
+
+  private void subtract(Emission emission) {
+    subtract(emission.before(), -emission.count());
+    subtract(emission.after(), emission.count());
+    if (++records % 1024 == 0) {
+      bench.duty().checkCancelled();
+      bench.duty().beat();
+    }
+  }
+
+  private void subtract(@Nullable Slice image, long count) {
+    if (image != null) {
+      tally.add(image, -count);
+      digest = digest.plus(image, count);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tidemark.task;
+
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.row.RowHasher;
+
+/**
+ * How a scan is divided: into physical pieces for reading, and then into equal stretches of the
+ * hash axis for folding. A repair has as many pieces again, of the earlier output.
+ *
+ * @param stretches a power of two
+ */
+public record ScanLayout(int sourcePieces, boolean repair, int stretches) {
+  private static final int MAX_PIECES = 512;
+
+  /**
+   * A fold fetches one block from each piece. Letting both counts grow as the square root of the
+   * size keeps those blocks near a sixteenth of a chunk.
+   */
+  public static ScanLayout of(long chunks, int slots, boolean repair) {
+    long pieces = Math.max((long) Math.sqrt(4.0 * chunks), Math.min(2L * slots, chunks));
+    int sourcePieces = Math.clamp(pieces, 1, MAX_PIECES);
+    int stretches = Math.clamp(chunks, 1, 4 * sourcePieces);
+    return new ScanLayout(sourcePieces, repair, Integer.highestOneBit(stretches));
+  }
+
+  public int pieces() {
+    return repair ? 2 * sourcePieces : sourcePieces;
+  }
+
+  public static int stretchOf(long hash, int stretches) {
+    return (int) (hash / (RowHasher.LIMIT / stretches));
+  }
+
+  public static Chunk stretch(int stretch, int stretches) {
+    long width = RowHasher.LIMIT / stretches;
+    return new Chunk(Range.ALL, stretch * width, (stretch + 1) * width);
+  }
+}

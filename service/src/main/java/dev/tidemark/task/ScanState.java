@@ -1,0 +1,28 @@
+package dev.tidemark.task;
+
+import dev.tidemark.row.Digest;
+import dev.tidemark.source.Token;
+import dev.tidemark.staging.Runs;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one task knows of the scan it takes part in.
+ *
+ * @param shared the id by which others can join this task's snapshot
+ * @param reading the piece in hand, or -1
+ * @param news the staged pieces that the planner's latest word did not have. A new planner's first
+ *     word has none, so it learns all that any surviving task knows.
+ */
+public record ScanState(
+    ScanLayout layout, Opened opened, String shared, int reading, List<Piece> news) {
+  /** The snapshot under which every piece of a scan is read. */
+  public record Opened(long read, Token token, long extent) {}
+
+  /**
+   * A staged piece.
+   *
+   * @param emitted what the piece's records of earlier output add up to; null if some are missing
+   */
+  public record Piece(int number, Runs.Address run, @Nullable Digest emitted) {}
+}
