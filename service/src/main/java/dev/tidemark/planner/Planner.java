@@ -144,7 +144,7 @@ public final class Planner implements Planning {
   private Optional<TablePlan> scanner() {
     return tables.values().stream()
         .filter(TablePlan::needsScan)
-        .max(Comparator.comparing(TablePlan::scanning).thenComparing(Planner::size));
+        .max(Comparator.comparing(TablePlan::scanning).thenComparingLong(Planner::size));
   }
 
   /**
@@ -152,7 +152,7 @@ public final class Planner implements Planning {
    */
   private void issue(int inFlight, Optional<TablePlan> scanner) {
     List<TablePlan> bySize = new ArrayList<>(tables.values());
-    bySize.sort(Comparator.comparing(Planner::size));
+    bySize.sort(Comparator.comparingLong(Planner::size));
     int issued = inFlight;
     for (TablePlan table : bySize.reversed()) {
       if (table.table().readable()) {
