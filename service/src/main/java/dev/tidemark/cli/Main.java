@@ -23,6 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       BrokerCommand.class,
+      StoreCommand.class,
       LoadCommand.class,
     })
 public final class Main {

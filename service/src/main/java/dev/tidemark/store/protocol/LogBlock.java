@@ -37,6 +37,11 @@ public record LogBlock(long pos, long txid, long commitMicros, boolean last, Sli
     return out.array();
   }
 
+  /** A block that stays valid after its splitter is fed again. */
+  public LogBlock copy() {
+    return new LogBlock(pos, txid, commitMicros, last, Slice.of(entries.toArray()));
+  }
+
   static LogBlock decode(Slice sealed, long blockEnd) {
     ByteReader in = new ByteReader(Envelope.open("the store's log", VERSION, sealed));
     long txid = in.readLong();

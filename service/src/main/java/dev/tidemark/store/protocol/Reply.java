@@ -38,11 +38,17 @@ public final class Reply {
    * The state of the log.
    *
    * @param logStart the lowest position known to be both readable and between transactions
+   * @param logFloor positions below this one have expired
    * @param cursors each cursor's confirmed position
    * @param writers connections that are running or committing an application's transaction
    */
   public record Status(
-      long logStart, long logEnd, long retainBytes, Map<String, Long> cursors, int writers) {}
+      long logStart,
+      long logFloor,
+      long logEnd,
+      long retainBytes,
+      Map<String, Long> cursors,
+      int writers) {}
 
   public record Position(long pos) {}
 

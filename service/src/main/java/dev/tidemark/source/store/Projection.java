@@ -1,0 +1,125 @@
+package dev.tidemark.source.store;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.store.protocol.ColumnSpec;
+import dev.tidemark.store.protocol.TableDefinition;
+import dev.tidemark.store.protocol.TableSpec;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** One of the store's tables without its excluded columns. */
+final class Projection {
+  private final long relation;
+  private final Description description;
+
+  /** The store's number for each captured column. */
+  private final List<Integer> kept = new ArrayList<>();
+
+  private final boolean[] keeps;
+
+  Projection(TableDefinition table, SourceOptions options) {
+    TableSpec spec = table.spec();
+    TableName name = name(table);
+    relation = table.relation();
+    Set<String> excluded = options.excludedColumns().apply(name);
+    keeps = new boolean[spec.columns().size()];
+    for (int column = 0; column < keeps.length; column++) {
+      keeps[column] = !excluded.contains(spec.columns().get(column).name());
+      if (keeps[column]) {
+        kept.add(column);
+      }
+    }
+    List<String> missing =
+        excluded.stream().filter(column -> spec.columnIndex(column) < 0).sorted().toList();
+    description =
+        missing.isEmpty()
+            ? new Description.Usable(shape(name, table))
+            : new Description.Refused(
+                name,
+                "%s has no column %s, which may have been renamed; correct exclude_columns"
+                    .formatted(name, String.join(", ", missing)));
+  }
+
+  static TableName name(TableDefinition table) {
+    return new TableName(table.spec().schema(), table.spec().name());
+  }
+
+  long relation() {
+    return relation;
+  }
+
+  Description description() {
+    return description;
+  }
+
+  List<Integer> storeColumns(List<Integer> columns) {
+    return columns.stream().map(kept::get).toList();
+  }
+
+  /** The captured part of an image, which may lie in {@code buffer}. */
+  Slice apply(Slice image, ByteWriter buffer) {
+    if (kept.size() == keeps.length) {
+      return image;
+    }
+    buffer.setLength(0);
+    int length = 0;
+    ByteReader in = new ByteReader(image);
+    for (int column = 0; in.hasMore(); column++) {
+      Slice cell = in.readSized();
+      if (keeps[column]) {
+        buffer.writeSized(cell);
+        length = cell == null ? length : buffer.length();
+      }
+    }
+    return new Slice(buffer.array(), 0, length);
+  }
+
+  private Shape shape(TableName name, TableDefinition table) {
+    TableSpec spec = table.spec();
+    List<Column> columns = kept.stream().map(spec.columns()::get).map(Projection::column).toList();
+    HashStream64 hash = Hashing.xxh3_64().hashStream();
+    columns.forEach(column -> hash.putString(column.name()).putString(column.type()));
+    List<Integer> key = kept.containsAll(spec.key()) ? leading(spec.key()) : List.of();
+    List<List<Integer>> indexes =
+        Stream.concat(Stream.of(spec.key()), spec.indexes().stream())
+            .map(this::leading)
+            .filter(index -> !index.isEmpty())
+            .distinct()
+            .toList();
+    return new Shape(name, table.relation(), hash.getAsInt() | 1, columns, key, indexes);
+  }
+
+  /** An index's columns up to the first excluded one, in the shape's numbers. */
+  private List<Integer> leading(List<Integer> index) {
+    return index.stream().takeWhile(kept::contains).map(kept::indexOf).toList();
+  }
+
+  /** Types have PostgreSQL's names, as their text is PostgreSQL's. */
+  private static Column column(ColumnSpec spec) {
+    return switch (spec.type()) {
+      case INTEGER -> column(spec, "bigint", Column.Kind.INTEGER, Column.Order.NUMBER);
+      case BOOLEAN -> column(spec, "boolean", Column.Kind.BOOLEAN, Column.Order.BYTES);
+      case DECIMAL -> column(spec, "numeric", Column.Kind.TEXT, Column.Order.NUMBER);
+      case DATE -> column(spec, "date", Column.Kind.TEXT, Column.Order.CALENDAR);
+      case TIMESTAMP ->
+          column(spec, "timestamp with time zone", Column.Kind.TEXT, Column.Order.CALENDAR);
+      case TEXT -> column(spec, "text", Column.Kind.TEXT, Column.Order.BYTES);
+      case JSON -> column(spec, "json", Column.Kind.TEXT, Column.Order.NONE);
+    };
+  }
+
+  private static Column column(ColumnSpec spec, String type, Column.Kind kind, Column.Order order) {
+    return new Column(spec.name(), type, kind, order, spec.nullable(), List.of());
+  }
+}

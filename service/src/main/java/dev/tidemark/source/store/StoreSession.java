@@ -1,0 +1,172 @@
+package dev.tidemark.source.store;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.Token;
+import dev.tidemark.store.client.StoreClient;
+import dev.tidemark.store.client.StoreSnapshot;
+import dev.tidemark.store.protocol.Reply;
+import dev.tidemark.store.protocol.StoreException;
+import dev.tidemark.store.protocol.Transaction;
+import dev.tidemark.store.protocol.Visibility;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** A connection to the primary, which takes the marks, and perhaps one to a replica, for reads. */
+final class StoreSession implements Session {
+  /** The address in the shared id of a snapshot on the primary. */
+  private static final String PRIMARY = "";
+
+  private final StoreClient client;
+  private final Replicas replicas;
+  private final SourceOptions options;
+
+  StoreSession(StoreClient client, Replicas replicas, SourceOptions options) {
+    this.client = client;
+    this.replicas = replicas;
+    this.options = options;
+  }
+
+  static Token token(Visibility visibility) {
+    return new Token(visibility.end(), visibility.running());
+  }
+
+  @Override
+  public Token token() {
+    return token(Calls.get(() -> client.look(0)).visibility());
+  }
+
+  @Override
+  public String identity() {
+    return client.identity();
+  }
+
+  @Override
+  public void setUp() {
+    Calls.run(() -> client.createCursor(options.pipeline()));
+  }
+
+  @Override
+  public List<Listing> list() {
+    return Calls.get(client::list).stream()
+        .map(table ->
+            new Listing(
+                new TableName(table.schema(), table.name()),
+                table.relation(),
+                table.bytes(),
+                table.rows(),
+                table.writes()))
+        .sorted(Comparator.comparing(Listing::name))
+        .toList();
+  }
+
+  /** The store logs every table, so this only describes. */
+  @Override
+  public List<Description> capture(List<TableName> tables) {
+    Map<TableName, Long> relations = new HashMap<>();
+    list().forEach(table -> relations.put(table.name(), table.relation()));
+    List<Long> wanted = tables.stream().map(name -> relations.getOrDefault(name, 0L)).toList();
+    return Calls.get(() -> client.describe(wanted)).stream()
+        .filter(table -> relations.containsKey(Projection.name(table)))
+        .map(table -> new Projection(table, options).description())
+        .toList();
+  }
+
+  @Override
+  public void release(List<TableName> tables) {}
+
+  @Override
+  public long mark(List<byte[]> marks) {
+    Transaction transaction = new Transaction();
+    marks.forEach(mark -> transaction.message(options.pipeline(), Slice.of(mark)));
+    return Calls.get(() -> client.commit(transaction)).pos();
+  }
+
+  @Override
+  public Snapshot snapshot(Shape shape) {
+    long relation = shape.relation();
+    return begin(
+            shape,
+            () ->
+                replicas
+                    .snapshot(relation, () -> client.look(relation))
+                    .orElseGet(() -> new Replicas.Placed(PRIMARY, client.snapshot(relation, null))))
+        .orElseThrow();
+  }
+
+  @Override
+  public Optional<Snapshot> join(Shape shape, String shared) {
+    int slash = shared.indexOf('/');
+    String address = shared.substring(0, Math.max(0, slash));
+    String id = shared.substring(slash + 1);
+    return begin(
+        shape,
+        () ->
+            new Replicas.Placed(
+                address,
+                address.equals(PRIMARY)
+                    ? client.join(shape.relation(), id)
+                    : replicas.join(address, shape.relation(), id)));
+  }
+
+  /** By size alone: the age limit cannot be put in bytes. */
+  @Override
+  public OptionalLong headroomBytes() {
+    Reply.Status status = Calls.get(client::status);
+    long confirmed = status.cursors().getOrDefault(options.pipeline(), status.logEnd());
+    return OptionalLong.of(
+        confirmed < status.logFloor() ? 0 : status.retainBytes() - (status.logEnd() - confirmed));
+  }
+
+  /** No read of the store is ever waited for, so there is none to end. */
+  @Override
+  public int yieldToWriters() {
+    return Calls.get(client::status).writers();
+  }
+
+  @Override
+  public void disconnect(String owner) {
+    Calls.run(() -> client.disconnect(StoreSource.ownerName(options, owner)));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    replicas.close();
+  }
+
+  private Optional<Snapshot> begin(Shape shape, Supplier<Replicas.Placed> open) {
+    Replicas.Placed placed;
+    try {
+      placed = open.get();
+    } catch (StoreException e) {
+      return switch (e.reason()) {
+        case EXPIRED -> Optional.empty();
+        case NO_SUCH_TABLE -> throw new ShapeChangedException(shape.name());
+        default -> throw new SourceException(String.valueOf(e.getMessage()), e);
+      };
+    }
+    StoreSnapshot snapshot = placed.snapshot();
+    Projection projection = new Projection(snapshot.table(), options);
+    if (!(projection.description() instanceof Description.Usable(Shape now))
+        || !now.name().equals(shape.name())
+        || now.layout() != shape.layout()) {
+      Calls.run(snapshot::close);
+      throw new ShapeChangedException(shape.name());
+    }
+    return Optional.of(
+        new StoreRead(snapshot, projection, placed.address() + "/" + snapshot.shared()));
+  }
+}

@@ -1,0 +1,45 @@
+package dev.tidemark.store.commit;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** What all transactions have claimed: copies of rows, names, and shares of tables. */
+public final class Locks {
+  private final Map<Object, Long> claimed = new ConcurrentHashMap<>(1 << 16);
+  private final Map<Long, Claims> owners = new ConcurrentHashMap<>();
+
+  /**
+   * Waits until no truncate or change of definition is under way on the table. Otherwise a read
+   * could begin after one is logged and yet not see it.
+   */
+  public void awaitUnowned(long relation) throws InterruptedException {
+    while (owners.containsKey(relation)) {
+      pause();
+    }
+  }
+
+  /** Returns the total that is now claimed. */
+  long add(Object key, long count) {
+    Long total = claimed.merge(key, count, (old, more) -> old + more == 0 ? null : old + more);
+    return total == null ? 0 : total;
+  }
+
+  long total(Object key) {
+    return claimed.getOrDefault(key, 0L);
+  }
+
+  Map<Long, Claims> owners() {
+    return owners;
+  }
+
+  /** Waits for the next commits to become visible, or for a time that differs between rivals. */
+  @SuppressWarnings("WaitNotInLoop")
+  synchronized void pause() throws InterruptedException {
+    wait(ThreadLocalRandom.current().nextLong(1, 8));
+  }
+
+  synchronized void wake() {
+    notifyAll();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.tidemark.store.server;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tidemark.store.log.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A running store. */
+public final class StoreServer implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 4_096;
+
+  private final FileChannel folderLock;
+  private final ServerSocket listener;
+  private final Conversation.Context context;
+  private final Worker acceptor;
+  private final CompletableFuture<Throwable> failure;
+
+  private StoreServer(
+      FileChannel folderLock,
+      ServerSocket listener,
+      Role role,
+      String secret,
+      CompletableFuture<Throwable> failure) {
+    this.folderLock = folderLock;
+    this.listener = listener;
+    this.failure = failure;
+    context =
+        new Conversation.Context(
+            role, secret, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+    acceptor = new Worker("store-listener", failure::complete, this::accept);
+  }
+
+  /** Recovers the data folder, or makes it, and only then listens. */
+  public static StoreServer start(StoreOptions options) {
+    Deque<AutoCloseable> opened = new ArrayDeque<>();
+    try {
+      DurableFiles.createDirectory(options.directory());
+      FileChannel lock = FileChannel.open(options.directory().resolve("lock"), CREATE, WRITE);
+      opened.push(lock);
+      if (!tryLock(lock)) {
+        throw new IOException("another store is using " + options.directory());
+      }
+      CompletableFuture<Throwable> failure = new CompletableFuture<>();
+      Role role =
+          options.primary() == null
+              ? new Primary(options, failure::complete)
+              : new Replica(options.directory(), options.primary(), failure::complete);
+      opened.push(role);
+      ServerSocket listener = new ServerSocket();
+      opened.push(listener);
+      listener.setReuseAddress(true);
+      listener.bind(options.listen(), MAX_CONNECTIONS);
+      return new StoreServer(lock, listener, role, options.secret(), failure);
+    } catch (IOException e) {
+      closeAll(opened, e);
+      throw new UncheckedIOException(
+          "the store cannot start on port %d: %s".formatted(options.listen().getPort(), e), e);
+    } catch (RuntimeException e) {
+      closeAll(opened, e);
+      throw e;
+    }
+  }
+
+  public int port() {
+    return listener.getLocalPort();
+  }
+
+  /** As {@code host:port}. */
+  public String address() {
+    InetAddress host = listener.getInetAddress();
+    String text = host.getHostAddress();
+    return (host instanceof Inet6Address ? "[" + text + "]" : text) + ":" + port();
+  }
+
+  /** Without the secret. */
+  public String url() {
+    return "store://" + address();
+  }
+
+  /** Waits until the store cannot go on, as when its disk is full. The process should then exit. */
+  public Throwable awaitFailure() {
+    return failure.join();
+  }
+
+  /** After a failure, commits may never finish, so nothing is waited for or freed. */
+  @Override
+  public void close() {
+    if (listener.isClosed()) {
+      return;
+    }
+    try (folderLock) {
+      acceptor.stop();
+      listener.close();
+      acceptor.close();
+      context.conversations().forEach(Conversation::disconnect);
+      if (!failure.isDone()) {
+        context.conversations().forEach(Conversation::awaitEnd);
+        context.role().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void accept() throws IOException {
+    Socket socket = listener.accept();
+    if (context.conversations().size() < MAX_CONNECTIONS) {
+      new Conversation(socket, context).start();
+    } else {
+      socket.close();
+    }
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+
+  private static void closeAll(Deque<AutoCloseable> opened, Exception cause) {
+    for (AutoCloseable each : opened) {
+      try {
+        each.close();
+      } catch (Exception e) {
+        cause.addSuppressed(e);
+      }
+    }
+  }
+}
