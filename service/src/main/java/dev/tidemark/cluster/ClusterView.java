@@ -1,5 +1,8 @@
 package dev.tidemark.cluster;
 
+import dev.tidemark.cluster.Message.Beat;
+import dev.tidemark.cluster.Message.Decree;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,7 +26,29 @@ public record ClusterView(
    *
    * @param roles of {@code coordinator}, {@code relay}, {@code merger} and {@code reader}
    * @param error why one of its roles is failing, if one is
+   * @param http the URL of its status page, if it serves one
    */
   public record Member(
-      String id, String host, long pid, List<String> roles, @Nullable String error) {}
+      String id,
+      String host,
+      long pid,
+      List<String> roles,
+      @Nullable String error,
+      @Nullable String http) {}
+
+  public static ClusterView of(List<Beat> beats, Optional<Decree> decree) {
+    Optional<Assignment> assignment = decree.map(Decree::assignment);
+    List<Member> nodes = new ArrayList<>();
+    for (Beat beat : beats) {
+      Identity who = beat.who();
+      List<String> roles = assignment.map(roster -> Roles.of(who.id(), roster)).orElse(List.of());
+      nodes.add(
+          new Member(who.id(), who.host(), who.pid(), roles, beat.vitals().error(), who.http()));
+    }
+    return new ClusterView(
+        List.copyOf(nodes),
+        assignment,
+        decree.map(Decree::headroomBytes).map(OptionalLong::of).orElse(OptionalLong.empty()),
+        decree.map(Decree::error));
+  }
 }

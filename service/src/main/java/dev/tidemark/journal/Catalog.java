@@ -22,7 +22,12 @@ public interface Catalog {
   List<Route> add(List<Route> routes);
 
   /** The source at this address, with this identity, is in its {@code epoch}th history. */
-  record Binding(String address, String identity, int epoch) {}
+  record Binding(String address, String identity, int epoch) {
+    /** Whether this is the same database, perhaps moved, or its replacement in the same place. */
+    public boolean admits(String foundAddress, String foundIdentity) {
+      return identity.equals(foundIdentity) || address.equals(foundAddress);
+    }
+  }
 
   /**
    * A relation has had, or is about to have, the name of this placement's table. It is added before

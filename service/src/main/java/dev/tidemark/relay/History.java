@@ -48,7 +48,7 @@ final class History {
   Catalog.Binding open(String address, LogTail tail) {
     Catalog.Binding binding = bound.orElse(null);
     boolean same = binding != null && binding.identity().equals(tail.identity());
-    if (binding != null && !same && !binding.address().equals(address)) {
+    if (binding != null && !binding.admits(address, tail.identity())) {
       throw new WrongSourceException(binding.address(), address);
     }
     if (binding != null && same && expectedStamps.higherKey(tail.end()) == null) {

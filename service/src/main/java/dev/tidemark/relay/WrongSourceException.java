@@ -4,7 +4,7 @@ package dev.tidemark.relay;
 public final class WrongSourceException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  WrongSourceException(String bound, String found) {
+  public WrongSourceException(String bound, String found) {
     super(
         "this name already captures the database at %s, and %s is another one; choose another name, or run tidemark destroy first"
             .formatted(bound, found));

@@ -1,0 +1,187 @@
+package dev.tidemark.cluster;
+
+import dev.tidemark.cluster.Vitals.Reach;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the relay and every shard on some node. A role stays where it is unless its node can no
+ * longer hold it, a newcomer takes its share, or a lasting difference in load is worth the pause
+ * that a move costs.
+ *
+ * <p>Loads are in thousandths of a core. Each role has a weight on top of what is measured, so idle
+ * shards spread evenly and the relay's node gets fewer of them.
+ */
+final class Balancer {
+  private static final int SHARD_WEIGHT = 100;
+  private static final int RELAY_WEIGHT = 200;
+  private static final int COORDINATOR_WEIGHT = 40;
+  private static final int NEWCOMER_MARGIN = SHARD_WEIGHT / 2;
+  private static final int LOAD_MARGIN = 400;
+  private static final long LOAD_MOVE_INTERVAL_MILLIS = 30_000;
+  private static final String NOBODY = "";
+
+  private final String coordinator;
+  private final List<String> mergers;
+  private final int[] shardLoads;
+  private final Set<String> served = new HashSet<>();
+  private final Map<String, Integer> loads = new HashMap<>();
+  private String relay = NOBODY;
+  private int relayLoad;
+  private long nextLoadMoveMillis;
+
+  Balancer(String coordinator, int shards, @Nullable Assignment inherited, long nowMillis) {
+    this.coordinator = coordinator;
+    mergers = new ArrayList<>(Collections.nCopies(shards, NOBODY));
+    shardLoads = new int[shards];
+    nextLoadMoveMillis = nowMillis + LOAD_MOVE_INTERVAL_MILLIS;
+    if (inherited != null && inherited.mergers().size() == shards) {
+      Collections.copy(mergers, inherited.mergers());
+      relay = inherited.relay();
+      served.addAll(mergers);
+    }
+  }
+
+  String relay() {
+    return relay;
+  }
+
+  List<String> mergers() {
+    return List.copyOf(mergers);
+  }
+
+  int load(String node) {
+    return loads.getOrDefault(node, 0);
+  }
+
+  /**
+   * @param nodes in order of preference
+   * @param sourceIsUp whether a node that cannot reach the source is itself to blame
+   */
+  void balance(List<Presence> nodes, boolean sourceIsUp, long nowMillis) {
+    measure(nodes);
+    List<Presence> takers = preferring(nodes, Presence::available, Presence::staying);
+    if (takers.isEmpty()) {
+      return;
+    }
+    takers = preferring(takers, node -> !node.stuck(), node -> true);
+    Map<String, Presence> keepers = new HashMap<>();
+    boolean allStuck = takers.getFirst().stuck();
+    for (Presence node : nodes) {
+      if (node.staying() && (allStuck || !node.stuck())) {
+        keepers.put(node.id(), node);
+      }
+    }
+    placeRelay(keepers.get(relay), takers, sourceIsUp);
+    placeOrphans(keepers.keySet(), takers);
+
+    served.retainAll(keepers.keySet());
+    List<Presence> newcomers = takers.stream().filter(node -> served.add(node.id())).toList();
+    boolean moved = !newcomers.isEmpty();
+    while (moved) {
+      moved = moveOne(lightest(newcomers), NEWCOMER_MARGIN);
+    }
+    if (nowMillis >= nextLoadMoveMillis) {
+      nextLoadMoveMillis = nowMillis + LOAD_MOVE_INTERVAL_MILLIS;
+      moveOne(lightest(takers), LOAD_MARGIN);
+    }
+  }
+
+  private void measure(List<Presence> nodes) {
+    for (Presence node : nodes) {
+      if (node.beat() != null) {
+        Vitals vitals = node.beat().vitals();
+        relayLoad = node.id().equals(relay) ? vitals.relayLoad() : relayLoad;
+        vitals
+            .shardLoads()
+            .forEach((shard, load) -> {
+              if (shard < mergers.size() && mergers.get(shard).equals(node.id())) {
+                shardLoads[shard] = load;
+              }
+            });
+      }
+    }
+    addUp();
+  }
+
+  private void addUp() {
+    loads.clear();
+    loads.put(coordinator, COORDINATOR_WEIGHT);
+    loads.merge(relay, RELAY_WEIGHT + relayLoad, Integer::sum);
+    for (int shard = 0; shard < mergers.size(); shard++) {
+      loads.merge(mergers.get(shard), weight(shard), Integer::sum);
+    }
+  }
+
+  private int weight(int shard) {
+    return SHARD_WEIGHT + shardLoads[shard];
+  }
+
+  private void placeRelay(@Nullable Presence holder, List<Presence> takers, boolean sourceIsUp) {
+    List<Presence> fit = preferring(takers, node -> node.reach() != Reach.LOST, node -> true);
+    boolean cutOff =
+        holder != null
+            && holder.reach() == Reach.LOST
+            && sourceIsUp
+            && fit.getFirst().reach() != Reach.LOST;
+    if (holder == null || cutOff) {
+      relay = lightest(fit);
+      addUp();
+    }
+  }
+
+  private void placeOrphans(Set<String> keepers, List<Presence> takers) {
+    List<Integer> orphans = new ArrayList<>();
+    for (int shard = 0; shard < mergers.size(); shard++) {
+      if (!keepers.contains(mergers.get(shard))) {
+        orphans.add(shard);
+      }
+    }
+    orphans.sort(Comparator.comparingInt(shard -> -weight(shard)));
+    orphans.forEach(shard -> move(shard, lightest(takers)));
+  }
+
+  /** Relieves the heaviest node that would still have been heavier than the taker becomes. */
+  private boolean moveOne(String taker, int margin) {
+    int best = -1;
+    int bestFrom = 0;
+    int bestPeak = 0;
+    for (int shard = 0; shard < mergers.size(); shard++) {
+      int from = load(mergers.get(shard));
+      int to = load(taker) + weight(shard);
+      int peak = Math.max(from - weight(shard), to);
+      if (from - to >= margin && (from > bestFrom || (from == bestFrom && peak < bestPeak))) {
+        best = shard;
+        bestFrom = from;
+        bestPeak = peak;
+      }
+    }
+    if (best >= 0) {
+      move(best, taker);
+    }
+    return best >= 0;
+  }
+
+  private void move(int shard, String taker) {
+    mergers.set(shard, taker);
+    addUp();
+  }
+
+  private String lightest(List<Presence> nodes) {
+    return Collections.min(nodes, Comparator.comparingInt(node -> load(node.id()))).id();
+  }
+
+  private static List<Presence> preferring(
+      List<Presence> nodes, Predicate<Presence> best, Predicate<Presence> otherwise) {
+    List<Presence> chosen = nodes.stream().filter(best).toList();
+    return chosen.isEmpty() ? nodes.stream().filter(otherwise).toList() : chosen;
+  }
+}

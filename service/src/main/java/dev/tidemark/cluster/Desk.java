@@ -1,0 +1,107 @@
+package dev.tidemark.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the two halves of a coordinator meet: the one that assigns roles and must never wait, and
+ * the one that talks to the source. There is one desk for each term. Safe to share between threads.
+ */
+public final class Desk {
+  /**
+   * A node that is cut off from Kafka may reconnect until it notices, so the connections of a dead
+   * node are ended twice, this far apart.
+   */
+  private static final long SECOND_ROUND_MILLIS = Membership.LEASE_MILLIS + 500;
+
+  private final Map<String, Dismissal> dismissals = new ConcurrentSkipListMap<>();
+  private volatile @Nullable String error;
+  private volatile boolean prepared;
+  private volatile int readerSlots;
+  private volatile int readerSessions;
+  private volatile @Nullable Long headroomBytes;
+
+  private record Dismissal(long dueMillis, boolean last) {}
+
+  public Desk(int readerSlots, boolean prepared) {
+    this.readerSlots = readerSlots;
+    this.prepared = prepared;
+  }
+
+  public void dismiss(String node, long nowMillis) {
+    dismissals.put(node, new Dismissal(nowMillis, false));
+  }
+
+  void pardon(String node) {
+    dismissals.remove(node);
+  }
+
+  List<String> dismissed() {
+    return List.copyOf(dismissals.keySet());
+  }
+
+  /** Ends the connections of each dead node whose turn it is. */
+  public void carryOutDismissals(Consumer<String> disconnect, long nowMillis) {
+    dismissals.forEach((node, dismissal) -> {
+      if (nowMillis >= dismissal.dueMillis()) {
+        disconnect.accept(node);
+        if (dismissal.last()) {
+          dismissals.remove(node, dismissal);
+        } else {
+          dismissals.replace(node, dismissal, new Dismissal(nowMillis + SECOND_ROUND_MILLIS, true));
+        }
+      }
+    });
+  }
+
+  /** Whether the connections of every dead node have been ended at least once. */
+  public boolean cleared() {
+    return dismissals.values().stream().allMatch(Dismissal::last);
+  }
+
+  public void setError(@Nullable String error) {
+    this.error = error;
+  }
+
+  public @Nullable String error() {
+    return error;
+  }
+
+  /** Whether the source has been set up. */
+  public boolean prepared() {
+    return prepared;
+  }
+
+  public void setPrepared(boolean prepared) {
+    this.prepared = prepared;
+  }
+
+  /** How many reads the source can bear just now. */
+  public int readerSlots() {
+    return readerSlots;
+  }
+
+  public void setReaderSlots(int readerSlots) {
+    this.readerSlots = readerSlots;
+  }
+
+  /** How many connections all readers hold. */
+  public int readerSessions() {
+    return readerSessions;
+  }
+
+  public void setReaderSessions(int readerSessions) {
+    this.readerSessions = readerSessions;
+  }
+
+  public @Nullable Long headroomBytes() {
+    return headroomBytes;
+  }
+
+  public void setHeadroomBytes(@Nullable Long headroomBytes) {
+    this.headroomBytes = headroomBytes;
+  }
+}

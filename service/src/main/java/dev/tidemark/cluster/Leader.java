@@ -1,0 +1,192 @@
+package dev.tidemark.cluster;
+
+import dev.tidemark.cluster.Message.Claim;
+import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Vitals.Reach;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term of a coordinator: it turns the census into decrees. */
+final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final long DECREE_MILLIS = 200;
+  private static final int DEPUTIES = 4;
+
+  /** Long enough for the others to notice too, if the source itself is down. */
+  private static final long CUT_OFF_MILLIS = 1500;
+
+  private final String self;
+  private final long term;
+  private final Limits limits;
+  private final Census census;
+  private final Consumer<Message> voice;
+  private final Balancer balancer;
+  private final Slots slots;
+  private final ProbePermit permit = new ProbePermit();
+  private final Desk desk;
+  private final Set<String> sourceUsers = new HashSet<>();
+  private final long allHeardMillis;
+  private long number;
+  private long nextDecreeMillis;
+  private long notLostMillis;
+  private boolean resigned;
+
+  Leader(
+      String self,
+      long term,
+      Limits limits,
+      Census census,
+      @Nullable Decree inherited,
+      Consumer<Message> voice,
+      long nowMillis) {
+    this.self = self;
+    this.term = term;
+    this.limits = limits;
+    this.census = census;
+    this.voice = voice;
+    Assignment old = inherited == null ? null : inherited.assignment();
+    balancer = new Balancer(self, limits.shards(), old, nowMillis);
+    slots = new Slots(limits.readerSlots(), old == null ? Map.of() : old.readers());
+    desk = new Desk(limits.readerSlots(), inherited != null && inherited.prepared());
+    // A node that the predecessor had cut may still hold connections, and will soon say so.
+    allHeardMillis = nowMillis + (inherited == null ? 0 : 2 * Membership.BUSY_BEAT_MILLIS);
+    nextDecreeMillis = nowMillis;
+    notLostMillis = nowMillis;
+    census.presume(self, 0);
+    if (inherited != null) {
+      inherit(inherited, nowMillis);
+    }
+  }
+
+  private void inherit(Decree decree, long nowMillis) {
+    Assignment old = decree.assignment();
+    number = decree.number();
+    if (decree.heir() == null) {
+      census.presume(old.coordinator(), Election.SILENCE_MILLIS);
+      sourceUsers.add(old.coordinator());
+    }
+    Roles.holders(old).forEach(node -> census.presume(node, 0));
+    census.setBusy(Roles.holders(old));
+    sourceUsers.add(old.relay());
+    decree.dismissed().forEach(node -> desk.dismiss(node, nowMillis));
+    desk.setHeadroomBytes(decree.headroomBytes());
+  }
+
+  long term() {
+    return term;
+  }
+
+  Desk desk() {
+    return desk;
+  }
+
+  /** Whether it has named a successor, and only waits to hear that. */
+  boolean resigned() {
+    return resigned;
+  }
+
+  /** Has the next step decree at once. */
+  void hurry() {
+    nextDecreeMillis = Long.MIN_VALUE;
+  }
+
+  void step(boolean leaving, Reach reach, long nowMillis) {
+    if (resigned) {
+      return;
+    }
+    for (String node : census.expire()) {
+      LOG.info("node {} has fallen silent", node);
+      if (sourceUsers.remove(node) || slots.mayHold(node)) {
+        desk.dismiss(node, nowMillis);
+      }
+      if (node.equals(balancer.relay()) || balancer.mergers().contains(node)) {
+        hurry();
+      }
+    }
+    if (reach != Reach.LOST) {
+      notLostMillis = nowMillis;
+    }
+    if (nowMillis >= nextDecreeMillis) {
+      nextDecreeMillis = nowMillis + DECREE_MILLIS;
+      decree(leaving, reach, nowMillis);
+    }
+  }
+
+  private void decree(boolean leaving, Reach reach, long nowMillis) {
+    List<Presence> nodes = census.nodes();
+    number++;
+    Assignment assignment = assign(nodes, reach, nowMillis);
+    List<Presence> successors = successors(nodes);
+    boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
+    String heir =
+        successors.stream()
+            .filter(node -> leaving || (cutOff && node.reach() == Reach.REACHED))
+            .map(Presence::id)
+            .findFirst()
+            .orElse(null);
+    voice.accept(
+        new Decree(
+            term,
+            number,
+            assignment,
+            successors.stream().limit(DEPUTIES).map(Presence::id).toList(),
+            heir,
+            nodes.size(),
+            desk.dismissed(),
+            permit.holder(nodes, reach == Reach.LOST, nowMillis),
+            desk.prepared(),
+            desk.headroomBytes(),
+            desk.error()));
+    if (heir != null) {
+      resigned = true;
+      voice.accept(new Claim(term + 1, heir, number));
+    }
+  }
+
+  private Assignment assign(List<Presence> nodes, Reach reach, long nowMillis) {
+    int sessions = 0;
+    Set<String> known = new HashSet<>();
+    for (Presence node : nodes) {
+      known.add(node.id());
+      if (node.beat() != null) {
+        sessions += node.beat().vitals().readerSessions();
+        desk.pardon(node.id());
+      }
+    }
+    desk.setReaderSessions(sessions);
+    boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
+    balancer.balance(nodes, sourceIsUp, nowMillis);
+    slots.plan(nodes, desk.readerSlots(), sourceIsUp, balancer::load);
+    slots.grant(nodes, number, desk.dismissed().isEmpty() && nowMillis >= allHeardMillis);
+    sourceUsers.retainAll(known);
+    sourceUsers.add(balancer.relay());
+
+    long cap = limits.readBytesPerSecond();
+    Map<String, Integer> readers = slots.granted();
+    int reads = Math.max(sessions, readers.values().stream().mapToInt(Integer::intValue).sum());
+    long capEach = cap == 0 ? 0 : Math.max(1, cap / Math.max(1, reads));
+    Assignment assignment =
+        new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach);
+    census.setBusy(Roles.holders(assignment));
+    return assignment;
+  }
+
+  /** The relay comes last, so that one death rarely takes both roles. */
+  private List<Presence> successors(List<Presence> nodes) {
+    return nodes.stream()
+        .filter(node -> node.available() && !node.id().equals(self))
+        .sorted(
+            Comparator.<Presence, Boolean>comparing(node -> node.reach() == Reach.LOST)
+                .thenComparing(node -> node.id().equals(balancer.relay()))
+                .thenComparing(node -> balancer.load(node.id()) > 0)
+                .thenComparing(Presence::id))
+        .toList();
+  }
+}

@@ -1,0 +1,195 @@
+package dev.tidemark.cluster;
+
+import dev.tidemark.cluster.Message.Beat;
+import dev.tidemark.cluster.Message.Claim;
+import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Message.Phase;
+import dev.tidemark.cluster.Message.Ping;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in the cluster, for one thread. Give it each message that arrives, make the node
+ * obey its {@link #decree}, and then call {@link #step}, no later than {@link #waitMillis} from
+ * now.
+ */
+public final class Membership {
+  /** For this long after hearing a decree, a node may start roles and connect to the source. */
+  public static final long LEASE_MILLIS = 1000;
+
+  static final long BUSY_BEAT_MILLIS = 200;
+  static final long IDLE_BEAT_MILLIS = 1000;
+
+  /** Longer than Kafka takes to replace a broker. */
+  private static final long DEAF_LEADER_MILLIS = 20_000;
+
+  /** After a pause, what the client had already fetched is old news. */
+  private static final long BACKLOG_MILLIS = 300;
+
+  private final Identity self;
+  private final Limits limits;
+  private final Consumer<Message> voice;
+  private final Election election;
+  private @Nullable Census census;
+  private @Nullable Leader leader;
+  private Phase phase = Phase.RUNNING;
+  private @Nullable Vitals lastVitals;
+  private boolean busy;
+  private boolean beatNow = true;
+  private long lastBeatMillis;
+  private long lastCallMillis;
+  private long wokeMillis;
+  private long leaseEndsMillis;
+
+  /** {@code voice} writes a message to its log, and may lose it but must not block. */
+  public Membership(
+      Identity self,
+      Limits limits,
+      Consumer<Message> voice,
+      RandomGenerator random,
+      long nowMillis) {
+    this.self = self;
+    this.limits = limits;
+    this.voice = voice;
+    election = new Election(self.id(), voice, random, nowMillis);
+    lastCallMillis = nowMillis;
+    wokeMillis = nowMillis - BACKLOG_MILLIS;
+    leaseEndsMillis = nowMillis;
+  }
+
+  public void hear(Message message, long nowMillis) {
+    noticePause(nowMillis);
+    switch (message) {
+      case Decree decree -> {
+        long before = election.decreeNumber();
+        if (election.hear(decree, nowMillis)) {
+          obey(decree, before, nowMillis);
+        }
+      }
+      case Claim claim -> election.hear(claim, nowMillis);
+      case Ping ping -> election.hear(ping, nowMillis);
+      case Beat beat -> {
+        if (census != null
+            && census.hear(beat, election.decreeNumber(), nowMillis)
+            && leader != null) {
+          leader.hurry();
+        }
+      }
+    }
+  }
+
+  private void obey(Decree decree, long previousNumber, long nowMillis) {
+    boolean wasBusy = busy;
+    busy = !Roles.of(self.id(), decree.assignment()).isEmpty();
+    beatNow |= busy != wasBusy || previousNumber == 0;
+    if (nowMillis - wokeMillis >= BACKLOG_MILLIS) {
+      leaseEndsMillis = nowMillis + LEASE_MILLIS;
+    }
+  }
+
+  private void noticePause(long nowMillis) {
+    if (nowMillis - lastCallMillis > LEASE_MILLIS) {
+      wokeMillis = nowMillis;
+    }
+    lastCallMillis = nowMillis;
+  }
+
+  public void step(Vitals vitals, long nowMillis) {
+    noticePause(nowMillis);
+    if (!election.leading() && phase == Phase.RUNNING) {
+      election.step(nowMillis);
+    }
+    if (leader != null && (!election.leading() || leader.term() != election.term())) {
+      leader = null;
+    }
+    if (!election.leading() && !election.suspecting()) {
+      census = null;
+    } else if (census == null) {
+      census = new Census(self.id(), nowMillis);
+      beatNow = true;
+    }
+    beat(vitals, nowMillis);
+    if (census != null && election.leading()) {
+      lead(census, vitals, nowMillis);
+    }
+  }
+
+  private void beat(Vitals vitals, long nowMillis) {
+    boolean news = lastVitals != null && lastVitals.probes() != vitals.probes();
+    if (beatNow || news || nowMillis - lastBeatMillis >= beatMillis(vitals)) {
+      beatNow = false;
+      lastBeatMillis = nowMillis;
+      lastVitals = vitals;
+      long heard = election.decreeNumber();
+      voice.accept(new Beat(self, nowMillis, heard, phase, vitals));
+    }
+  }
+
+  private long beatMillis(Vitals vitals) {
+    if (census != null) {
+      return Echo.INTERVAL_MILLIS;
+    }
+    boolean watched = busy || vitals.readerSessions() > 0 || phase != Phase.RUNNING;
+    return watched ? BUSY_BEAT_MILLIS : IDLE_BEAT_MILLIS;
+  }
+
+  private void lead(Census known, Vitals vitals, long nowMillis) {
+    if (leader == null) {
+      leader =
+          new Leader(
+              self.id(), election.term(), limits, known, election.decree(), voice, nowMillis);
+    }
+    boolean deaf = nowMillis - known.lastEchoMillis() > DEAF_LEADER_MILLIS;
+    if (!deaf) {
+      leader.step(phase != Phase.RUNNING, vitals.reach(), nowMillis);
+    }
+    if (deaf || leader.resigned()) {
+      election.standDown(nowMillis);
+      leader = null;
+      census = null;
+    }
+  }
+
+  /** Asks the coordinator to take this node's roles away. */
+  public void leave() {
+    phase = Phase.LEAVING;
+    beatNow = true;
+  }
+
+  /** Says that this node has closed its connections. Nothing may be called afterwards. */
+  public void depart(Vitals vitals, long nowMillis) {
+    phase = Phase.GONE;
+    beatNow = true;
+    beat(vitals, nowMillis);
+  }
+
+  /** How long the caller may wait for messages before the next step. */
+  public long waitMillis(long nowMillis) {
+    if (census != null || lastVitals == null) {
+      return Echo.INTERVAL_MILLIS / 5;
+    }
+    long dueMillis = Math.min(lastBeatMillis + beatMillis(lastVitals), election.suspectAtMillis());
+    return Math.clamp(dueMillis - nowMillis, 10, Election.SILENCE_MILLIS);
+  }
+
+  /** Whether this node needs to hear the beats. It needs none from before it said so. */
+  public boolean wantsBeats() {
+    return census != null;
+  }
+
+  public Optional<Decree> decree() {
+    return Optional.ofNullable(election.decree());
+  }
+
+  /** Until when the decree can be taken to be current. */
+  public long leaseEndsMillis() {
+    return leaseEndsMillis;
+  }
+
+  /** Present while this node leads, and another object in each term. */
+  public Optional<Desk> desk() {
+    return Optional.ofNullable(leader).map(Leader::desk);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.cluster;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What nodes tell each other about the cluster. Beats go into one ordered log, and the rest into
+ * another. A {@code sentMillis} is the sender's own monotonic time, and means nothing to others.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "message")
+public sealed interface Message {
+  int VERSION = 1;
+
+  /**
+   * A node is alive.
+   *
+   * @param heard the number of the latest decree that the node has obeyed
+   */
+  record Beat(Identity who, long sentMillis, long heard, Phase phase, Vitals vitals)
+      implements Message {
+    public String node() {
+      return who.id();
+    }
+  }
+
+  /**
+   * The coordinator is alive, and this is its word. A decree is complete in itself.
+   *
+   * @param number rises with every decree, also from one term to the next
+   * @param deputies the order in which nodes try to succeed this coordinator
+   * @param heir the successor that this coordinator, with its last decree, hands over to
+   * @param nodes how many nodes are alive
+   * @param dismissed dead nodes that may still have connections to the source
+   * @param prober the one node that may open a connection just to see whether it can
+   * @param prepared whether the source has been set up
+   */
+  record Decree(
+      long term,
+      long number,
+      Assignment assignment,
+      List<String> deputies,
+      @Nullable String heir,
+      int nodes,
+      List<String> dismissed,
+      @Nullable String prober,
+      boolean prepared,
+      @Nullable Long headroomBytes,
+      @Nullable String error)
+      implements Message {}
+
+  /** A node misses the coordinator, and tests whether the log that carries decrees works. */
+  record Ping(String node, long sentMillis) implements Message {}
+
+  /**
+   * The first claim of a term wins it.
+   *
+   * @param basis the number of the last decree that the writer knew. A later one voids the claim.
+   */
+  record Claim(long term, String node, long basis) implements Message {}
+
+  /** Where a node is in its life. */
+  enum Phase {
+    RUNNING,
+    /** It wants its roles taken away. */
+    LEAVING,
+    /** It has closed its connections, and will say no more. */
+    GONE
+  }
+
+  default byte[] encode() {
+    return Envelope.sealJson(VERSION, this);
+  }
+
+  static Message decode(Slice bytes) {
+    return Envelope.openJson("a control message", VERSION, bytes, Message.class);
+  }
+}

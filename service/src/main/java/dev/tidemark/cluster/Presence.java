@@ -1,0 +1,32 @@
+package dev.tidemark.cluster;
+
+import dev.tidemark.cluster.Message.Beat;
+import dev.tidemark.cluster.Message.Phase;
+import dev.tidemark.cluster.Vitals.Reach;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the coordinator knows about a node that it does not take for dead.
+ *
+ * @param beat null if the node is known only from a predecessor's assignment
+ * @param overdue whether it has missed a beat
+ */
+record Presence(String id, @Nullable Beat beat, long silentMillis, boolean overdue) {
+  /** Whether it may keep what it has. */
+  boolean staying() {
+    return beat == null || beat.phase() == Phase.RUNNING;
+  }
+
+  /** Whether it may be given more. */
+  boolean available() {
+    return beat != null && staying() && !overdue;
+  }
+
+  boolean stuck() {
+    return beat != null && beat.vitals().stuck();
+  }
+
+  Reach reach() {
+    return beat == null ? Reach.UNKNOWN : beat.vitals().reach();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.tidemark.cluster;
+
+import dev.tidemark.cluster.Message.Beat;
+import dev.tidemark.cluster.Vitals.Reach;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+
+/**
+ * Shares out the readers' connections. A slot moves in two steps: it is taken away at once, and
+ * given out again only when its holder has reported, after hearing of that, that the connection is
+ * closed. So the cluster stays within its limit while slots move.
+ */
+final class Slots {
+  private final int limit;
+  private final Map<String, Integer> wanted = new TreeMap<>();
+  private final Map<String, Integer> granted = new TreeMap<>();
+
+  /** Nodes that may not have heard yet that they were cut, and what they had before. */
+  private final Map<String, Cut> cuts = new HashMap<>();
+
+  private record Cut(int from, long decree) {}
+
+  Slots(int limit, Map<String, Integer> inherited) {
+    this.limit = limit;
+    wanted.putAll(inherited);
+    granted.putAll(inherited);
+  }
+
+  Map<String, Integer> granted() {
+    return Collections.unmodifiableMap(new TreeMap<>(granted));
+  }
+
+  /** Whether a node may have a reader's connection, by what it was told. */
+  boolean mayHold(String node) {
+    return granted.containsKey(node) || cuts.containsKey(node);
+  }
+
+  /** Spreads this many slots evenly, moving as few as it can, and favouring light nodes. */
+  void plan(List<Presence> nodes, int slots, boolean sourceIsUp, ToIntFunction<String> load) {
+    List<Presence> fit =
+        nodes.stream()
+            .filter(node -> node.staying() && !node.stuck())
+            .filter(node -> !sourceIsUp || node.reach() != Reach.LOST)
+            .toList();
+    wanted.keySet().retainAll(fit.stream().map(Presence::id).toList());
+    int total = sum(wanted);
+    for (; total > slots; total--) {
+      change(fullest(load), -1);
+    }
+    Comparator<Presence> emptiest =
+        Comparator.<Presence>comparingInt(node -> wanted(node.id()))
+            .thenComparingInt(node -> load.applyAsInt(node.id()));
+    while (true) {
+      Presence taker = fit.stream().filter(this::hasRoom).min(emptiest).orElse(null);
+      if (taker == null) {
+        return;
+      }
+      if (total < slots) {
+        total++;
+      } else if (total > 0 && wanted(fullest(load)) > wanted(taker.id()) + 1) {
+        change(fullest(load), -1);
+      } else {
+        return;
+      }
+      change(taker.id(), 1);
+    }
+  }
+
+  /**
+   * Brings the grants as near to the plan as is safe.
+   *
+   * @param decree the number of the decree that will carry the result
+   * @param mayGive false while a dead node's connections may be open
+   */
+  void grant(List<Presence> nodes, long decree, boolean mayGive) {
+    for (String node : List.copyOf(granted.keySet())) {
+      int had = granted.getOrDefault(node, 0);
+      if (wanted(node) < had) {
+        cuts.merge(
+            node, new Cut(had, decree), (old, cut) -> new Cut(Math.max(old.from(), had), decree));
+        granted.compute(node, (key, old) -> wanted.get(node));
+      }
+    }
+    Map<String, Integer> held = new HashMap<>();
+    for (Presence node : nodes) {
+      held.put(node.id(), mostHeld(node));
+    }
+    cuts.keySet().retainAll(held.keySet());
+    int free = mayGive ? limit - sum(held) : 0;
+    for (String node : wanted.keySet()) {
+      int holds = held.getOrDefault(node, 0);
+      int slots = Math.min(wanted(node), holds + Math.max(0, free));
+      if (slots > granted.getOrDefault(node, 0)) {
+        granted.put(node, slots);
+        free -= Math.max(0, slots - holds);
+      }
+    }
+  }
+
+  private int mostHeld(Presence node) {
+    Beat beat = node.beat();
+    Cut cut = cuts.get(node.id());
+    int most = granted.getOrDefault(node.id(), 0);
+    if (cut != null && (beat == null || beat.heard() < cut.decree())) {
+      most = Math.max(most, cut.from());
+    } else if (beat != null && beat.vitals().readerSessions() <= most) {
+      cuts.remove(node.id());
+    }
+    return beat == null ? most : Math.max(most, beat.vitals().readerSessions());
+  }
+
+  private boolean hasRoom(Presence node) {
+    Beat beat = node.beat();
+    return beat != null && node.available() && wanted(node.id()) < beat.vitals().readerCapacity();
+  }
+
+  private String fullest(ToIntFunction<String> load) {
+    return Collections.max(
+        wanted.keySet(), Comparator.comparingInt(this::wanted).thenComparingInt(load));
+  }
+
+  private int wanted(String node) {
+    return wanted.getOrDefault(node, 0);
+  }
+
+  private void change(String node, int slots) {
+    wanted.merge(node, slots, Integer::sum);
+    wanted.remove(node, 0);
+  }
+
+  private static int sum(Map<String, Integer> slots) {
+    return slots.values().stream().mapToInt(Integer::intValue).sum();
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.cluster.Desk;
+import dev.tidemark.source.Session;
+
+/**
+ * Protects the source from Tidemark: ends the connections of dead nodes, and the reads that writers
+ * are waiting for. Its connection writes nothing, so nothing can hold it up. Close it once a step
+ * has thrown.
+ */
+public final class Guard implements AutoCloseable {
+  public static final long INTERVAL_MILLIS = 50;
+  private static final long YIELD_MILLIS = 200;
+
+  private final Session session;
+  private final Desk desk;
+  private final Throttle throttle;
+  private long nextYieldMillis = Long.MIN_VALUE;
+
+  public Guard(Session session, Desk desk, Throttle throttle) {
+    this.session = session;
+    this.desk = desk;
+    this.throttle = throttle;
+  }
+
+  public void step(long nowMillis) {
+    desk.carryOutDismissals(session::disconnect, nowMillis);
+    if (nowMillis >= nextYieldMillis) {
+      nextYieldMillis = nowMillis + YIELD_MILLIS;
+      throttle.busyWriters(session.yieldToWriters(), nowMillis);
+    }
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.cluster.Desk;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.source.Session;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Writes the heartbeat marks. They move idle tables and the source's slot on, settle doubtful
+ * commits and supply barriers. Close it once a step has thrown.
+ */
+public final class Heartbeats implements AutoCloseable {
+  public static final long INTERVAL_MILLIS = 100;
+  private static final long HEADROOM_MILLIS = 1000;
+
+  private final Session session;
+  private final Desk desk;
+  private final Throttle throttle;
+  private final LongSupplier nanoClock;
+  private long since;
+  private long nextHeadroomMillis = Long.MIN_VALUE;
+
+  public Heartbeats(Session session, Desk desk, Throttle throttle, LongSupplier nanoClock) {
+    this.session = session;
+    this.desk = desk;
+    this.throttle = throttle;
+    this.nanoClock = nanoClock;
+  }
+
+  public void step(long nowMillis) {
+    byte[] mark = new Mark.Heartbeat(session.token(), since).encode();
+    long startNanos = nanoClock.getAsLong();
+    since = session.mark(List.of(mark));
+    throttle.markTook((nanoClock.getAsLong() - startNanos) / 1000);
+    if (nowMillis >= nextHeadroomMillis) {
+      nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
+      OptionalLong headroom = session.headroomBytes();
+      desk.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
+    }
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

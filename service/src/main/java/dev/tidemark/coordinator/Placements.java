@@ -1,0 +1,74 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.Catalog.Route;
+import dev.tidemark.source.Session.Listing;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's placements, and new ones for tables that have none. */
+final class Placements {
+  private final Catalog catalog;
+  private final Topics topics;
+  private final int shards;
+  private final Map<TableName, Placement> placed = new TreeMap<>();
+  private final Set<Route> routes = new HashSet<>();
+
+  Placements(Catalog catalog, Topics topics, int shards) {
+    this.catalog = catalog;
+    this.topics = topics;
+    this.shards = shards;
+    remember(catalog.routes());
+  }
+
+  Collection<Placement> all() {
+    return placed.values();
+  }
+
+  @Nullable Placement of(TableName table) {
+    return placed.get(table);
+  }
+
+  /** Places, for good, each of these tables that has no placement and fits the shards. */
+  void place(Collection<Listing> tables, Config config) {
+    List<Listing> homeless = new ArrayList<>(tables);
+    homeless.removeIf(table -> placed.containsKey(table.name()));
+    homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
+    if (homeless.isEmpty()) {
+      return;
+    }
+    Placer placer = new Placer(shards, tables, placed);
+    homeless.sort(Comparator.comparingDouble(table -> -placer.weight(table)));
+    List<Route> added = new ArrayList<>();
+    for (Listing table : homeless) {
+      List<Integer> lanes = placer.place(table, config.table(table.name()).partitions());
+      String topic = topics.topicFor(table.name());
+      added.add(
+          new Route(table.relation(), new Placement(table.name(), topic, topics.shared(), lanes)));
+    }
+    route(added);
+  }
+
+  /** Makes sure that the catalog has these routes. */
+  void route(List<Route> needed) {
+    List<Route> missing = needed.stream().filter(route -> !routes.contains(route)).toList();
+    if (!missing.isEmpty()) {
+      remember(catalog.add(missing));
+    }
+  }
+
+  private void remember(List<Route> known) {
+    routes.addAll(known);
+    known.forEach(route -> placed.put(route.placement().table(), route.placement()));
+  }
+}

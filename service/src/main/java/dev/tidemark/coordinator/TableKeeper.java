@@ -1,0 +1,199 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.coordinator.Judge.Ruling;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Session.Listing;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Keeps the captured tables the same as the source's included ones. Whatever goes wrong with a
+ * table later makes its merger freeze it as pending, so this one path starts every copy and repair.
+ * Close it once a step has thrown.
+ */
+public final class TableKeeper implements AutoCloseable {
+  public static final long INTERVAL_MILLIS = 200;
+  private static final long LIST_MILLIS = 1000;
+  private static final int BATCH_TABLES = 200;
+
+  /** These take the longest, so they go ahead of the small tables. */
+  private static final int LARGEST_FIRST = 4;
+
+  private final Session session;
+  private final Config config;
+  private final ProgressView progress;
+  private final Topics topics;
+  private final Placements placements;
+  private final Holds holds;
+  private final Judge judge;
+  private final Map<TableName, Listing> included = new TreeMap<>();
+  private long nextListMillis = Long.MIN_VALUE;
+
+  /** Rulings whose marks wait for their topics. */
+  private record Docket(List<Ruling> rulings, CompletableFuture<Void> topicsCreated) {}
+
+  /** The source must have been set up. */
+  public TableKeeper(
+      Session session,
+      Config config,
+      int shards,
+      Catalog catalog,
+      ProgressView progress,
+      Topics topics) {
+    this.session = session;
+    this.config = config;
+    this.progress = progress;
+    this.topics = topics;
+    placements = new Placements(catalog, topics, shards);
+    holds = new Holds(progress);
+    judge = new Judge(config);
+  }
+
+  public void step(long nowMillis) {
+    holds.release(nowMillis);
+    if (nowMillis < nextListMillis && cases().isEmpty()) {
+      return;
+    }
+    nextListMillis = nowMillis + LIST_MILLIS;
+    included.clear();
+    for (Listing table : session.list()) {
+      if (config.includes(table.name())) {
+        included.put(table.name(), table);
+      }
+    }
+    placements.place(included.values(), config);
+    retire(nowMillis);
+    hear(inOrder(cases()), nowMillis);
+  }
+
+  private List<Case> cases() {
+    List<Case> cases = new ArrayList<>();
+    for (Listing table : included.values()) {
+      Placement placement = placements.of(table.name());
+      if (placement != null && !holds.held(table.name())) {
+        List<LaneProgress> lanes = progress.lanes(placement);
+        Need need = Need.of(table, lanes, config.settings(table.name()));
+        if (need != Need.NOTHING && !(need == Need.AUDIT && judge.audited(table.name()))) {
+          cases.add(new Case(table, placement, lanes, need));
+        }
+      }
+    }
+    return cases;
+  }
+
+  private static List<Case> inOrder(List<Case> cases) {
+    cases.sort(Comparator.comparingLong(table -> table.listing().bytes()));
+    Collections.rotate(cases, Math.min(LARGEST_FIRST, cases.size()));
+    cases.sort(Comparator.comparing(table -> table.need() == Need.AUDIT));
+    return cases;
+  }
+
+  private void retire(long nowMillis) {
+    List<Ruling> rulings = new ArrayList<>();
+    List<TableName> released = new ArrayList<>();
+    for (Placement placement : placements.all()) {
+      TableName name = placement.table();
+      if (!included.containsKey(name) && !holds.held(name)) {
+        List<LaneProgress> lanes = progress.lanes(placement);
+        if (Need.of(null, lanes, config.settings(name)) == Need.RETIRE) {
+          boolean dropped = config.includes(name);
+          Mark mark = new Mark.Retire(placement, Case.basis(lanes), dropped);
+          rulings.add(new Ruling(placement, mark, LIST_MILLIS));
+          if (!dropped) {
+            released.add(name);
+          }
+        }
+      }
+    }
+    // First, so that a successor, which goes by the lanes, cannot miss it.
+    if (!released.isEmpty()) {
+      session.release(released);
+    }
+    publish(rulings, nowMillis);
+  }
+
+  /** Describes one batch while Kafka creates the topics of the batches before it. */
+  private void hear(List<Case> cases, long nowMillis) {
+    Deque<Docket> dockets = new ArrayDeque<>();
+    for (int from = 0; from < cases.size(); from += BATCH_TABLES) {
+      dockets.add(rule(cases.subList(from, Math.min(cases.size(), from + BATCH_TABLES))));
+      while (!dockets.isEmpty() && dockets.getFirst().topicsCreated().isDone()) {
+        conclude(dockets.removeFirst(), nowMillis);
+      }
+    }
+    dockets.forEach(docket -> conclude(docket, nowMillis));
+  }
+
+  private Docket rule(List<Case> batch) {
+    Map<TableName, Description> descriptions = new HashMap<>();
+    for (Description description : session.capture(batch.stream().map(Case::name).toList())) {
+      switch (description) {
+        case Description.Usable usable -> descriptions.put(usable.shape().name(), usable);
+        case Description.Refused refused -> descriptions.put(refused.name(), refused);
+        case Description.Dropped _ -> {}
+      }
+    }
+    List<Ruling> rulings = new ArrayList<>();
+    List<Catalog.Route> routes = new ArrayList<>();
+    for (Case table : batch) {
+      Ruling ruling =
+          judge.rule(table, descriptions.getOrDefault(table.name(), new Description.Dropped()));
+      rulings.add(ruling);
+      if (ruling.mark() instanceof Mark.Start start) {
+        routes.add(new Catalog.Route(start.capture().shape().relation(), start.placement()));
+      }
+    }
+    placements.route(routes);
+    return new Docket(
+        rulings,
+        routes.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : topics.create(routes.stream().map(Catalog.Route::placement).toList()));
+  }
+
+  private void conclude(Docket docket, long nowMillis) {
+    try {
+      docket.topicsCreated().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    publish(docket.rulings(), nowMillis);
+  }
+
+  private void publish(List<Ruling> rulings, long nowMillis) {
+    if (rulings.isEmpty()) {
+      return;
+    }
+    List<byte[]> marks =
+        rulings.stream().map(Ruling::mark).filter(Objects::nonNull).map(Mark::encode).toList();
+    if (!marks.isEmpty()) {
+      session.mark(marks);
+    }
+    // A mark's own position is unknown, but the result of the next one lies above it.
+    long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    rulings.forEach(ruling -> holds.hold(ruling.placement(), pos, nowMillis + ruling.restMillis()));
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

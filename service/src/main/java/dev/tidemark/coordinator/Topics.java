@@ -1,0 +1,18 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The topics that tables are written to. */
+public interface Topics {
+  /** The topic for a table that has no placement yet. */
+  String topicFor(TableName table);
+
+  /** Whether that is one topic for all tables. */
+  boolean shared();
+
+  /** Begins to create the topics that are missing, after those asked for earlier. */
+  CompletableFuture<Void> create(List<Placement> placements);
+}

@@ -1,0 +1,112 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.ClusterView;
+import dev.tidemark.cluster.Message;
+import dev.tidemark.cluster.Message.Beat;
+import dev.tidemark.cluster.Message.Decree;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Listens to a cluster without joining it, for one thread. Only what is said while it listens
+ * counts, so it needs no timestamps to tell the living from the dead.
+ */
+public final class ClusterWatch implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Longer than the slowest beat. */
+  private static final long LISTEN_MILLIS = 1500;
+
+  private final ControlReader reader;
+  private final List<TopicPartition> partitions;
+  private final Map<String, Heard<Beat>> beats = new TreeMap<>();
+  private @Nullable Heard<Decree> decree;
+  private long listeningSinceMillis;
+  private long lastViewMillis;
+  private boolean listening;
+
+  private record Heard<T>(T message, long millis) {}
+
+  private ClusterWatch(Pipeline pipeline) {
+    reader = new ControlReader(pipeline);
+    partitions =
+        List.of(
+            new TopicPartition(pipeline.name() + "._" + ControlTopics.LEAD, 0),
+            new TopicPartition(pipeline.name() + "._" + ControlTopics.BEATS, 0));
+  }
+
+  public static ClusterWatch open(Pipeline pipeline) {
+    return new ClusterWatch(pipeline);
+  }
+
+  /** Waits until it has heard every node, or would have. Quick if it was called a moment ago. */
+  public ClusterView view() {
+    try {
+      if (!listening || nowMillis() - lastViewMillis > LISTEN_MILLIS) {
+        listenAfresh();
+      }
+      if (listening) {
+        listen();
+      }
+    } catch (KafkaException e) {
+      listening = false;
+      throw new PipelineException("cannot read the control topics: " + e.getMessage(), e);
+    }
+    lastViewMillis = nowMillis();
+    beats.values().removeIf(heard -> lastViewMillis - heard.millis() > 2 * LISTEN_MILLIS);
+    boolean current = decree != null && lastViewMillis - decree.millis() <= LISTEN_MILLIS;
+    return ClusterView.of(
+        beats.values().stream().map(Heard::message).toList(),
+        Optional.ofNullable(current ? decree : null).map(Heard::message));
+  }
+
+  private void listenAfresh() {
+    beats.clear();
+    decree = null;
+    listening = partitions.stream().allMatch(part -> reader.exists(part.topic(), TIMEOUT));
+    if (listening) {
+      partitions.forEach(partition -> reader.followFromBehind(partition, 0, 0, TIMEOUT));
+      listeningSinceMillis = nowMillis();
+    }
+  }
+
+  private void listen() {
+    // The first poll may bring only what was fetched before the last call returned.
+    for (int polls = 0; polls < 3 || !complete(); polls++) {
+      reader.poll(20, record -> hear(Message.decode(Slice.of(record.value()))));
+    }
+  }
+
+  private boolean complete() {
+    return (decree != null && beats.size() >= decree.message().nodes())
+        || nowMillis() - listeningSinceMillis >= LISTEN_MILLIS;
+  }
+
+  private void hear(Message message) {
+    if (message instanceof Beat beat) {
+      beats.put(beat.node(), new Heard<>(beat, nowMillis()));
+      if (beat.phase() == Message.Phase.GONE) {
+        beats.remove(beat.node());
+      }
+    } else if (message instanceof Decree heard
+        && (decree == null || heard.term() >= decree.message().term())) {
+      decree = new Heard<>(heard, nowMillis());
+    }
+  }
+
+  private static long nowMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+}

@@ -1,0 +1,183 @@
+package dev.tidemark.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.Letter;
+import dev.tidemark.cluster.Message;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's end of the control topics: {@code _lead} for decrees and elections, {@code _beats},
+ * and {@code _mail}. They are written outside transactions, so nothing can hide a record, and
+ * without retries, as a late message is worth less than none. Any thread may write; one reads.
+ */
+public final class ControlTopics implements AutoCloseable {
+  static final String LEAD = "lead";
+  static final String BEATS = "beats";
+  private static final String MAIL = "mail";
+  private static final Logger LOG = LoggerFactory.getLogger(ControlTopics.class);
+  private static final int MAIL_PARTITIONS = 16;
+  private static final int BACKLOG_RECORDS = 50;
+  private static final int LARGEST_LETTER_BYTES = 2 << 20;
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration SEEK_TIMEOUT = Duration.ofMillis(150);
+
+  /** The broker's clock stamps the records, so a node's wrong clock cannot keep them forever. */
+  private static final Map<String, String> EXPIRING =
+      Map.of(
+          "cleanup.policy", "delete",
+          "message.timestamp.type", "LogAppendTime",
+          "retention.ms", "300000",
+          "retention.bytes", Integer.toString(32 << 20),
+          "segment.ms", "300000",
+          "segment.bytes", Integer.toString(16 << 20),
+          "segment.index.bytes", Integer.toString(64 << 10),
+          "max.message.bytes", Integer.toString(LARGEST_LETTER_BYTES),
+          "flush.messages", Long.toString(Long.MAX_VALUE));
+
+  private final byte[] self;
+  private final TopicPartition lead;
+  private final TopicPartition beats;
+  private final TopicPartition mail;
+  private final KafkaProducer<byte[], byte[]> producer;
+  private final ControlReader reader;
+  private boolean readingMail;
+  private long nextMailOffset;
+
+  /** Receives what a poll brings. */
+  public interface Listener {
+    void hear(Message message);
+
+    void deliver(Letter letter);
+  }
+
+  /** Creates the topics unless they exist. */
+  public ControlTopics(Pipeline pipeline, String node) {
+    self = node.getBytes(UTF_8);
+    lead = new TopicPartition(pipeline.createInternal(LEAD, 1, EXPIRING), 0);
+    beats = new TopicPartition(pipeline.createInternal(BEATS, 1, EXPIRING), 0);
+    mail =
+        new TopicPartition(
+            pipeline.createInternal(MAIL, MAIL_PARTITIONS, EXPIRING), mailPartition(node));
+    Map<String, Object> settings = ControlReader.connectionSettings(pipeline);
+    settings.put("acks", "1");
+    settings.put("enable.idempotence", false);
+    settings.put("retries", 0);
+    settings.put("linger.ms", 0);
+    settings.put("delivery.timeout.ms", 3000);
+    settings.put("max.block.ms", 0);
+    settings.put("compression.type", "none");
+    settings.put("buffer.memory", 4 * LARGEST_LETTER_BYTES);
+    settings.put("max.request.size", LARGEST_LETTER_BYTES);
+    settings.put("metadata.max.idle.ms", Long.MAX_VALUE / 2);
+    producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    reader = new ControlReader(pipeline);
+  }
+
+  /** Finds the brokers, and hears the latest decrees. Call it once, before anything else. */
+  public void join(Listener listener) {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    try {
+      long end = reader.followFromBehind(lead, BACKLOG_RECORDS, 0, START_TIMEOUT);
+      while (!(knows(lead) && knows(beats) && knows(mail))
+          || reader.position(lead, START_TIMEOUT) < end) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new TimeoutException("no answer in " + START_TIMEOUT.toSeconds() + " s");
+        }
+        poll(20, listener);
+      }
+    } catch (KafkaException e) {
+      throw new PipelineException("cannot read " + lead.topic() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Sends never wait, so the producer must have learnt where a topic is beforehand. */
+  private boolean knows(TopicPartition partition) {
+    try {
+      return !producer.partitionsFor(partition.topic()).isEmpty();
+    } catch (TimeoutException e) {
+      return false;
+    }
+  }
+
+  public void say(Message message) {
+    String topic = (message instanceof Message.Beat ? beats : lead).topic();
+    send(new ProducerRecord<>(topic, 0, null, message.encode()));
+  }
+
+  public void post(String node, Letter letter) {
+    send(
+        new ProducerRecord<>(
+            mail.topic(), mailPartition(node), node.getBytes(UTF_8), letter.encode()));
+  }
+
+  private void send(ProducerRecord<byte[], byte[]> record) {
+    try {
+      var _ = producer.send(record);
+    } catch (KafkaException | IllegalStateException e) {
+      LOG.debug("a control message was lost: {}", e.getMessage());
+    }
+  }
+
+  /** Chooses what to read besides the decrees. A node with no role reads nothing else. */
+  public void listen(boolean toBeats, boolean toMail) {
+    reader.follow(beats, toBeats);
+    if (toMail && !readingMail) {
+      try {
+        // Others may have heard of this node's new role first, and written already.
+        reader.followFromBehind(mail, BACKLOG_RECORDS, nextMailOffset, SEEK_TIMEOUT);
+      } catch (KafkaException e) {
+        LOG.debug("earlier mail was lost: {}", e.getMessage());
+      }
+    }
+    reader.follow(mail, toMail);
+    readingMail = toMail;
+  }
+
+  public void poll(long waitMillis, Listener listener) {
+    try {
+      reader.poll(waitMillis, record -> dispatch(record, listener));
+    } catch (KafkaException e) {
+      throw new PipelineException("cannot read the control topics: " + e.getMessage(), e);
+    }
+  }
+
+  private void dispatch(ConsumerRecord<byte[], byte[]> record, Listener listener) {
+    if (!record.topic().equals(mail.topic())) {
+      listener.hear(Message.decode(Slice.of(record.value())));
+      return;
+    }
+    nextMailOffset = record.offset() + 1;
+    if (Arrays.equals(record.key(), self)) {
+      listener.deliver(Letter.decode(Slice.of(record.value())));
+    }
+  }
+
+  /** Ends a poll's wait, from any thread. */
+  public void wake() {
+    reader.wake();
+  }
+
+  private static int mailPartition(String node) {
+    return Math.floorMod(node.hashCode(), MAIL_PARTITIONS);
+  }
+
+  @Override
+  public void close() {
+    try (reader) {
+      producer.close(Duration.ofMillis(300));
+    }
+  }
+}

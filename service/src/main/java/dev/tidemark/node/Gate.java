@@ -1,0 +1,144 @@
+package dev.tidemark.node;
+
+import dev.tidemark.kafka.Problem;
+import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source as one role sees it. It admits no more connections than the role is allowed, can end
+ * them all, and tells the {@link Lifeline} how they fare. Safe to share between threads.
+ */
+final class Gate implements Source {
+  private final Source source;
+  private final Lifeline lifeline;
+  private final long quietMillis;
+  private final Set<Pass> passes = new HashSet<>();
+  private int allowance;
+  private long leaseEndsMillis;
+  private long openedMillis;
+
+  /** A place at the gate, held from before connecting until the connection is closed. */
+  final class Pass {
+    private volatile @Nullable Runnable closer;
+
+    /** Returns the result of a call that has been to the source and back. */
+    <T> T answered(T result) {
+      answered();
+      return result;
+    }
+
+    void answered() {
+      lifeline.answered();
+    }
+
+    void close() {
+      try {
+        Optional.ofNullable(closer).ifPresent(Runnable::run);
+      } finally {
+        synchronized (Gate.this) {
+          passes.remove(this);
+        }
+      }
+    }
+  }
+
+  Gate(Source source, Lifeline lifeline, long quietMillis) {
+    this.source = source;
+    this.lifeline = lifeline;
+    this.quietMillis = quietMillis;
+  }
+
+  /** Open connections are left alone. */
+  synchronized void allow(int connections, long untilMillis) {
+    allowance = connections;
+    leaseEndsMillis = untilMillis;
+  }
+
+  synchronized int connections() {
+    return passes.size();
+  }
+
+  synchronized boolean hasRoom() {
+    return passes.size() < allowance && Clock.nowMillis() < leaseEndsMillis;
+  }
+
+  synchronized boolean isSilent(long answeredMillis, long nowMillis) {
+    return !passes.isEmpty() && nowMillis - Math.max(answeredMillis, openedMillis) > quietMillis;
+  }
+
+  /** Ends the open connections, without waiting. */
+  synchronized void abort() {
+    List<Pass> open = passes.stream().filter(pass -> pass.closer != null).toList();
+    if (!open.isEmpty()) {
+      Thread.ofPlatform().name("abort").daemon().start(() -> open.forEach(Pass::close));
+    }
+  }
+
+  private synchronized Pass admit() {
+    if (!hasRoom()) {
+      throw new SourceException("the coordinator has not granted this node another connection");
+    }
+    if (passes.isEmpty()) {
+      openedMillis = Clock.nowMillis();
+    }
+    Pass pass = new Pass();
+    passes.add(pass);
+    return pass;
+  }
+
+  @Override
+  public Session connect(String owner) {
+    Pass pass = admit();
+    try {
+      Session session = pass.answered(source.connect(owner));
+      pass.closer = session::close;
+      return new GatedSession(session, pass);
+    } catch (RuntimeException e) {
+      lifeline.refused();
+      pass.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public LogTail tail(String owner) {
+    Pass pass = admit();
+    try {
+      LogTail tail = pass.answered(source.tail(owner));
+      pass.closer = tail::close;
+      return new GatedTail(tail, pass);
+    } catch (RuntimeException e) {
+      // The log may be busy or not yet set up, which another node would find too.
+      lifeline.doubt();
+      pass.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public String address() {
+    return source.address();
+  }
+
+  @Override
+  public List<Problem> check() {
+    return source.check();
+  }
+
+  @Override
+  public String setUpScript() {
+    return source.setUpScript();
+  }
+
+  @Override
+  public List<String> destroy(boolean remove) {
+    return source.destroy(remove);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tidemark.node;
+
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Token;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** A session that holds a place at a {@link Gate}. */
+record GatedSession(Session session, Gate.Pass pass) implements Session {
+  @Override
+  public String identity() {
+    return session.identity();
+  }
+
+  @Override
+  public void setUp() {
+    session.setUp();
+  }
+
+  @Override
+  public List<Listing> list() {
+    return pass.answered(session.list());
+  }
+
+  @Override
+  public List<Description> capture(List<TableName> tables) {
+    return session.capture(tables);
+  }
+
+  @Override
+  public void release(List<TableName> tables) {
+    session.release(tables);
+  }
+
+  @Override
+  public Token token() {
+    return pass.answered(session.token());
+  }
+
+  @Override
+  public long mark(List<byte[]> marks) {
+    return pass.answered(session.mark(marks));
+  }
+
+  @Override
+  public Snapshot snapshot(Shape shape) {
+    return pass.answered(session.snapshot(shape));
+  }
+
+  @Override
+  public Optional<Snapshot> join(Shape shape, String shared) {
+    return session.join(shape, shared);
+  }
+
+  @Override
+  public OptionalLong headroomBytes() {
+    return session.headroomBytes();
+  }
+
+  @Override
+  public int yieldToWriters() {
+    return pass.answered(session.yieldToWriters());
+  }
+
+  @Override
+  public void disconnect(String owner) {
+    session.disconnect(owner);
+  }
+
+  @Override
+  public void close() {
+    pass.close();
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tidemark.node;
+
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.LogTail;
+
+/** A tail that holds a place at a {@link Gate}. */
+record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
+  @Override
+  public String identity() {
+    return tail.identity();
+  }
+
+  @Override
+  public long start() {
+    return tail.start();
+  }
+
+  @Override
+  public long end() {
+    return tail.end();
+  }
+
+  @Override
+  public void poll(LogListener listener, int waitMillis) {
+    tail.poll(listener, waitMillis);
+  }
+
+  /** An empty poll proves nothing, but a relay confirms only while commits arrive. */
+  @Override
+  public void confirm(long pos) {
+    tail.confirm(pos);
+    pass.answered();
+  }
+
+  @Override
+  public void close() {
+    pass.close();
+  }
+}

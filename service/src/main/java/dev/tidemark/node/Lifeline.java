@@ -1,0 +1,104 @@
+package dev.tidemark.node;
+
+import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node knows about its way to the source. A broken network makes calls hang, but so does
+ * a long query or a huge transaction, so silence only raises a doubt, and a new connection settles
+ * it. Safe to share between threads.
+ */
+final class Lifeline {
+  private static final long PROOF_LASTS_MILLIS = 1000;
+  private static final long PROBE_TIMEOUT_MILLIS = 2000;
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final Source source;
+  private final String owner;
+  private final List<Gate> gates = new CopyOnWriteArrayList<>();
+  private volatile long answeredMillis = NEVER;
+  private volatile long refusedMillis = NEVER;
+  private volatile long doubtedMillis = NEVER;
+  private @Nullable Thread probe;
+  private long probeStartedMillis;
+  private boolean probing;
+  private int probes;
+
+  Lifeline(Source source, String owner) {
+    this.source = source;
+    this.owner = owner;
+  }
+
+  /**
+   * @param quietMillis for how long the gate's connections may be silent without raising a doubt
+   */
+  Gate newGate(long quietMillis) {
+    Gate gate = new Gate(source, this, quietMillis);
+    gates.add(gate);
+    return gate;
+  }
+
+  void answered() {
+    answeredMillis = Clock.nowMillis();
+  }
+
+  void refused() {
+    refusedMillis = Clock.nowMillis();
+  }
+
+  void doubt() {
+    doubtedMillis = Clock.nowMillis();
+  }
+
+  Reach reach(long nowMillis) {
+    long answered = answeredMillis;
+    if (nowMillis - answered < PROOF_LASTS_MILLIS) {
+      return Reach.REACHED;
+    }
+    if (refusedMillis >= answered && refusedMillis != NEVER) {
+      return Reach.LOST;
+    }
+    boolean silent = gates.stream().anyMatch(gate -> gate.isSilent(answered, nowMillis));
+    return silent || doubtedMillis > answered ? Reach.DOUBTED : Reach.UNKNOWN;
+  }
+
+  /** Tries one new connection, without waiting for it. For the control thread. */
+  void probe(long nowMillis) {
+    if (probing) {
+      return;
+    }
+    probing = true;
+    probeStartedMillis = nowMillis;
+    if (probe == null || !probe.isAlive()) {
+      probe = Thread.ofPlatform().name("probe").daemon().start(this::connectOnce);
+    }
+  }
+
+  private void connectOnce() {
+    try {
+      source.connect(owner).close();
+      answered();
+    } catch (SourceException e) {
+      refused();
+    }
+  }
+
+  /** How many probes have ended or run out of time. For the control thread. */
+  int probes(long nowMillis) {
+    if (probing && probe != null) {
+      boolean late = probe.isAlive() && nowMillis - probeStartedMillis > PROBE_TIMEOUT_MILLIS;
+      if (late) {
+        refused();
+      }
+      if (late || !probe.isAlive()) {
+        probing = false;
+        probes++;
+      }
+    }
+    return probes;
+  }
+}

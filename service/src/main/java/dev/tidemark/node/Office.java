@@ -1,0 +1,139 @@
+package dev.tidemark.node;
+
+import dev.tidemark.cluster.Desk;
+import dev.tidemark.config.Config;
+import dev.tidemark.coordinator.Guard;
+import dev.tidemark.coordinator.Heartbeats;
+import dev.tidemark.coordinator.TableKeeper;
+import dev.tidemark.coordinator.Throttle;
+import dev.tidemark.coordinator.Topics;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.node.Worker.Role;
+import dev.tidemark.node.Worker.Run;
+import dev.tidemark.relay.WrongSourceException;
+import dev.tidemark.source.Session;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The coordinator's three duties in one term, as roles for workers. */
+final class Office {
+  static final String TABLES = "tables";
+
+  private final String self;
+  private final Config config;
+  private final Pipeline pipeline;
+  private final Gate gate;
+  private final Desk desk;
+  private final Throttle throttle;
+  private volatile boolean opened;
+
+  Office(String self, Config config, Pipeline pipeline, Gate gate, Desk desk) {
+    this.self = self;
+    this.config = config;
+    this.pipeline = pipeline;
+    this.gate = gate;
+    this.desk = desk;
+    throttle = new Throttle(desk.readerSlots(), desk);
+  }
+
+  Desk desk() {
+    return desk;
+  }
+
+  /** Whether the source has been set up in this term. */
+  boolean opened() {
+    return opened;
+  }
+
+  /** The guard goes first, so that a dead predecessor's connections make room for the others. */
+  List<Role> duties() {
+    return List.of(
+        new Role("guard", Guard.INTERVAL_MILLIS, gate::hasRoom, this::guard, gate::abort),
+        new Role(
+            "heartbeats",
+            Heartbeats.INTERVAL_MILLIS,
+            () -> gate.hasRoom() && desk.cleared() && desk.prepared(),
+            this::heartbeats,
+            () -> {}),
+        new Role(
+            TABLES,
+            TableKeeper.INTERVAL_MILLIS,
+            () -> gate.hasRoom() && (desk.cleared() || gate.connections() == 0),
+            this::tables,
+            () -> {}));
+  }
+
+  private Run guard() {
+    Guard guard = new Guard(gate.connect(self), desk, throttle);
+    return new Run(guard::step, guard::close);
+  }
+
+  private Run heartbeats() {
+    Heartbeats heartbeats = new Heartbeats(gate.connect(self), desk, throttle, System::nanoTime);
+    return new Run(heartbeats::step, heartbeats::close);
+  }
+
+  private Run tables() {
+    Session session = gate.connect(self);
+    try {
+      prepare(session);
+      ExecutorService creator =
+          Executors.newSingleThreadExecutor(Thread.ofPlatform().name("topics").daemon().factory());
+      TableKeeper keeper =
+          new TableKeeper(
+              session,
+              config,
+              pipeline.shards(),
+              pipeline.catalog(),
+              pipeline.progress(),
+              new KafkaTopics(pipeline, creator));
+      return new Run(
+          keeper::step,
+          () -> {
+            creator.shutdownNow();
+            keeper.close();
+          });
+    } catch (RuntimeException e) {
+      session.close();
+      throw e;
+    }
+  }
+
+  /** Nothing is created in a database that the pipeline does not belong to. */
+  private void prepare(Session session) {
+    Catalog.Binding bound = pipeline.catalog().binding().orElse(null);
+    boolean prepared = false;
+    try {
+      if (bound != null && !bound.admits(gate.address(), session.identity())) {
+        throw new WrongSourceException(bound.address(), gate.address());
+      }
+      session.setUp();
+      prepared = true;
+      opened = true;
+    } finally {
+      desk.setPrepared(prepared);
+    }
+  }
+
+  private record KafkaTopics(Pipeline pipeline, ExecutorService creator) implements Topics {
+    @Override
+    public String topicFor(TableName table) {
+      return pipeline.topicFor(table);
+    }
+
+    @Override
+    public boolean shared() {
+      return pipeline.sharedTopics();
+    }
+
+    @Override
+    public CompletableFuture<Void> create(List<Placement> placements) {
+      return CompletableFuture.runAsync(() -> pipeline.createTopics(placements), creator);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tidemark.node;
+
+import dev.tidemark.config.Addresses;
+import dev.tidemark.config.Config;
+import dev.tidemark.config.ConfigException;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.TreeMap;
+
+/** What a node checks before it joins, so that a mistake gets one clear line. */
+final class Preflight {
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+  private Preflight() {}
+
+  /**
+   * Opens a socket but no session, as a thousand nodes that start together must keep to the
+   * cluster's limit. A wrong password shows when the first coordinator connects.
+   */
+  static void checkSource(Source source) {
+    String server = source.address().replaceFirst("^\\w+://", "").replaceFirst("/.*", "");
+    InetSocketAddress address = Addresses.parse("source.url", server);
+    try (Socket socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(address.getHostString(), address.getPort()),
+          CONNECT_TIMEOUT_MILLIS);
+    } catch (IOException e) {
+      String why = e instanceof UnknownHostException ? "unknown host" : e.getMessage();
+      throw new SourceException(
+          "cannot reach the source at %s (%s); start it, or correct source.url"
+              .formatted(server, why),
+          e);
+    }
+  }
+
+  static void checkPartitions(Config config, int shards) {
+    new TreeMap<>(config.tables())
+        .forEach((name, table) -> {
+          if (table.partitions() > shards) {
+            throw new ConfigException(
+                "%s has partitions = %d, but each needs a shard and the pipeline has %d"
+                    .formatted(name, table.partitions(), shards));
+          }
+        });
+  }
+
+  static void checkSpillDirectory(Path directory) {
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw new ConfigException("cannot create the spill directory " + directory + " (" + e + ")");
+    }
+  }
+}

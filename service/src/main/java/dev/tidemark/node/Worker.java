@@ -1,0 +1,188 @@
+package dev.tidemark.node;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.relay.WrongSourceException;
+import dev.tidemark.shard.JournalLostException;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.TableException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A thread that runs one role until it is stopped, and starts it over after a passing failure. */
+final class Worker {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+  private static final long FIRST_BACKOFF_MILLIS = 50;
+  private static final long LONGEST_BACKOFF_MILLIS = 1000;
+  private static final long RECOVERED_MILLIS = 3000;
+  private static final long LOG_AGAIN_MILLIS = 30_000;
+  private static final long WAIT_MILLIS = 10;
+
+  private final Role role;
+  private final Thread thread;
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private volatile boolean stopped;
+  private volatile @Nullable Trouble trouble;
+  private long loggedMillis;
+  private long cpuNanos;
+  private double load;
+
+  /** One attempt at a role. */
+  record Run(LongConsumer step, Runnable close) {}
+
+  /**
+   * @param intervalMillis from the start of one step to the next; zero if a step does the waiting
+   * @param mayStart whether an attempt may begin now
+   * @param abort ends a step's wait from another thread
+   */
+  record Role(
+      String name,
+      long intervalMillis,
+      BooleanSupplier mayStart,
+      Supplier<Run> start,
+      Runnable abort) {}
+
+  /** The latest of some failures in a row. */
+  record Trouble(RuntimeException cause, int failures) {}
+
+  /** Starts once the predecessor, which had the same role on this node, has ended. */
+  Worker(Role role, @Nullable Worker predecessor, Consumer<Throwable> onBug) {
+    this.role = role;
+    CountDownLatch turn = predecessor == null ? new CountDownLatch(0) : predecessor.ended;
+    thread =
+        Thread.ofPlatform()
+            .name(role.name())
+            .daemon()
+            .uncaughtExceptionHandler((_, bug) -> onBug.accept(bug))
+            .unstarted(() -> work(turn));
+    thread.start();
+  }
+
+  private void work(CountDownLatch turn) {
+    try {
+      while (turn.getCount() > 0) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WAIT_MILLIS));
+      }
+      while (!stopped) {
+        restUntil(Clock.nowMillis() + (role.mayStart().getAsBoolean() ? attempt() : WAIT_MILLIS));
+      }
+    } finally {
+      ended.countDown();
+    }
+  }
+
+  /** Returns how long to wait before the next attempt. */
+  private long attempt() {
+    try {
+      Run run = role.start().get();
+      try {
+        stepUntilStopped(run);
+      } finally {
+        run.close().run();
+      }
+      return 0;
+    } catch (RuntimeException e) {
+      if (stopped) {
+        LOG.debug("{} ended with a failure", role.name(), e);
+        return 0;
+      }
+      if (!isPassing(e)) {
+        throw e;
+      }
+      int failures = note(e);
+      return Math.min(FIRST_BACKOFF_MILLIS << Math.min(failures - 1, 10), LONGEST_BACKOFF_MILLIS);
+    }
+  }
+
+  private void stepUntilStopped(Run run) {
+    long startedMillis = Clock.nowMillis();
+    while (!stopped) {
+      long nowMillis = Clock.nowMillis();
+      run.step().accept(nowMillis);
+      if (trouble != null && nowMillis - startedMillis >= RECOVERED_MILLIS) {
+        LOG.info("{} works again", role.name());
+        trouble = null;
+      }
+      if (role.intervalMillis() > 0) {
+        restUntil(nowMillis + role.intervalMillis());
+      }
+    }
+  }
+
+  private static boolean isPassing(RuntimeException failure) {
+    return failure instanceof SourceException
+        || failure instanceof WrongSourceException
+        || failure instanceof TableException
+        || failure instanceof PipelineException
+        || failure instanceof JournalLostException
+        || failure instanceof DamagedDataException
+        || failure instanceof UncheckedIOException;
+  }
+
+  private int note(RuntimeException failure) {
+    Trouble last = trouble;
+    long nowMillis = Clock.nowMillis();
+    if (last == null
+        || !Objects.equals(last.cause().getMessage(), failure.getMessage())
+        || nowMillis - loggedMillis >= LOG_AGAIN_MILLIS) {
+      loggedMillis = nowMillis;
+      LOG.warn("{} will start over: {}", role.name(), failure.getMessage());
+      LOG.debug("the failure of {}", role.name(), failure);
+    }
+    int failures = last == null ? 1 : last.failures() + 1;
+    trouble = new Trouble(failure, failures);
+    return failures;
+  }
+
+  private void restUntil(long millis) {
+    for (long left = millis - Clock.nowMillis(); left > 0 && !stopped; ) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(left));
+      left = millis - Clock.nowMillis();
+    }
+  }
+
+  /** Does not wait. */
+  void stop() {
+    stopped = true;
+    LockSupport.unpark(thread);
+    role.abort().run();
+  }
+
+  boolean stopped() {
+    return stopped;
+  }
+
+  boolean ended() {
+    return ended.getCount() == 0;
+  }
+
+  @Nullable Trouble trouble() {
+    return trouble;
+  }
+
+  /** One line for an operator. A single failure is part of any handover, so it does not count. */
+  @Nullable String error() {
+    Trouble now = trouble;
+    return now == null || now.failures() < 2 ? null : role.name() + ": " + now.cause().getMessage();
+  }
+
+  /** The thread's recent use of a core in thousandths. Call it at intervals, from one thread. */
+  int sampleLoad(long intervalMillis) {
+    long nanos =
+        Math.max(cpuNanos, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+    load += ((nanos - cpuNanos) / 1000.0 / intervalMillis - load) / 10;
+    cpuNanos = nanos;
+    return (int) load;
+  }
+}
