@@ -23,6 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       BrokerCommand.class,
+NodeCommand.class,
       StoreCommand.class,
       LoadCommand.class,
     })

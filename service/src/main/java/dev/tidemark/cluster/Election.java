@@ -73,7 +73,9 @@ final class Election {
     String author = heard.assignment().coordinator();
     // A node that began to read between two claims takes the loser for the winner, and may be that
     // loser itself. The order of names settles this alike for everyone.
-    boolean counts = (heard.term() == term && leader != null && leaderHasSpoken) ? author.compareTo(leader) <= 0
+    boolean counts =
+        (heard.term() == term && leader != null && leaderHasSpoken)
+            ? author.compareTo(leader) <= 0
             : heard.term() >= term;
     if (counts) {
       term = heard.term();

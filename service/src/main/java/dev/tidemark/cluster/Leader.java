@@ -32,7 +32,7 @@ final class Leader {
   private final ProbePermit permit = new ProbePermit();
   private final Desk desk;
   private final Set<String> sourceUsers = new HashSet<>();
-  private final long allHeardMillis;
+  
   private long number;
   private long nextDecreeMillis;
   private long notLostMillis;
@@ -53,10 +53,9 @@ final class Leader {
     this.voice = voice;
     Assignment old = inherited == null ? null : inherited.assignment();
     balancer = new Balancer(self, limits.shards(), old, nowMillis);
-    slots = new Slots(limits.readerSlots(), old == null ? Map.of() : old.readers());
+    slots = new Slots(limits.readerSlots(), inherited);
     desk = new Desk(limits.readerSlots(), inherited != null && inherited.prepared());
-    // A node that the predecessor had cut may still hold connections, and will soon say so.
-    allHeardMillis = nowMillis + (inherited == null ? 0 : 2 * Membership.BUSY_BEAT_MILLIS);
+    
     nextDecreeMillis = nowMillis;
     notLostMillis = nowMillis;
     census.presume(self, 0);
@@ -73,7 +72,8 @@ final class Leader {
       sourceUsers.add(old.coordinator());
     }
     Roles.holders(old).forEach(node -> census.presume(node, 0));
-    census.setBusy(Roles.holders(old));
+    decree.draining().keySet().forEach(node -> census.presume(node, 0));
+census.setBusy(Roles.holders(old));
     sourceUsers.add(old.relay());
     decree.dismissed().forEach(node -> desk.dismiss(node, nowMillis));
     desk.setHeadroomBytes(decree.headroomBytes());
@@ -97,7 +97,7 @@ final class Leader {
     nextDecreeMillis = Long.MIN_VALUE;
   }
 
-  void step(boolean leaving, Reach reach, long nowMillis) {
+  void step(Reach reach, long nowMillis) {
     if (resigned) {
       return;
     }
@@ -115,16 +115,17 @@ final class Leader {
     }
     if (nowMillis >= nextDecreeMillis) {
       nextDecreeMillis = nowMillis + DECREE_MILLIS;
-      decree(leaving, reach, nowMillis);
+      decree(reach, nowMillis);
     }
   }
 
-  private void decree(boolean leaving, Reach reach, long nowMillis) {
+  private void decree(Reach reach, long nowMillis) {
     List<Presence> nodes = census.nodes();
     number++;
     Assignment assignment = assign(nodes, reach, nowMillis);
     List<Presence> successors = successors(nodes);
-    boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
+    boolean leaving = nodes.stream().anyMatch(node -> node.id().equals(self) && !node.staying());
+boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
     String heir =
         successors.stream()
             .filter(node -> leaving || (cutOff && node.reach() == Reach.REACHED))
@@ -138,8 +139,7 @@ final class Leader {
             assignment,
             successors.stream().limit(DEPUTIES).map(Presence::id).toList(),
             heir,
-            nodes.size(),
-            desk.dismissed(),
+            nodes.size(), slots.draining(), desk.dismissed(),
             permit.holder(nodes, reach == Reach.LOST, nowMillis),
             desk.prepared(),
             desk.headroomBytes(),
@@ -164,7 +164,7 @@ final class Leader {
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     balancer.balance(nodes, sourceIsUp, nowMillis);
     slots.plan(nodes, desk.readerSlots(), sourceIsUp, balancer::load);
-    slots.grant(nodes, number, desk.dismissed().isEmpty() && nowMillis >= allHeardMillis);
+    slots.grant(nodes, number, desk.dismissed().isEmpty() );
     sourceUsers.retainAll(known);
     sourceUsers.add(balancer.relay());
 

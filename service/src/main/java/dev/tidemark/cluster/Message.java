@@ -1,4 +1,5 @@
 package dev.tidemark.cluster;
+import java.util.Map;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.bytes.Envelope;
@@ -33,6 +34,7 @@ public sealed interface Message {
    * @param deputies the order in which nodes try to succeed this coordinator
    * @param heir the successor that this coordinator, with its last decree, hands over to
    * @param nodes how many nodes are alive
+   * @param draining nodes that may still have more readers' connections than they are granted
    * @param dismissed dead nodes that may still have connections to the source
    * @param prober the one node that may open a connection just to see whether it can
    * @param prepared whether the source has been set up
@@ -44,7 +46,7 @@ public sealed interface Message {
       List<String> deputies,
       @Nullable String heir,
       int nodes,
-      List<String> dismissed,
+      Map<String, Integer> draining, List<String> dismissed,
       @Nullable String prober,
       boolean prepared,
       @Nullable Long headroomBytes,

@@ -1,4 +1,6 @@
 package dev.tidemark.cluster;
+import org.jspecify.annotations.Nullable;
+import dev.tidemark.cluster.Message.Decree;
 
 import dev.tidemark.cluster.Message.Beat;
 import dev.tidemark.cluster.Vitals.Reach;
@@ -20,16 +22,23 @@ final class Slots {
   private final Map<String, Integer> wanted = new TreeMap<>();
   private final Map<String, Integer> granted = new TreeMap<>();
 
-  /** Nodes that may not have heard yet that they were cut, and what they had before. */
+  /** What nodes may still hold, until a beat that follows the decree says otherwise. */
   private final Map<String, Cut> cuts = new HashMap<>();
 
   private record Cut(int from, long decree) {}
 
-  Slots(int limit, Map<String, Integer> inherited) {
-    this.limit = limit;
-    wanted.putAll(inherited);
-    granted.putAll(inherited);
-  }
+  Slots(int limit, @Nullable Decree inherited) { this.limit = limit;
+if (inherited != null) {
+wanted.putAll(inherited.assignment().readers()); granted.putAll(wanted);
+inherited.draining().forEach((node, held) -> cuts.put(node, new Cut(held, inherited.number())));
+} }
+
+/** The nodes that may hold more than they are granted, and how many. */
+Map<String, Integer> draining() {
+Map<String, Integer> draining = new TreeMap<>();
+cuts.forEach((node, cut) -> draining.put(node, cut.from()));
+return draining;
+}
 
   Map<String, Integer> granted() {
     return Collections.unmodifiableMap(new TreeMap<>(granted));
@@ -105,13 +114,12 @@ final class Slots {
   private int mostHeld(Presence node) {
     Beat beat = node.beat();
     Cut cut = cuts.get(node.id());
-    int most = granted.getOrDefault(node.id(), 0);
-    if (cut != null && (beat == null || beat.heard() < cut.decree())) {
-      most = Math.max(most, cut.from());
-    } else if (beat != null && beat.vitals().readerSessions() <= most) {
-      cuts.remove(node.id());
+    int grant = granted.getOrDefault(node.id(), 0);
+    if (beat != null && (cut == null || beat.heard() >= cut.decree())) {
+      int sessions = beat.vitals().readerSessions();
+      cut = cuts.compute(node.id(), (_, _) -> sessions > grant ? new Cut(sessions, 0) : null);
     }
-    return beat == null ? most : Math.max(most, beat.vitals().readerSessions());
+    return cut == null ? grant : Math.max(grant, cut.from());
   }
 
   private boolean hasRoom(Presence node) {

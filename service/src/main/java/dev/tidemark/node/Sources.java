@@ -1,4 +1,5 @@
 package dev.tidemark.node;
+import dev.tidemark.source.store.StoreSource;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
@@ -10,6 +11,7 @@ public final class Sources {
 
   /** Connects to nothing. */
   public static Source open(Config config) {
-    throw new ConfigException("no source is built yet for " + config.name());
+    if (config.source().url().startsWith("store://")) { return new StoreSource(config.sourceOptions()); }
+throw new ConfigException("the PostgreSQL source is not built yet");
   }
 }

@@ -1,0 +1,245 @@
+package dev.tidemark.node;
+import dev.tidemark.shard.ShardRunner;
+import java.security.SecureRandom;
+import dev.tidemark.kafka.KafkaRuns;
+import dev.tidemark.reader.Limits;
+import dev.tidemark.reader.Ports;
+import dev.tidemark.reader.Reading;
+
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.Desk;
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.cluster.Roles;
+import dev.tidemark.cluster.Vitals;
+import dev.tidemark.config.Config;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.relay.Relay;
+import dev.tidemark.source.Source;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.node.Worker.Role;
+import dev.tidemark.node.Worker.Run;
+import dev.tidemark.node.Worker.Trouble;
+
+/** Makes a node do what the decree says, and reports how that goes. For the control thread. */
+final class Duties {
+  private static final Logger LOG = LoggerFactory.getLogger(Duties.class);
+  private static final String RELAY = "relay";
+  private static final int OFFICE_CONNECTIONS = 3;
+  private static final long LOAD_INTERVAL_MILLIS = 1000;
+  private static final int FAILURES_UNTIL_STUCK = 3;
+  private static final long STUCK_MILLIS = 60_000;
+
+  private final String self;
+  private final Config config;
+  private final Pipeline pipeline;
+  private final Budgets budgets;
+  private final Staff staff;
+  private final Lifeline lifeline;
+  private final Gate relayGate;
+  private final Gate officeGate;
+  private final Gate readerGate;
+  private final KafkaRuns runs;
+private final Reading reading;
+  private volatile long leaseEndsMillis;
+  private volatile boolean prepared;
+  private @Nullable Assignment assignment;
+  private @Nullable Office office;
+  private boolean mayProbe;
+  private Map<Integer, Integer> shardLoads = Map.of();
+  private int relayLoad;
+  private long sampledMillis;
+  private long stuckUntilMillis;
+
+  Duties(
+      Config config, Pipeline pipeline, Source source, Mailbox mailbox, Consumer<Throwable> onBug) {
+    self = mailbox.self();
+    this.config = config;
+    this.pipeline = pipeline;
+    budgets = new Budgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
+    staff = new Staff(onBug);
+    lifeline = new Lifeline(source, self);
+    relayGate = lifeline.newGate(1000);
+    officeGate = lifeline.newGate(1000);
+    readerGate = lifeline.newGate(5000);
+    runs = new KafkaRuns(pipeline);
+reading = new Reading(new Ports(readerGate, mailbox, pipeline.stagingWriter(), runs, new LazyProgress(pipeline), pipeline.emitted(), new SecureRandom()),
+new Limits(config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()));
+  }
+
+  Reading reading() {
+    return reading;
+  }
+
+  /**
+   * @param desk present while this node is the coordinator
+   */
+  void obey(Decree decree, Optional<Desk> desk, long newLeaseEndsMillis, long nowMillis) {
+    Assignment next = decree.assignment();
+    int slots = next.readers().getOrDefault(self, 0);
+    leaseEndsMillis = newLeaseEndsMillis;
+    prepared = decree.prepared();
+    relayGate.allow(next.relay().equals(self) ? 1 : 0, newLeaseEndsMillis);
+    officeGate.allow(desk.isPresent() ? OFFICE_CONNECTIONS : 0, newLeaseEndsMillis);
+    readerGate.allow(slots, newLeaseEndsMillis);
+    if (slots == 0 && lifeline.reach(nowMillis) == Reach.LOST) {
+      // These reads would hang, and their tasks would seem to be running.
+      readerGate.abort();
+    }
+    boolean permitted = self.equals(decree.prober()) && nowMillis < newLeaseEndsMillis;
+    if (permitted && !mayProbe) {
+      lifeline.probe(nowMillis);
+    }
+    mayProbe = permitted;
+    boolean newTerm = !desk.equals(Optional.ofNullable(office).map(Office::desk));
+    if (newTerm) {
+      changeOffice(desk);
+    }
+    if (newTerm || !next.equals(assignment)) {
+      announce(next);
+      assignment = next;
+      reading.assign(next);
+      staff.employ(roles(next));
+    }
+  }
+
+  private void changeOffice(Optional<Desk> desk) {
+    if (office != null) {
+      office.duties().forEach(duty -> staff.dismiss(duty.name()));
+    }
+    office = desk.map(it -> new Office(self, config, pipeline, officeGate, it)).orElse(null);
+  }
+
+  private void announce(Assignment next) {
+    if (assignment == null || !describe(assignment).equals(describe(next))) {
+      LOG.info("node {} has {}", self, describe(next));
+    }
+  }
+
+  private String describe(Assignment roster) {
+    List<String> roles = Roles.of(self, roster);
+    List<Integer> shards = Roles.shards(self, roster);
+    return roles.isEmpty()
+        ? "no role"
+        : "roles " + roles + (shards.isEmpty() ? "" : " and shards " + shards);
+  }
+
+  private List<Role> roles(Assignment roster) {
+    List<Role> roles = new ArrayList<>();
+    if (roster.relay().equals(self)) {
+      roles.add(
+          new Role(RELAY, 0, () -> prepared && relayGate.hasRoom(), this::relay, relayGate::abort));
+    }
+    if (office != null) {
+      roles.addAll(office.duties());
+    }
+    for (int shard : Roles.shards(self, roster)) {
+      roles.add(new Role(shardRole(shard), 0, this::leased, () -> merger(shard), () -> {}));
+    }
+    return roles;
+  }
+
+  /** A node that may have been replaced must not start over, as that would fence its successor. */
+  private boolean leased() {
+    return Clock.nowMillis() < leaseEndsMillis;
+  }
+
+  private static String shardRole(int shard) {
+    return "shard-" + shard;
+  }
+
+  private Run relay() {
+    Relay relay = new Relay(relayGate, self, pipeline.journalWriter(), pipeline.catalog());
+    return new Run(relay::step, relay::close);
+  }
+
+  private Run merger(int shard) {
+    ShardRunner runner =
+        new ShardRunner(
+            shard,
+            pipeline.openShard(shard, self),
+            reading.planning(shard),
+            budgets.shardBytes(),
+            config.node().spillDirectory());
+    return new Run(runner::step, runner::close);
+  }
+
+  Vitals vitals(long nowMillis) {
+    if (nowMillis - sampledMillis >= LOAD_INTERVAL_MILLIS) {
+      sample(nowMillis - sampledMillis);
+      sampledMillis = nowMillis;
+    }
+    String error = null;
+    for (Worker worker : staff.atWork()) {
+      error = error != null ? error : worker.error();
+      Trouble trouble = worker.trouble();
+      if (trouble != null
+          && trouble.failures() >= FAILURES_UNTIL_STUCK
+          && trouble.cause() instanceof UncheckedIOException) {
+        stuckUntilMillis = nowMillis + STUCK_MILLIS;
+      }
+    }
+    if (office != null) {
+      office.desk().setError(officeError(office));
+    }
+    int probes = lifeline.probes(nowMillis);
+    return new Vitals(
+        lifeline.reach(nowMillis),
+        probes,
+        readerGate.connections(),
+        budgets.readerCapacity(),
+        shardLoads,
+        relayLoad,
+        nowMillis < stuckUntilMillis,
+        error);
+  }
+
+  private @Nullable String officeError(Office held) {
+    return held.duties().reversed().stream()
+        .flatMap(duty -> staff.worker(duty.name()).map(Worker::error).stream())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void sample(long intervalMillis) {
+    Map<Integer, Integer> loads = new TreeMap<>();
+    for (int shard : assignment == null ? List.<Integer>of() : Roles.shards(self, assignment)) {
+      staff.worker(shardRole(shard)).ifPresent(it -> loads.put(shard, it.sampleLoad(intervalMillis)));
+    }
+    shardLoads = loads;
+    relayLoad = staff.worker(RELAY).map(it -> it.sampleLoad(intervalMillis)).orElse(0);
+  }
+
+  /** Why this node, as coordinator, has failed again and again to set the source up. */
+  Optional<RuntimeException> setUpFailure() {
+    return staff
+        .worker(Office.TABLES)
+        .filter(_ -> office != null && !office.opened())
+        .map(Worker::trouble)
+        .filter(trouble -> trouble.failures() >= FAILURES_UNTIL_STUCK)
+        .map(Trouble::cause);
+  }
+
+  /** Begins to stop every role. */
+  void stop() {
+    readerGate.allow(0, 0);
+    readerGate.abort();
+    staff.employ(List.of());
+    try (runs) { reading.close(); }
+  }
+
+  boolean stopped() {
+    return staff.isEmpty() && readerGate.connections() == 0;
+  }
+}

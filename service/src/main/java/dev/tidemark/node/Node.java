@@ -1,0 +1,220 @@
+package dev.tidemark.node;
+import dev.tidemark.reader.Reading;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.Identity;
+import dev.tidemark.cluster.Letter;
+import dev.tidemark.cluster.Limits;
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.cluster.Membership;
+import dev.tidemark.cluster.Message;
+import dev.tidemark.cluster.Roles;
+import dev.tidemark.cluster.Vitals;
+import dev.tidemark.config.Config;
+import dev.tidemark.kafka.ControlTopics;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.source.Source;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import dev.tidemark.cluster.Message.Decree;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** One node. The thread that calls {@link #run} becomes its control thread. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final long HANDOVER_MILLIS = 700;
+  private static final long WIND_DOWN_MILLIS = 1000;
+
+  /** A node this young that cannot set the source up was started wrongly. An older one waits. */
+  private static final long START_UP_MILLIS = 10_000;
+
+  private final Identity identity;
+  private final ControlTopics control;
+  private final Duties duties;
+  private final Membership membership;
+  private final Inbox inbox = new Inbox();
+  private final long startedMillis;
+  private volatile Optional<Assignment> assignment = Optional.empty();
+  private volatile @Nullable String error;
+  private volatile long leaseEndsMillis;
+  private volatile boolean leaving;
+  private volatile @Nullable Throwable bug;
+
+  /**
+   * A node's view of itself.
+   *
+   * @param coordinatorSilentMillis how long ago it last heard a coordinator
+   */
+  public record Health(
+      String id,
+      List<String> roles,
+      @Nullable String error,
+      long coordinatorSilentMillis,
+      int activeReads,
+      long rowsRead,
+      long bytesRead) {}
+
+  /**
+   * Checks the surroundings and creates the pipeline's topics.
+   *
+   * @param http the URL of this node's status page, if it serves one
+   */
+  public Node(Config config, Pipeline pipeline, Source source, @Nullable String http) {
+    Preflight.checkSpillDirectory(config.node().spillDirectory());
+    Preflight.checkSource(source);
+    pipeline.create();
+    Preflight.checkPartitions(config, pipeline.shards());
+    SecureRandom random = new SecureRandom();
+    String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
+    identity = new Identity(id, hostName(), ProcessHandle.current().pid(), http);
+    control = new ControlTopics(pipeline, id);
+    duties = new Duties(config, pipeline, source, inbox, this::fail);
+    Limits limits =
+        new Limits(
+            pipeline.shards(),
+            config.source().maxConnections(),
+            config.source().maxReadBytesPerSecond());
+    startedMillis = Clock.nowMillis();
+    membership = new Membership(identity, limits, control::say, random, startedMillis);
+    leaseEndsMillis = startedMillis + Membership.LEASE_MILLIS;
+  }
+
+  private static String hostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      return "unknown";
+    }
+  }
+
+  /** Works until {@link #leave} is called and the roles are handed over, or until a bug shows. */
+  public void run() {
+    control.join(inbox);
+    LOG.info("node {} is running", identity.id());
+    while (!leaving) {
+      turn();
+      if (Clock.nowMillis() - startedMillis < START_UP_MILLIS) {
+        duties.setUpFailure().ifPresent(Node::refuseToStart);
+      }
+    }
+    membership.leave();
+    long deadlineMillis = Clock.nowMillis() + HANDOVER_MILLIS;
+    do {
+      turn();
+    } while (!roles().isEmpty() && !alone() && Clock.nowMillis() < deadlineMillis);
+  }
+
+  private static void refuseToStart(RuntimeException failure) {
+    throw failure;
+  }
+
+  private void turn() {
+    Throwable failure = bug;
+    if (failure != null) {
+      throw new IllegalStateException("stopped by a bug: " + failure, failure);
+    }
+    long nowMillis = Clock.nowMillis();
+    Decree decree = membership.decree().orElse(null);
+    if (decree != null) {
+      assignment = Optional.of(decree.assignment());
+      leaseEndsMillis = membership.leaseEndsMillis();
+      duties.obey(decree, membership.desk(), leaseEndsMillis, nowMillis);
+    }
+    Vitals vitals = duties.vitals(nowMillis);
+    error = vitals.error();
+    membership.step(vitals, nowMillis);
+    // Reads outlast their slots, and still need to hear from planners.
+    control.listen(membership.wantsBeats(), !roles().isEmpty() || vitals.readerSessions() > 0);
+    control.poll(leaving ? 5 : membership.waitMillis(nowMillis), inbox);
+  }
+
+  private List<String> roles() {
+    return assignment.map(roster -> Roles.of(identity.id(), roster)).orElse(List.of());
+  }
+
+  private boolean alone() {
+    return membership.decree().map(decree -> decree.nodes() <= 1).orElse(true);
+  }
+
+  /** Makes {@link #run} hand over and return. May be called from any thread. */
+  public void leave() {
+    leaving = true;
+    control.wake();
+  }
+
+  /** Makes {@link #run} throw. May be called from any thread. */
+  public void fail(Throwable failure) {
+    bug = failure;
+    control.wake();
+    LOG.error("a bug in {}", Thread.currentThread().getName(), failure);
+  }
+
+  /** May be called from any thread. */
+  public Health health() {
+    Reading reading = duties.reading();
+    return new Health(
+        identity.id(),
+        roles(),
+        error,
+        Clock.nowMillis() - (leaseEndsMillis - Membership.LEASE_MILLIS),
+        reading.activeReads(),
+        reading.rowsRead(),
+        reading.bytesRead());
+  }
+
+  /** Stops the roles, and tells the cluster if they all ended in time. */
+  @Override
+  public void close() {
+    try (control) {
+      duties.stop();
+      long deadlineMillis = Clock.nowMillis() + WIND_DOWN_MILLIS;
+      while (!duties.stopped() && Clock.nowMillis() < deadlineMillis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      }
+      if (duties.stopped()) {
+        membership.depart(duties.vitals(Clock.nowMillis()), Clock.nowMillis());
+      }
+    }
+  }
+
+  private final class Inbox implements Mailbox, ControlTopics.Listener {
+    @Override
+    public String self() {
+      return identity.id();
+    }
+
+    @Override
+    public void send(String node, int shard, byte[] message) {
+      if (node.equals(self())) {
+        duties.reading().deliver(node, shard, message);
+      } else {
+        control.post(node, new Letter(self(), shard, Slice.of(message)));
+      }
+    }
+
+    @Override
+    public Optional<Assignment> assignment() {
+      return assignment;
+    }
+
+    @Override
+    public void hear(Message message) {
+      membership.hear(message, Clock.nowMillis());
+    }
+
+    @Override
+    public void deliver(Letter letter) {
+      duties.reading().deliver(letter.from(), letter.shard(), letter.body().toArray());
+    }
+  }
+}
