@@ -23,7 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       BrokerCommand.class,
-NodeCommand.class,
+      NodeCommand.class,
       StoreCommand.class,
       LoadCommand.class,
     })

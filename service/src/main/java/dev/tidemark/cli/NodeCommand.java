@@ -1,13 +1,12 @@
 package dev.tidemark.cli;
-import dev.tidemark.node.Sources;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Node;
-import org.slf4j.LoggerFactory;
-
+import dev.tidemark.node.Sources;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -21,7 +20,14 @@ final class NodeCommand implements Runnable {
   public void run() {
     Config config = configOption.load();
     CountDownLatch stopped = new CountDownLatch(1);
-    try (Pipeline pipeline = Pipeline.open(new dev.tidemark.kafka.KafkaOptions(config.name(), config.kafka().bootstrap(), config.kafka().properties(), config.shards(), config.output().sharedTopics()));
+    try (Pipeline pipeline =
+            Pipeline.open(
+                new dev.tidemark.kafka.KafkaOptions(
+                    config.name(),
+                    config.kafka().bootstrap(),
+                    config.kafka().properties(),
+                    config.shards(),
+                    config.output().sharedTopics()));
         Node node = new Node(config, pipeline, Sources.open(config), null)) {
       Thread.setDefaultUncaughtExceptionHandler((_, bug) -> node.fail(bug));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, stopped), "stop"));

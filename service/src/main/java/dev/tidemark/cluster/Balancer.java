@@ -84,7 +84,8 @@ final class Balancer {
     placeOrphans(keepers.keySet(), takers);
 
     served.retainAll(keepers.keySet());
-    List<Presence> newcomers = takers.stream().filter(node -> node.available() && served.add(node.id())).toList();
+    List<Presence> newcomers =
+        takers.stream().filter(node -> node.available() && served.add(node.id())).toList();
     boolean moved = !newcomers.isEmpty();
     while (moved) {
       moved = moveOne(lightest(newcomers), NEWCOMER_MARGIN);

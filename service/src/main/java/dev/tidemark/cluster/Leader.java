@@ -32,7 +32,7 @@ final class Leader {
   private final ProbePermit permit = new ProbePermit();
   private final Desk desk;
   private final Set<String> sourceUsers = new HashSet<>();
-  
+
   private long number;
   private long nextDecreeMillis;
   private long notLostMillis;
@@ -55,7 +55,7 @@ final class Leader {
     balancer = new Balancer(self, limits.shards(), old, nowMillis);
     slots = new Slots(limits.readerSlots(), inherited);
     desk = new Desk(limits.readerSlots(), inherited != null && inherited.prepared());
-    
+
     nextDecreeMillis = nowMillis;
     notLostMillis = nowMillis;
     census.presume(self, 0);
@@ -73,7 +73,7 @@ final class Leader {
     }
     Roles.holders(old).forEach(node -> census.presume(node, 0));
     decree.draining().keySet().forEach(node -> census.presume(node, 0));
-census.setBusy(Roles.holders(old));
+    census.setBusy(Roles.holders(old));
     sourceUsers.add(old.relay());
     decree.dismissed().forEach(node -> desk.dismiss(node, nowMillis));
     desk.setHeadroomBytes(decree.headroomBytes());
@@ -125,7 +125,7 @@ census.setBusy(Roles.holders(old));
     Assignment assignment = assign(nodes, reach, nowMillis);
     List<Presence> successors = successors(nodes);
     boolean leaving = nodes.stream().anyMatch(node -> node.id().equals(self) && !node.staying());
-boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
+    boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
     String heir =
         successors.stream()
             .filter(node -> leaving || (cutOff && node.reach() == Reach.REACHED))
@@ -139,7 +139,9 @@ boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
             assignment,
             successors.stream().limit(DEPUTIES).map(Presence::id).toList(),
             heir,
-            nodes.size(), slots.draining(), desk.dismissed(),
+            nodes.size(),
+            slots.draining(),
+            desk.dismissed(),
             permit.holder(nodes, reach == Reach.LOST, nowMillis),
             desk.prepared(),
             desk.headroomBytes(),
@@ -164,7 +166,7 @@ boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     balancer.balance(nodes, sourceIsUp, nowMillis);
     slots.plan(nodes, desk.readerSlots(), sourceIsUp, balancer::load);
-    slots.grant(nodes, number, desk.dismissed().isEmpty() );
+    slots.grant(nodes, number, desk.dismissed().isEmpty());
     sourceUsers.retainAll(known);
     sourceUsers.add(balancer.relay());
 

@@ -143,7 +143,7 @@ public final class Membership {
     }
     boolean deaf = nowMillis - known.lastEchoMillis() > DEAF_LEADER_MILLIS;
     if (!deaf) {
-      leader.step( vitals.reach(), nowMillis);
+      leader.step(vitals.reach(), nowMillis);
     }
     if (deaf || leader.resigned()) {
       election.standDown(nowMillis);

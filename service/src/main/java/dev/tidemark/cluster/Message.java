@@ -1,10 +1,10 @@
 package dev.tidemark.cluster;
-import java.util.Map;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,8 @@ public sealed interface Message {
       List<String> deputies,
       @Nullable String heir,
       int nodes,
-      Map<String, Integer> draining, List<String> dismissed,
+      Map<String, Integer> draining,
+      List<String> dismissed,
       @Nullable String prober,
       boolean prepared,
       @Nullable Long headroomBytes,

@@ -1,8 +1,7 @@
 package dev.tidemark.cluster;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.cluster.Message.Decree;
 
 import dev.tidemark.cluster.Message.Beat;
+import dev.tidemark.cluster.Message.Decree;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares out the readers' connections. A slot moves in two steps: it is taken away at once, and
@@ -27,18 +27,23 @@ final class Slots {
 
   private record Cut(int from, long decree) {}
 
-  Slots(int limit, @Nullable Decree inherited) { this.limit = limit;
-if (inherited != null) {
-wanted.putAll(inherited.assignment().readers()); granted.putAll(wanted);
-inherited.draining().forEach((node, held) -> cuts.put(node, new Cut(held, inherited.number())));
-} }
+  Slots(int limit, @Nullable Decree inherited) {
+    this.limit = limit;
+    if (inherited != null) {
+      wanted.putAll(inherited.assignment().readers());
+      granted.putAll(wanted);
+      inherited
+          .draining()
+          .forEach((node, held) -> cuts.put(node, new Cut(held, inherited.number())));
+    }
+  }
 
-/** The nodes that may hold more than they are granted, and how many. */
-Map<String, Integer> draining() {
-Map<String, Integer> draining = new TreeMap<>();
-cuts.forEach((node, cut) -> draining.put(node, cut.from()));
-return draining;
-}
+  /** The nodes that may hold more than they are granted, and how many. */
+  Map<String, Integer> draining() {
+    Map<String, Integer> draining = new TreeMap<>();
+    cuts.forEach((node, cut) -> draining.put(node, cut.from()));
+    return draining;
+  }
 
   Map<String, Integer> granted() {
     return Collections.unmodifiableMap(new TreeMap<>(granted));

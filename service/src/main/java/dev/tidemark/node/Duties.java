@@ -1,21 +1,26 @@
 package dev.tidemark.node;
-import dev.tidemark.shard.ShardRunner;
-import java.security.SecureRandom;
-import dev.tidemark.kafka.KafkaRuns;
-import dev.tidemark.reader.Limits;
-import dev.tidemark.reader.Ports;
-import dev.tidemark.reader.Reading;
 
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Desk;
 import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.cluster.Message.Decree;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Vitals;
+import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.config.Config;
+import dev.tidemark.kafka.KafkaRuns;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.node.Worker.Role;
+import dev.tidemark.node.Worker.Run;
+import dev.tidemark.node.Worker.Trouble;
+import dev.tidemark.reader.Limits;
+import dev.tidemark.reader.Ports;
+import dev.tidemark.reader.Reading;
 import dev.tidemark.relay.Relay;
+import dev.tidemark.shard.ShardRunner;
 import dev.tidemark.source.Source;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +30,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import dev.tidemark.cluster.Message.Decree;
-import dev.tidemark.cluster.Vitals.Reach;
-import dev.tidemark.node.Worker.Role;
-import dev.tidemark.node.Worker.Run;
-import dev.tidemark.node.Worker.Trouble;
 
 /** Makes a node do what the decree says, and reports how that goes. For the control thread. */
 final class Duties {
@@ -51,7 +50,7 @@ final class Duties {
   private final Gate officeGate;
   private final Gate readerGate;
   private final KafkaRuns runs;
-private final Reading reading;
+  private final Reading reading;
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
   private @Nullable Assignment assignment;
@@ -74,8 +73,18 @@ private final Reading reading;
     officeGate = lifeline.newGate(1000);
     readerGate = lifeline.newGate(5000);
     runs = new KafkaRuns(pipeline);
-reading = new Reading(new Ports(readerGate, mailbox, pipeline.stagingWriter(), runs, new LazyProgress(pipeline), pipeline.emitted(), new SecureRandom()),
-new Limits(config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()));
+    reading =
+        new Reading(
+            new Ports(
+                readerGate,
+                mailbox,
+                pipeline.stagingWriter(),
+                runs,
+                new LazyProgress(pipeline),
+                pipeline.emitted(),
+                new SecureRandom()),
+            new Limits(
+                config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()));
   }
 
   Reading reading() {
@@ -215,7 +224,9 @@ new Limits(config.copy().chunkBytes(), budgets.readerBytes(), config.node().spil
   private void sample(long intervalMillis) {
     Map<Integer, Integer> loads = new TreeMap<>();
     for (int shard : assignment == null ? List.<Integer>of() : Roles.shards(self, assignment)) {
-      staff.worker(shardRole(shard)).ifPresent(it -> loads.put(shard, it.sampleLoad(intervalMillis)));
+      staff
+          .worker(shardRole(shard))
+          .ifPresent(it -> loads.put(shard, it.sampleLoad(intervalMillis)));
     }
     shardLoads = loads;
     relayLoad = staff.worker(RELAY).map(it -> it.sampleLoad(intervalMillis)).orElse(0);
@@ -236,7 +247,9 @@ new Limits(config.copy().chunkBytes(), budgets.readerBytes(), config.node().spil
     readerGate.allow(0, 0);
     readerGate.abort();
     staff.employ(List.of());
-    try (runs) { reading.close(); }
+    try (runs) {
+      reading.close();
+    }
   }
 
   boolean stopped() {

@@ -1,5 +1,4 @@
 package dev.tidemark.node;
-import dev.tidemark.reader.Reading;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.Assignment;
@@ -9,25 +8,25 @@ import dev.tidemark.cluster.Limits;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.Membership;
 import dev.tidemark.cluster.Message;
+import dev.tidemark.cluster.Message.Decree;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.ControlTopics;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.reader.Reading;
 import dev.tidemark.source.Source;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
-import dev.tidemark.cluster.Message.Decree;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node. The thread that calls {@link #run} becomes its control thread. */
 public final class Node implements AutoCloseable {

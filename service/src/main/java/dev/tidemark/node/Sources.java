@@ -1,9 +1,9 @@
 package dev.tidemark.node;
-import dev.tidemark.source.store.StoreSource;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.store.StoreSource;
 
 /** Picks the source by its URL. */
 public final class Sources {
@@ -11,7 +11,9 @@ public final class Sources {
 
   /** Connects to nothing. */
   public static Source open(Config config) {
-    if (config.source().url().startsWith("store://")) { return new StoreSource(config.sourceOptions()); }
-throw new ConfigException("the PostgreSQL source is not built yet");
+    if (config.source().url().startsWith("store://")) {
+      return new StoreSource(config.sourceOptions());
+    }
+    throw new ConfigException("the PostgreSQL source is not built yet");
   }
 }
