@@ -1,0 +1,112 @@
+package dev.tidemark.source.postgres;
+
+import dev.tidemark.kafka.Problem;
+import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A PostgreSQL database, version 14 or later. */
+public final class PostgresSource implements Source {
+  private final SourceOptions options;
+  private final PostgresUrl url;
+  private final Names names;
+  private final Installation installation;
+
+  /** Throws {@link IllegalArgumentException} if the URL is malformed. */
+  public PostgresSource(SourceOptions options) {
+    this.options = options;
+    url = new PostgresUrl(options.url());
+    names = Names.of(options.pipeline());
+    installation = new Installation(names, url.user());
+  }
+
+  @Override
+  public String address() {
+    return url.address();
+  }
+
+  @Override
+  public Session connect(String owner) {
+    Database database = open(owner);
+    return database.orClose(() -> new PostgresSession(database, installation, options));
+  }
+
+  @Override
+  public LogTail tail(String owner) {
+    Database database = Database.open(url, names.application(owner), true);
+    return database.orClose(() -> {
+      checks(database).enforce();
+      return new PostgresTail(database, installation, options);
+    });
+  }
+
+  @Override
+  public List<Problem> check() {
+    try (Database database = open("check")) {
+      List<Problem> problems = new ArrayList<>(checks(database).problems());
+      if (installation.guard(database).isEmpty()
+          && !database.test("SELECT current_setting('is_superuser')::boolean")) {
+        problems.add(
+            new Problem(
+                "Tidemark's event triggers or publication are missing",
+                "have a superuser run the script that `tidemark check --sql` prints",
+                true));
+      }
+      if (new Slot(database, names).position().isEmpty()
+          && database.test(
+              """
+              SELECT prepared < now() - interval '1 minute' FROM pg_prepared_xacts
+              UNION ALL SELECT xact_start < now() - interval '1 minute' FROM pg_stat_activity
+              WHERE backend_xid IS NOT NULL
+              """)) {
+        problems.add(
+            new Problem(
+                "a transaction has been open for over a minute, and capture starts only after it",
+                "find it in pg_stat_activity or pg_prepared_xacts, and let it end",
+                false));
+      }
+      if (database.test("SELECT getdatabaseencoding() = 'SQL_ASCII'")) {
+        problems.add(
+            new Problem(
+                "the database's encoding is SQL_ASCII, so text that is not UTF-8 would stop capture",
+                "store only UTF-8, or convert the database",
+                false));
+      }
+      problems.addAll(Inventory.take(database, options, url.user()).problems());
+      return problems;
+    } catch (SourceException e) {
+      return List.of(
+          new Problem(
+              String.valueOf(e.getMessage()),
+              "check source.url, that the server runs, and that pg_hba.conf admits this role",
+              true));
+    }
+  }
+
+  @Override
+  public String setUpScript() {
+    try (Database database = open("check")) {
+      return SetUpScript.write(
+          checks(database), installation, Inventory.take(database, options, url.user()));
+    }
+  }
+
+  @Override
+  public List<String> destroy(boolean remove) {
+    try (Database database = open("destroy")) {
+      return installation.destroy(database, remove);
+    }
+  }
+
+  private Database open(String owner) {
+    return Database.open(url, names.application(owner), false);
+  }
+
+  private ServerChecks checks(Database database) {
+    return new ServerChecks(database, names, options, url.user());
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tidemark.source.postgres;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Image;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.table.TableName;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Turns {@code pgoutput}'s tuples into images as they come off the socket. */
+final class RowDecoder {
+  private static final int USUAL_BYTES = 64 << 10;
+
+  private final Wire wire;
+  private final SourceOptions options;
+
+  /**
+   * One map serves all transactions: a table's columns change only under an exclusive lock, and the
+   * server describes it again after every change and every rollback of one.
+   */
+  private final Map<Integer, Relation> relations = new HashMap<>();
+
+  private ByteWriter before = new ByteWriter(USUAL_BYTES);
+  private ByteWriter after = new ByteWriter(USUAL_BYTES);
+
+  /** Where each column's cell starts in {@link #before}, and where the last one ends. */
+  private int[] cellStarts = new int[0];
+
+  private boolean tooLarge;
+  private boolean incomplete;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Relation(TableName name, int layout, boolean[] captured) {}
+
+  RowDecoder(Wire wire, SourceOptions options) {
+    this.wire = wire;
+    this.options = options;
+  }
+
+  void readRelation() {
+    int id = wire.readInt();
+    TableName name = new TableName(wire.readString(), wire.readString());
+    wire.skip(1);
+    Set<String> excluded = options.excludedColumns().apply(name);
+    boolean[] captured = new boolean[wire.readShort()];
+    Layout layout = new Layout();
+    for (int column = 0; column < captured.length; column++) {
+      wire.skip(1);
+      String columnName = wire.readString();
+      int typeId = wire.readInt();
+      int modifier = wire.readInt();
+      captured[column] = !excluded.contains(columnName);
+      if (captured[column]) {
+        layout.add(columnName, typeId, modifier);
+      }
+    }
+    relations.put(id, new Relation(name, layout.value(), captured));
+    if (cellStarts.length <= captured.length) {
+      cellStarts = new int[captured.length + 1];
+    }
+  }
+
+  /** Reads an insert, update or delete. One that cannot be delivered whole refuses its table. */
+  void readChange(int type, int part, TransactionBuffer transaction) {
+    int id = wire.readInt();
+    Relation relation = relations.get(id);
+    if (relation == null) {
+      throw new SourceException("pgoutput sent a row of a table that it has not described");
+    }
+    tooLarge = false;
+    incomplete = type != 'I' && wire.readByte() != 'O';
+    Slice oldRow = type == 'I' || incomplete ? null : readTuple(relation, before, false);
+    Slice newRow = null;
+    if (type != 'D' && !incomplete && !tooLarge) {
+      wire.skip(1);
+      newRow = readTuple(relation, after, oldRow != null);
+    }
+    if (tooLarge || incomplete) {
+      TableName name = relation.name();
+      Source.Problem why = tooLarge ? Obstacles.rowTooLarge(name) : Obstacles.partialIdentity(name);
+      transaction.addRefusal(part, id, name, Obstacles.reason(why));
+    } else {
+      transaction.addChange(part, id, relation.layout(), oldRow, newRow);
+    }
+    if (before.array().length + after.array().length > 16 * USUAL_BYTES) {
+      before = new ByteWriter(USUAL_BYTES);
+      after = new ByteWriter(USUAL_BYTES);
+    }
+  }
+
+  private Slice readTuple(Relation relation, ByteWriter image, boolean hasBefore) {
+    boolean[] captured = relation.captured();
+    if (wire.readShort() != captured.length) {
+      throw new SourceException("pgoutput sent a row that does not fit " + relation.name());
+    }
+    image.setLength(0);
+    int kept = 0;
+    for (int column = 0; column < captured.length && !tooLarge; column++) {
+      int kind = wire.readByte();
+      int length = kind == 't' ? wire.readInt() : 0;
+      if (!captured[column]) {
+        wire.skip(length);
+      } else if (kind == 'n') {
+        image.writeByte(0);
+      } else if (kind == 't' && length <= Image.MAX_BYTES - image.length()) {
+        image.writeVarLong(length + 1L);
+        wire.copy(length, image);
+        kept = image.length();
+      } else if (kind == 't') {
+        tooLarge = true;
+      } else if (hasBefore) {
+        // An out-of-line value that the update did not touch is sent in the old row only.
+        int from = cellStarts[column];
+        image.write(before.array(), from, cellStarts[column + 1] - from);
+        kept = image.length();
+      } else {
+        incomplete = true;
+      }
+      tooLarge |= kept > Image.MAX_BYTES;
+      if (!hasBefore) {
+        cellStarts[column + 1] = image.length();
+      }
+    }
+    return new Slice(image.array(), 0, kept);
+  }
+}

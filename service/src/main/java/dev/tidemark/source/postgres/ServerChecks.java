@@ -1,0 +1,141 @@
+package dev.tidemark.source.postgres;
+
+import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** Looks for server settings and missing rights that make capture impossible or unsafe. */
+record ServerChecks(Database database, Names names, SourceOptions options, String role) {
+  /** Before these releases, adding a table to a publication could lose its changes. */
+  private static final Map<Long, Long> FIRST_SAFE_MINOR =
+      Map.of(14L, 18L, 15L, 13L, 16L, 9L, 17L, 5L);
+
+  /** Throws if any problem is fatal. */
+  void enforce() {
+    List<String> reasons =
+        problems().stream().filter(Problem::fatal).map(Obstacles::reason).toList();
+    if (!reasons.isEmpty()) {
+      throw new SourceException(String.join(". Also, ", reasons));
+    }
+  }
+
+  List<Problem> problems() {
+    List<Problem> problems = new ArrayList<>();
+    version(setting("server_version_num")).ifPresent(problems::add);
+    if (!setting("wal_level").equals("logical")) {
+      problems.add(
+          new Problem(
+              "wal_level is " + setting("wal_level"),
+              "run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL",
+              true));
+    }
+    if (!mayReplicate()) {
+      problems.add(
+          new Problem(
+              role + " may not read the log",
+              "run ALTER ROLE " + Names.quote(role) + " REPLICATION",
+              true));
+    }
+    if (database.test("SELECT current_setting('event_triggers', true) = 'off'")) {
+      problems.add(
+          new Problem("event_triggers is off", "run ALTER SYSTEM RESET event_triggers", true));
+    }
+    slots(problems);
+    risks(problems);
+    return problems;
+  }
+
+  boolean mayReplicate() {
+    return database.test(
+        """
+        SELECT rolsuper OR rolreplication FROM pg_roles WHERE rolname = current_user
+        UNION ALL
+        SELECT pg_has_role(oid, 'USAGE') FROM pg_roles WHERE rolname = 'rds_replication'
+        """);
+  }
+
+  String setting(String name) {
+    return database.text("SELECT current_setting(?)", name);
+  }
+
+  static Optional<Problem> version(String number) {
+    long major = Long.parseLong(number) / 10_000;
+    long minor = Long.parseLong(number) % 10_000;
+    long safe = FIRST_SAFE_MINOR.getOrDefault(major, 0L);
+    return minor >= safe
+        ? Optional.empty()
+        : Optional.of(
+            new Problem(
+                "PostgreSQL %d.%d can lose the changes of a table that is added to a publication"
+                    .formatted(major, minor),
+                "update it to %d.%d or later".formatted(major, safe),
+                true));
+  }
+
+  private void slots(List<Problem> problems) {
+    if (database.test(
+        """
+        SELECT database IS DISTINCT FROM current_database() OR plugin <> 'pgoutput'
+        FROM pg_replication_slots WHERE slot_name = ?
+        """,
+        names.object())) {
+      problems.add(
+          new Problem(
+              "the replication slot " + names.object() + " serves another database or program",
+              "give this pipeline another name",
+              true));
+    }
+    if (database.test(
+        """
+        SELECT count(*) >= current_setting('max_replication_slots')::int
+          AND count(*) FILTER (WHERE slot_name = ?) = 0 FROM pg_replication_slots
+        """,
+        names.object())) {
+      problems.add(
+          new Problem(
+              "no replication slot is free",
+              "drop an unused one, or raise max_replication_slots and restart PostgreSQL",
+              true));
+    }
+    if (database.test(
+        """
+        SELECT count(*) >= current_setting('max_wal_senders')::int FROM pg_stat_replication
+        WHERE NOT starts_with(application_name, ?)
+        """,
+        names.applicationPrefix())) {
+      problems.add(
+          new Problem(
+              "no WAL sender is free", "raise max_wal_senders and restart PostgreSQL", true));
+    }
+  }
+
+  private void risks(List<Problem> problems) {
+    if (setting("max_slot_wal_keep_size").equals("-1")) {
+      problems.add(
+          risk(
+              "uncapped_slot",
+              "max_slot_wal_keep_size has no limit, so a stopped Tidemark could fill the disk",
+              "run ALTER SYSTEM SET max_slot_wal_keep_size = '50GB' (or what the disk can spare)"
+                  + " and SELECT pg_reload_conf()"));
+    }
+    String standbys = setting("synchronous_standby_names").toLowerCase(Locale.ROOT);
+    if (standbys.contains("*") || standbys.contains(names.applicationPrefix())) {
+      problems.add(
+          risk(
+              "synchronous_relay",
+              "synchronous_standby_names matches Tidemark's relay, so commits could wait for it",
+              "list the real standbys there by name"));
+    }
+  }
+
+  private Problem risk(String name, String cause, String remedy) {
+    return options.acceptedRisks().contains(name)
+        ? new Problem(cause + " (accepted)", remedy, false)
+        : new Problem(cause, remedy + ", or add \"" + name + "\" to source.accept_risks", true);
+  }
+}

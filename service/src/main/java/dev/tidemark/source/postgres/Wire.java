@@ -1,0 +1,212 @@
+package dev.tidemark.source.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.SourceException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
+
+/**
+ * PostgreSQL's protocol on the socket of an idle JDBC connection, for the two bulk paths: COPY and
+ * replication. The driver's own copy API allocates each message whole, however large, cannot wait
+ * with a time limit, and cannot send while it waits. This reads messages field by field through one
+ * fixed buffer.
+ *
+ * <pre>
+ * message = type: 1 byte | length, itself included: 4 bytes | body
+ * </pre>
+ */
+final class Wire {
+  static final int BUFFER_BYTES = 256 << 10;
+
+  private static final int NAME_LIMIT_BYTES = 1024;
+
+  private final Socket socket;
+  private final Function<Exception, SourceException> failure;
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private final ByteBuffer numbers = ByteBuffer.wrap(buffer);
+  private int position;
+  private int limit;
+  private int bodyBytesLeft;
+  private int lastReadBytes;
+
+  Wire(Connection connection, Function<Exception, SourceException> failure) {
+    this.failure = failure;
+    try {
+      Field stream = QueryExecutorBase.class.getDeclaredField("pgStream");
+      stream.setAccessible(true);
+      socket =
+          ((PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor()))
+              .getSocket();
+    } catch (SQLException e) {
+      throw failure.apply(e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of the PostgreSQL driver hides its socket", e);
+    }
+  }
+
+  void sendQuery(String sql) {
+    send('Q', (sql + '\0').getBytes(UTF_8));
+  }
+
+  /** May be called from any thread. */
+  synchronized void send(char type, byte[] body) {
+    ByteBuffer message = ByteBuffer.allocate(1 + Integer.BYTES + body.length);
+    message.put((byte) type).putInt(Integer.BYTES + body.length).put(body);
+    try {
+      socket.getOutputStream().write(message.array());
+    } catch (IOException e) {
+      throw failure.apply(e);
+    }
+  }
+
+  /** Passes over the rest of this message, and returns the type of the next. */
+  int next() {
+    skip(bodyBytesLeft);
+    bodyBytesLeft = 1 + Integer.BYTES;
+    int type = readByte();
+    int length = readInt();
+    bodyBytesLeft = length - Integer.BYTES;
+    return type;
+  }
+
+  /** Whether some of the next message has been read from the socket. */
+  boolean hasBuffered() {
+    return limit - position > bodyBytesLeft;
+  }
+
+  int lastReadBytes() {
+    return lastReadBytes;
+  }
+
+  /** Waits for the first byte of the next message. */
+  boolean await(int millis) {
+    skip(bodyBytesLeft);
+    if (position < limit) {
+      return true;
+    }
+    try {
+      socket.setSoTimeout(Math.max(1, millis));
+      try {
+        fill(1);
+        return true;
+      } catch (SocketTimeoutException e) {
+        return false;
+      } finally {
+        socket.setSoTimeout(Database.SILENCE_MILLIS);
+      }
+    } catch (IOException e) {
+      throw failure.apply(e);
+    }
+  }
+
+  int bodyBytesLeft() {
+    return bodyBytesLeft;
+  }
+
+  int readByte() {
+    return buffer[take(1)] & 0xFF;
+  }
+
+  int readShort() {
+    return numbers.getShort(take(Short.BYTES));
+  }
+
+  int readInt() {
+    return numbers.getInt(take(Integer.BYTES));
+  }
+
+  long readLong() {
+    return numbers.getLong(take(Long.BYTES));
+  }
+
+  /** Reads up to a zero byte. Any user can send a long one, so only its beginning is kept. */
+  String readString() {
+    ByteWriter text = new ByteWriter(64);
+    for (int next = readByte(); next != 0; next = readByte()) {
+      if (text.length() < NAME_LIMIT_BYTES) {
+        text.writeByte(next);
+      }
+    }
+    return text.slice().text();
+  }
+
+  /** The bytes are valid until the next call. */
+  Slice read(int count) {
+    if (count <= BUFFER_BYTES) {
+      return new Slice(buffer, take(count), count);
+    }
+    ByteWriter whole = new ByteWriter(count);
+    copy(count, whole);
+    return whole.slice();
+  }
+
+  void copy(int count, ByteWriter target) {
+    target.reserve(count);
+    for (int left = count; left > 0; left -= BUFFER_BYTES) {
+      int step = Math.min(left, BUFFER_BYTES);
+      target.write(buffer, take(step), step);
+    }
+  }
+
+  void skip(int count) {
+    for (int left = count; left > 0; left -= BUFFER_BYTES) {
+      take(Math.min(left, BUFFER_BYTES));
+    }
+  }
+
+  /** Reads the body of an error message. */
+  SourceException readError() {
+    Map<Integer, String> fields = new HashMap<>();
+    for (int field = readByte(); field != 0; field = readByte()) {
+      fields.put(field, readString());
+    }
+    String state = fields.getOrDefault((int) 'C', "");
+    // Data exceptions quote the value.
+    String message = state.startsWith("22") ? "error " + state : fields.get((int) 'M');
+    return failure.apply(new SQLException(message, state));
+  }
+
+  private int take(int count) {
+    if (count > bodyBytesLeft) {
+      throw failure.apply(new IOException("a field runs past the end of its message"));
+    }
+    if (limit - position < count) {
+      try {
+        fill(count);
+      } catch (IOException e) {
+        throw failure.apply(e);
+      }
+    }
+    bodyBytesLeft -= count;
+    position += count;
+    return position - count;
+  }
+
+  private void fill(int count) throws IOException {
+    System.arraycopy(buffer, position, buffer, 0, limit - position);
+    limit -= position;
+    position = 0;
+    while (limit < count) {
+      lastReadBytes = socket.getInputStream().read(buffer, limit, BUFFER_BYTES - limit);
+      if (lastReadBytes < 0) {
+        throw new EOFException("the server closed the connection");
+      }
+      limit += lastReadBytes;
+    }
+  }
+}

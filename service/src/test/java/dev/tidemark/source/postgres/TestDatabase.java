@@ -1,0 +1,206 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import dev.tidemark.testing.PostgresServer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+
+/** A new database on a test server, with a pipeline of its own. */
+final class TestDatabase implements AutoCloseable {
+  private static final AtomicInteger COUNT = new AtomicInteger();
+
+  final PostgresServer server;
+  final String name = "test" + COUNT.incrementAndGet();
+  final Map<String, Set<String>> excludedColumns = new HashMap<>();
+  private final Deque<AutoCloseable> open = new ArrayDeque<>();
+  private Client client;
+  private Session session;
+  private LogRecorder log;
+
+  TestDatabase(PostgresServer server) {
+    this(server, "");
+  }
+
+  TestDatabase(PostgresServer server, String createOptions) {
+    this.server = server;
+    server.execute("CREATE DATABASE " + name + " " + createOptions);
+  }
+
+  Source source() {
+    return source(server.url(name), name);
+  }
+
+  Source source(String url, String pipeline, String... acceptedRisks) {
+    return new PostgresSource(
+        new SourceOptions(
+            url,
+            pipeline,
+            table -> true,
+            table -> excludedColumns.getOrDefault(table.table(), Set.of()),
+            Set.of(acceptedRisks),
+            Path.of(System.getProperty("java.io.tmpdir"))));
+  }
+
+  /** The first call sets capture up. */
+  Session session() {
+    if (session == null) {
+      session = closeLater(source().connect("test"));
+      session.setUp();
+    }
+    return session;
+  }
+
+  LogRecorder log() {
+    if (log == null) {
+      log = closeLater(new LogRecorder(source().tail("relay")));
+    }
+    return log;
+  }
+
+  /** Forgets every connection, as after a restart of either side. */
+  void disconnect() {
+    while (!open.isEmpty()) {
+      try {
+        open.removeLast().close();
+      } catch (Exception e) {
+        throw new IllegalStateException(e);
+      }
+    }
+    client = null;
+    session = null;
+    log = null;
+  }
+
+  /** Gives a table in {@code public} full replica identity, and follows it from here on. */
+  Shape capture(String table) {
+    execute("ALTER TABLE public." + Names.quote(table) + " REPLICA IDENTITY FULL");
+    Description description = describe(table);
+    assertThat(description).isInstanceOf(Description.Usable.class);
+    events();
+    return ((Description.Usable) description).shape();
+  }
+
+  Description describe(String table) {
+    return session().capture(List.of(new TableName("public", table))).getFirst();
+  }
+
+  List<LogRecorder.Event> events() {
+    return log().events(session());
+  }
+
+  Map<Slice, Long> read(Shape shape) {
+    try (Snapshot snapshot = session().snapshot(shape)) {
+      return LogRecorder.count(images -> snapshot.read(List.of(), Range.ALL, images));
+    }
+  }
+
+  /** The table's rows according to the log alone, since the last look at it. */
+  Map<Slice, Long> replay(Shape shape) {
+    Map<Slice, Long> rows = new HashMap<>();
+    LogRecorder.apply(rows, shape.relation(), events());
+    return rows;
+  }
+
+  void execute(String... statements) {
+    shared().execute(statements);
+  }
+
+  String query(String sql) {
+    return shared().query(sql);
+  }
+
+  void await(String condition) {
+    await(() -> "t".equals(query("SELECT " + condition)));
+  }
+
+  static void await(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("the condition is overdue").isNegative();
+      java.util.concurrent.locks.LockSupport.parkNanos(5_000_000);
+    }
+  }
+
+  /** Another connection of the application. */
+  Client client() {
+    try {
+      return closeLater(new Client(server.connect(name)));
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  synchronized <T extends AutoCloseable> T closeLater(T resource) {
+    open.add(resource);
+    return resource;
+  }
+
+  @Override
+  public void close() {
+    disconnect();
+    source().destroy(true);
+  }
+
+  private Client shared() {
+    if (client == null) {
+      client = client();
+    }
+    return client;
+  }
+
+  record Client(Connection connection) implements AutoCloseable {
+    Client execute(String... statements) {
+      for (String sql : statements) {
+        query(sql);
+      }
+      return this;
+    }
+
+    /** The first value of the result, if there is one. */
+    String query(String sql) {
+      try (Statement statement = connection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
+        assertThat((Throwable) statement.getWarnings())
+            .satisfiesAnyOf(
+                warning -> assertThat(warning).isNull(),
+                warning -> assertThat(warning).hasMessageNotContaining("Tidemark"));
+        return rows != null && rows.next() ? rows.getString(1) : null;
+      } catch (SQLException e) {
+        throw new IllegalStateException(e.getMessage(), e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        connection.close();
+      } catch (SQLException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+}
