@@ -20,6 +20,15 @@ public interface Client extends AutoCloseable {
   /** Builds what is quicker to build on a full table, and settles the table as if it were old. */
   void finish(Table table);
 
+  /** Writes out now what the database would otherwise write during a measurement. */
+  void checkpoint();
+
+  /** Gives each table the name of its counterpart, in one transaction. */
+  void rename(List<Table> from, List<Table> to);
+
+  /** Drops a table, if it exists. */
+  void drop(Table table);
+
   /** Runs one transaction. After an {@link Outcome.Unknown} the connection is of no more use. */
   Outcome commit(List<Write> writes);
 

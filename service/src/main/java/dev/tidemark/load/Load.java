@@ -1,5 +1,6 @@
 package dev.tidemark.load;
 
+import dev.tidemark.bytes.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,9 +24,6 @@ public final class Load {
 
   private static final int FILL_ROWS = 50_000;
   private static final int TABLES_PER_STEP = 25;
-  private static final int WRITES_PER_SECOND_PER_WRITER = 2_000;
-  private static final int FEWEST_WRITERS = 4;
-  private static final int MOST_WRITERS = 48;
 
   /** Ids that a run may use up for each second that it lasts. */
   private static final long IDS_PER_SECOND = 100_000_000;
@@ -34,6 +32,7 @@ public final class Load {
   private final List<Table> tables;
   private final long seed;
   private final LongAdder filledRows = new LongAdder();
+  private final LongAdder filledBytes = new LongAdder();
   private List<Script> scripts = List.of();
   private long firstFreshId;
 
@@ -50,6 +49,11 @@ public final class Load {
   /** How far {@link #fill} has come. May be called from any thread. */
   public long filledRows() {
     return filledRows.sum();
+  }
+
+  /** The size of those rows as text, with a byte for each value. */
+  public long filledBytes() {
+    return filledBytes.sum();
   }
 
   /** Creates and fills the tables that the database lacks, and leaves the others as they are. */
@@ -99,16 +103,22 @@ public final class Load {
       throw new IllegalArgumentException("the rate must be above zero");
     }
     if (scripts.isEmpty()) {
-      long wanted = (long) (writesPerSecond / WRITES_PER_SECOND_PER_WRITER);
-      scripts =
-          Script.deal(tables, Math.clamp(wanted, FEWEST_WRITERS, MOST_WRITERS), seed, firstFreshId);
+      scripts = Script.deal(tables, database.writersFor(writesPerSecond), seed, firstFreshId);
     }
     return new Traffic(database, scripts, writesPerSecond, listener);
   }
 
   private void fill(Client client, Table table, long from, long to) {
     Rows rows = new Rows(seed);
-    client.fill(table, from, to, number -> rows.initial(table, number));
+    client.fill(
+        table,
+        from,
+        to,
+        number -> {
+          Slice image = rows.initial(table, number);
+          filledBytes.add(image.length());
+          return image;
+        });
     filledRows.add(to - from);
   }
 

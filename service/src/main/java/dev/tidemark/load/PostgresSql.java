@@ -10,7 +10,11 @@ final class PostgresSql {
   private PostgresSql() {}
 
   static String name(Table table) {
-    return "public.\"" + table.name().replace("\"", "\"\"") + '"';
+    return "public." + quoted(table);
+  }
+
+  static String rename(Table from, Table to) {
+    return "ALTER TABLE " + name(from) + " RENAME TO " + quoted(to) + ";";
   }
 
   static String create(Table table) {
@@ -68,6 +72,10 @@ final class PostgresSql {
       case Write.Update update -> sql.append(update.value()).append(',').append(update.setValue());
       case Write.Delete delete -> sql.append(delete.value());
     }
+  }
+
+  private static String quoted(Table table) {
+    return '"' + table.name().replace("\"", "\"\"") + '"';
   }
 
   private static String oneRow(Table table, int column) {

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -127,8 +128,29 @@ final class PostgresWriter implements Client {
         "index " + table.name(),
         () -> {
           statement.execute(PostgresSql.index(table));
-          statement.execute("VACUUM (ANALYZE) " + PostgresSql.name(table));
+          statement.execute("VACUUM (FREEZE, ANALYZE) " + PostgresSql.name(table));
         });
+  }
+
+  @Override
+  public void checkpoint() {
+    attempt("make a checkpoint", () -> statement.execute("CHECKPOINT"));
+  }
+
+  @Override
+  public void rename(List<Table> from, List<Table> to) {
+    String script =
+        IntStream.range(0, from.size())
+            .mapToObj(index -> PostgresSql.rename(from.get(index), to.get(index)))
+            .collect(Collectors.joining());
+    attempt("rename tables", () -> statement.execute(script));
+  }
+
+  @Override
+  public void drop(Table table) {
+    attempt(
+        "drop " + table.name(),
+        () -> statement.execute("DROP TABLE IF EXISTS " + PostgresSql.name(table)));
   }
 
   @Override

@@ -12,34 +12,29 @@ import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.protocol.TableSpec;
 import dev.tidemark.store.protocol.Transaction;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The load's connection to the store. */
 final class StoreWriter implements Client {
   private static final int FILL_BYTES = 512 << 10;
 
   private final StoreClient store;
-  private final Map<String, Long> relations = new HashMap<>();
+  private final StoreDatabase database;
   private final Transaction transaction = new Transaction();
 
-  StoreWriter(String url) {
+  StoreWriter(String url, StoreDatabase database) {
     store = attempt("connect", () -> StoreClient.connect(url, "tidewater-load"));
-    tables();
+    this.database = database;
   }
 
   @Override
   public Set<String> tables() {
-    relations.clear();
-    attempt("list the tables", store::list).stream()
-        .filter(table -> table.schema().equals("public"))
-        .forEach(table -> relations.put(table.name(), table.relation()));
-    return Set.copyOf(relations.keySet());
+    return Set.copyOf(attempt("list the tables", () -> database.list(store)).keySet());
   }
 
   @Override
@@ -47,6 +42,7 @@ final class StoreWriter implements Client {
     transaction.clear();
     tables.forEach(table -> transaction.define(new Operation.Create(spec(table))));
     attempt("create tables", () -> store.commit(transaction));
+    database.forget();
   }
 
   @Override
@@ -65,6 +61,31 @@ final class StoreWriter implements Client {
   /** The store keeps its indexes up as it goes. */
   @Override
   public void finish(Table table) {}
+
+  /** The store has no such request. */
+  @Override
+  public void checkpoint() {}
+
+  @Override
+  public void rename(List<Table> from, List<Table> to) {
+    transaction.clear();
+    for (int index = 0; index < from.size(); index++) {
+      transaction.define(
+          new Operation.Rename(relation(from.get(index)), "public", to.get(index).name()));
+    }
+    attempt("rename tables", () -> store.commit(transaction));
+    database.forget();
+  }
+
+  @Override
+  public void drop(Table table) {
+    Long relation = find(table);
+    if (relation != null) {
+      attempt(
+          "drop " + table.name(),
+          () -> store.commit(new Transaction().define(new Operation.Drop(relation))));
+    }
+  }
 
   @Override
   public Outcome commit(List<Write> writes) {
@@ -87,6 +108,9 @@ final class StoreWriter implements Client {
       Commit commit = store.commit(transaction);
       return new Outcome.Acknowledged(commit.txid(), commit.rows());
     } catch (StoreException failure) {
+      if (failure.reason() == StoreException.Reason.NO_SUCH_TABLE) {
+        database.forget();
+      }
       String reason = String.valueOf(failure.getMessage());
       return failure.reason() == StoreException.Reason.CONNECTION
           ? new Outcome.Unknown(reason)
@@ -110,14 +134,15 @@ final class StoreWriter implements Client {
   }
 
   private long relation(Table table) {
-    if (!relations.containsKey(table.name())) {
-      tables();
-    }
-    Long relation = relations.get(table.name());
+    Long relation = find(table);
     if (relation == null) {
       throw new LoadException("the store has no table " + table.name(), null);
     }
     return relation;
+  }
+
+  private @Nullable Long find(Table table) {
+    return attempt("list the tables", () -> database.relation(store, table.name()));
   }
 
   private static List<Condition> where(int column, long value) {

@@ -20,6 +20,10 @@ public record Table(String name, RowShape shape, Layout layout, long rows, doubl
     return new TableName("public", name);
   }
 
+  public Table withName(String newName) {
+    return new Table(newName, shape, layout, rows, weight);
+  }
+
   public Table withWeight(double newWeight) {
     return new Table(name, shape, layout, rows, newWeight);
   }

@@ -2,14 +2,19 @@ package dev.tidemark.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.local.JavaProcess;
+import dev.tidemark.local.Ports;
 import dev.tidemark.row.Digest;
 import dev.tidemark.testing.PostgresServer;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class LoadIT {
@@ -22,6 +27,32 @@ class LoadIT {
             server.crash();
             server.resume();
           });
+    }
+  }
+
+  @Test
+  void fillsTheStoreAndOutlivesItsCrash(@TempDir Path directory) throws InterruptedException {
+    String address = Ports.freeAddress();
+    List<JavaProcess> stores = new ArrayList<>();
+    Runnable restart =
+        () -> {
+          stores.forEach(JavaProcess::kill);
+          stores.add(
+              JavaProcess.tidemark(
+                  directory.resolve("log"),
+                  List.of(),
+                  "store",
+                  "--dir",
+                  directory.resolve("data").toString(),
+                  "--listen",
+                  address));
+          stores.getLast().awaitOutput("ready", Duration.ofMinutes(1));
+        };
+    try {
+      restart.run();
+      exercise(Database.at("store://" + address), restart);
+    } finally {
+      stores.forEach(JavaProcess::kill);
     }
   }
 
