@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.output.Emitted;
@@ -8,24 +9,51 @@ import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingWriter;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One process's access to a pipeline's topics. Safe to share between threads. Opening it connects
  * to nothing; clients start when first needed. Failures are {@link PipelineException}s.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Pipeline implements AutoCloseable {
   private final KafkaOptions options;
+  private final Clients clients;
+  private final Topics topics;
+  private final TopicNames names;
+  private final Scans scans;
+  private final KafkaStaging staging;
+  private final Catalog catalog;
+  private final KafkaProgress progress;
+  private final Emitted emitted;
 
   private Pipeline(KafkaOptions options) {
     this.options = options;
+    clients = new Clients(options);
+    topics = new Topics(options, clients);
+    names = topics.names();
+    scans = new Scans(clients, topics);
+    staging = new KafkaStaging(clients.links(), topics);
+    catalog = new KafkaCatalog(clients.links(), names.partition(Topic.CATALOG, 0));
+    progress = new KafkaProgress(clients, topics);
+    emitted = new KafkaEmitted(scans, topics);
   }
 
   public static Pipeline open(KafkaOptions options) {
     return new Pipeline(options);
+  }
+
+  public static Pipeline open(Config config) {
+    return open(
+        new KafkaOptions(
+            config.name(),
+            config.kafka().bootstrap(),
+            config.kafka().properties(),
+            config.shards(),
+            config.output().sharedTopics()));
   }
 
   public String name() {
@@ -34,44 +62,48 @@ public final class Pipeline implements AutoCloseable {
 
   /** Creates the topics that belong to no table, unless they exist. Nodes may race to do so. */
   public void create() {
-    throw pending();
+    topics.createFixed();
   }
 
   /** Whether {@link #create} has ever finished. */
   public boolean exists() {
-    throw pending();
+    topics.brokers(); // An unreachable Kafka is named as such.
+    return topics.exists(names.of(Topic.CATALOG));
   }
 
   /** As fixed when the pipeline was created. */
   public int shards() {
-    throw pending();
+    return topics.shards();
   }
 
   public Catalog catalog() {
-    throw pending();
+    return catalog;
   }
 
   public JournalWriter journalWriter() {
-    throw pending();
+    return new KafkaJournalWriter(clients, topics);
   }
 
   /** Fences the shard's earlier owners. */
   public ShardLog openShard(int shard, String node) {
-    throw pending();
+    return new KafkaShardLog(shard, node, clients, topics, scans, staging);
   }
 
   public StagingWriter stagingWriter() {
-    throw pending();
+    return staging;
   }
 
-  /** The first call waits until the view holds all that was committed before it. */
+  /**
+   * Costs nothing until it is asked. The first question, and the first after a long silence, waits
+   * until the view holds all that was committed before it.
+   */
   public ProgressView progress() {
-    throw pending();
+    return progress;
   }
 
-  /** The topic for a table that has no placement yet. */
+  /** The topic to ask the catalog for. It may answer with another, if two tables' would collide. */
   public String topicFor(TableName table) {
-    throw pending();
+    return options.sharedTopics() ? names.shared() : names.of(table);
   }
 
   /** Whether {@link #topicFor} gives one topic for all tables. */
@@ -81,7 +113,7 @@ public final class Pipeline implements AutoCloseable {
 
   /** Creates those of the tables' topics that are missing. */
   public void createTopics(List<Placement> placements) {
-    throw pending();
+    topics.createFor(placements);
   }
 
   /**
@@ -89,34 +121,59 @@ public final class Pipeline implements AutoCloseable {
    * name. {@link #destroy} removes it.
    */
   String createInternal(String suffix, int partitions, Map<String, String> settings) {
-    throw pending();
+    topics.create(names.internal(suffix), partitions, settings);
+    return names.internal(suffix);
   }
 
   public Emitted emitted() {
-    throw pending();
+    return emitted;
   }
 
   /** A fresh copy of what any client needs to connect. */
   public Map<String, Object> clientProperties() {
-    Map<String, Object> properties = new HashMap<>(options.properties());
-    properties.put("bootstrap.servers", options.bootstrap());
-    return properties;
+    return clients.properties();
   }
 
-  /** Lists the pipeline's topics, and deletes them if {@code remove} is set. */
+  /**
+   * Lists the pipeline's topics, and deletes them if {@code remove} is set. A topic that only
+   * begins with the pipeline's name is someone else's.
+   */
   public List<String> destroy(boolean remove) {
-    throw pending();
+    Set<String> all = topics.list();
+    Set<String> ofTables = tableTopics(all);
+    List<String> own =
+        all.stream()
+            .filter(topic -> names.isFixed(topic) || ofTables.contains(topic))
+            .sorted()
+            .toList();
+    if (remove) {
+      // The catalog goes last, so that a second try still knows the tables' topics.
+      String last = names.of(Topic.CATALOG);
+      topics.delete(own.stream().filter(topic -> !topic.equals(last)).toList());
+      topics.delete(List.of(last));
+    }
+    return own;
   }
 
   /** Changes nothing. Throws if Kafka cannot be reached. */
   public List<Problem> check() {
-    throw pending();
+    Set<String> kept = tableTopics(topics.list());
+    Arrays.stream(Topic.values()).map(names::of).forEach(kept::add);
+    return new SettingsCheck(clients, topics).check(kept, TopicSettings.chosenForOutput(options));
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    progress.close();
+    scans.close();
+    clients.close();
+  }
 
-  private static PipelineException pending() {
-    return new PipelineException("the Kafka adapters are not built yet");
+  private Set<String> tableTopics(Set<String> existing) {
+    Set<String> found = new HashSet<>();
+    if (existing.contains(names.of(Topic.CATALOG))) {
+      catalog.routes().forEach(route -> found.add(route.placement().topic()));
+    }
+    return found;
   }
 }

@@ -1,5 +1,9 @@
 package dev.tidemark.kafka;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.KafkaException;
+
 /** Kafka did not do what was asked. The message is one line for an operator. */
 public final class PipelineException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -10,5 +14,35 @@ public final class PipelineException extends RuntimeException {
 
   public PipelineException(String message, Throwable cause) {
     super(message, cause);
+  }
+
+  /**
+   * Words a failure of Kafka's clients, where {@code what} completes "cannot ...". Anything else,
+   * such as a bug in an encoder, keeps its type, so that it is not taken for a passing failure.
+   */
+  static RuntimeException of(String what, Throwable failure) {
+    Throwable cause = failure;
+    while ((cause instanceof ExecutionException || cause instanceof CompletionException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return switch (cause) {
+      case InterruptedException _ -> {
+        Thread.currentThread().interrupt();
+        yield new PipelineException("interrupted while waiting for Kafka", cause);
+      }
+      case org.apache.kafka.common.errors.TimeoutException _,
+          java.util.concurrent.TimeoutException _ ->
+          new PipelineException("cannot " + what + ": Kafka does not answer", cause);
+      case KafkaException _ -> new PipelineException("cannot " + what + ": " + root(cause), cause);
+      case RuntimeException other -> other;
+      case Error error -> throw error;
+      default -> new PipelineException("cannot " + what + ": " + cause, cause);
+    };
+  }
+
+  private static String root(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause != null ? root(cause) : String.valueOf(failure.getMessage());
   }
 }

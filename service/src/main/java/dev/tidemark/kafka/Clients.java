@@ -1,0 +1,186 @@
+package dev.tidemark.kafka;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a process's Kafka clients, and holds what they share. Nothing starts before it is used. */
+final class Clients implements AutoCloseable {
+  private static final int REQUEST_MILLIS = 15_000;
+
+  /** The most that a stock broker allows. A merger commits only between source transactions. */
+  private static final String TRANSACTION_MILLIS = "900000";
+
+  private final KafkaOptions options;
+  private final Buffers buffers = new Buffers(Runtime.getRuntime().maxMemory());
+  private final Links links = new Links(() -> link("shared"));
+  private final ExecutorService encoders =
+      pool("encoder-", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
+  private final ExecutorService fetchers =
+      pool("fetcher-", buffers.prefetches().availablePermits());
+  private @Nullable Admin admin;
+  private boolean closed;
+
+  Clients(KafkaOptions options) {
+    this.options = options;
+  }
+
+  Map<String, Object> properties() {
+    return properties(Map.of());
+  }
+
+  synchronized Admin admin() {
+    if (closed) {
+      throw new PipelineException("the pipeline is closed");
+    }
+    if (admin == null) {
+      try {
+        admin = Admin.create(tuned("admin"));
+      } catch (KafkaException e) {
+        throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
+      }
+    }
+    return admin;
+  }
+
+  Link link(String role) {
+    Map<String, Object> properties = tuned(role);
+    properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+    properties.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+    try {
+      return new Link(properties);
+    } catch (KafkaException e) {
+      throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
+    }
+  }
+
+  /** A consumer of committed records with no group, and so with no thread. */
+  KafkaConsumer<byte[], byte[]> consumer(String role, int fetchBytes, Duration fetchWait) {
+    Map<String, Object> properties = tuned(role);
+    properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, fetchBytes);
+    properties.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, fetchBytes);
+    properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) fetchWait.toMillis());
+    try {
+      return new KafkaConsumer<>(
+          properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    } catch (KafkaException e) {
+      throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
+    }
+  }
+
+  /** Never waits for a broker, and works on an interrupted thread. */
+  static void close(KafkaConsumer<?, ?> consumer) {
+    boolean interrupted = Thread.interrupted();
+    try {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  Links links() {
+    return links;
+  }
+
+  Buffers buffers() {
+    return buffers;
+  }
+
+  Executor encoders() {
+    return encoders;
+  }
+
+  Executor fetchers() {
+    return fetchers;
+  }
+
+  Compression compression() {
+    return Compression.of(option(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4")).build();
+  }
+
+  int transactionTimeoutMillis() {
+    return Integer.parseInt(option(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS));
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    // Queued work still runs, so that no sender waits for a batch that will never come.
+    encoders.shutdown();
+    fetchers.shutdownNow();
+    links.close();
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private String option(String name, String otherwise) {
+    return options.properties().getOrDefault(name, otherwise);
+  }
+
+  private Map<String, Object> tuned(String role) {
+    return properties(
+        Map.of(
+            CommonClientConfigs.CLIENT_ID_CONFIG,
+            "tidemark-" + options.name() + "-" + role,
+            CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
+            REQUEST_MILLIS,
+            CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG,
+            REQUEST_MILLIS,
+            CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG,
+            10,
+            CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG,
+            3_000,
+            CommonClientConfigs.SEND_BUFFER_CONFIG,
+            -1,
+            CommonClientConfigs.RECEIVE_BUFFER_CONFIG,
+            -1,
+            CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG,
+            "",
+            CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG,
+            false));
+  }
+
+  private Map<String, Object> properties(Map<String, Object> defaults) {
+    Map<String, Object> properties = new HashMap<>(defaults);
+    properties.putAll(options.properties());
+    properties.keySet().removeIf(name -> name.startsWith(TopicSettings.PREFIX));
+    properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, options.bootstrap());
+    return properties;
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name, 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

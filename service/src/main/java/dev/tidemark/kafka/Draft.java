@@ -1,0 +1,88 @@
+package dev.tidemark.kafka;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records for one partition that will be one batch. They are encoded as late as possible, so that a
+ * merger's thread never does it and small drafts can still be joined. One thread holds it at a
+ * time.
+ */
+final class Draft {
+  /** Below this, setting up a compressor costs more than it saves. */
+  private static final int COMPRESS_BYTES = 4 << 10;
+
+  private final TopicPartition partition;
+  private final Compression compression;
+  private final List<Consumer<BatchBuilder>> parts = new ArrayList<>();
+  private final List<LongConsumer> offsetListeners = new ArrayList<>();
+  private long bytes;
+  private boolean compressible;
+  private @Nullable CompletableFuture<EncodedBatch> encoding;
+
+  Draft(TopicPartition partition, Compression compression) {
+    this.partition = partition;
+    this.compression = compression;
+  }
+
+  TopicPartition partition() {
+    return partition;
+  }
+
+  /** About how much memory it holds. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** {@code part} writes at least one record, and may run on any thread. */
+  void add(long partBytes, boolean partCompressible, Consumer<BatchBuilder> part) {
+    parts.add(part);
+    bytes += partBytes;
+    compressible |= partCompressible;
+  }
+
+  /** The listener learns, on the sender's thread, an offset at or below the draft's records. */
+  void whenStored(LongConsumer listener) {
+    offsetListeners.add(listener);
+  }
+
+  void stored(long offset) {
+    offsetListeners.forEach(listener -> listener.accept(offset));
+  }
+
+  void encodeAhead(Executor encoders) {
+    encoding = CompletableFuture.supplyAsync(this::encode, encoders);
+  }
+
+  /** Takes over the records of the draft that follows this one, if that is still possible. */
+  boolean absorb(Draft next, long maxBytes) {
+    if (encoding != null || next.encoding != null || bytes + next.bytes > maxBytes) {
+      return false;
+    }
+    parts.addAll(next.parts);
+    offsetListeners.addAll(next.offsetListeners);
+    bytes += next.bytes;
+    compressible |= next.compressible;
+    return true;
+  }
+
+  EncodedBatch batch() {
+    return encoding == null ? encode() : encoding.join();
+  }
+
+  private EncodedBatch encode() {
+    boolean compress = compressible && bytes >= COMPRESS_BYTES;
+    BatchBuilder builder =
+        new BatchBuilder(compress ? compression : Compression.NONE, Math.toIntExact(bytes));
+    parts.forEach(part -> part.accept(builder));
+    parts.clear();
+    return builder.build();
+  }
+}

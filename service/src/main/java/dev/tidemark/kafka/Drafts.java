@@ -1,0 +1,58 @@
+package dev.tidemark.kafka;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+
+/** One shard's records since the last hand-over to its sender, by partition. For one thread. */
+final class Drafts {
+  /** A smaller draft is encoded by the sender, which may first join it to its neighbours. */
+  private static final long ENCODE_AHEAD_BYTES = 64 << 10;
+
+  private final Sender sender;
+  private final Compression compression;
+  private final Executor encoders;
+  private final long batchBytes;
+  private final Map<TopicPartition, Draft> open = new LinkedHashMap<>();
+  private long openBytes;
+
+  Drafts(Sender sender, Compression compression, Executor encoders, long batchBytes) {
+    this.sender = sender;
+    this.compression = compression;
+    this.encoders = encoders;
+    this.batchBytes = batchBytes;
+  }
+
+  /** As {@link Draft#add}. Returns the draft, which is not handed over before the next call. */
+  Draft add(
+      TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
+    if (openBytes >= batchBytes) {
+      seal().forEach(sender::write);
+    }
+    Draft draft = open.computeIfAbsent(partition, _ -> new Draft(partition, compression));
+    draft.add(bytes, compressible, part);
+    openBytes += bytes;
+    return draft;
+  }
+
+  void commit(Runnable then) {
+    sender.commit(seal(), then);
+  }
+
+  private List<Draft> seal() {
+    sender.awaitRoom();
+    List<Draft> sealed = List.copyOf(open.values());
+    open.clear();
+    openBytes = 0;
+    for (Draft draft : sealed) {
+      if (draft.bytes() >= ENCODE_AHEAD_BYTES) {
+        draft.encodeAhead(encoders);
+      }
+    }
+    return sealed;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.tidemark.kafka;
+
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+
+/** Waits for the admin client, whose calls all have a time limit. {@code what} is for errors. */
+final class Futures {
+  private Futures() {}
+
+  static <T> T await(String what, Future<T> result) {
+    try {
+      return result.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw PipelineException.of(what, e);
+    }
+  }
+
+  /** False on success. Throws on a failure of any other kind. */
+  static boolean failsWith(Class<? extends Exception> expected, String what, Future<?> result) {
+    try {
+      result.get();
+      return false;
+    } catch (ExecutionException | InterruptedException e) {
+      if (expected.isInstance(e.getCause())) {
+        return true;
+      }
+      throw PipelineException.of(what, e);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.JournalWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+
+/** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
+final class KafkaJournalWriter implements JournalWriter {
+  private final Topics topics;
+  private final Links links;
+  private final int shards;
+  private final Sender sender;
+  private final AtomicLong durable = new AtomicLong();
+
+  KafkaJournalWriter(Clients clients, Topics topics) {
+    this.topics = topics;
+    links = clients.links();
+    shards = topics.shards();
+    sender =
+        new Sender(
+            "sender-journal", clients.link("relay"), null, topics::createFixed, clients.buffers());
+  }
+
+  @Override
+  public int shards() {
+    return shards;
+  }
+
+  @Override
+  public Optional<Slice> last(int shard) {
+    TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
+    return links.use(link -> {
+      Fetches fetches = new Fetches(link, topics::createFixed);
+      while (true) {
+        long end = fetches.end(partition);
+        List<Fetches.Fetched> found = end == 0 ? List.of() : fetches.from(partition, end - 1, 1);
+        // Another relay may have appended meanwhile, and a merger trimmed what was the last.
+        if (!found.isEmpty() || fetches.end(partition) == end) {
+          return found.stream().findFirst().map(Fetches.Fetched::value);
+        }
+      }
+    });
+  }
+
+  @Override
+  public void append(int shard, byte[] batch) {
+    // Uncompressed, so that the size of a fetch bounds the memory of each of a node's mergers.
+    Draft draft = new Draft(topics.names().partition(Topic.JOURNAL, shard), Compression.NONE);
+    draft.add(batch.length + 16L, false, builder -> builder.add(null, Slice.of(batch)));
+    sender.awaitRoom();
+    sender.commit(List.of(draft), durable::incrementAndGet);
+  }
+
+  @Override
+  public long durable() {
+    sender.check();
+    return durable.get();
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+  }
+}

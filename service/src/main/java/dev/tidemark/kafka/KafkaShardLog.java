@@ -1,0 +1,181 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Output;
+import dev.tidemark.progress.ProgressJson;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.staging.StagingReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** One owner's hold on a shard: a transactional sender, and readers of its journal and staging. */
+final class KafkaShardLog implements ShardLog {
+  private static final long NONE = -1;
+
+  private final int shard;
+  private final Topics topics;
+  private final Scans scans;
+  private final Sender sender;
+  private final Drafts drafts;
+  private final KafkaOutput output;
+  private final JournalReader journal;
+  private final Prefetcher staging;
+  private Map<TopicPartition, Long> trims = Map.of();
+
+  // Only the sender's thread uses these. They are read just after a commit, when all that has been
+  // stored is committed.
+  private long stateOffset = NONE;
+  private long fullReportOffset = NONE;
+  private long earlierFullReportOffset = NONE;
+
+  KafkaShardLog(
+      int shard, String node, Clients clients, Topics topics, Scans scans, KafkaStaging store) {
+    this.shard = shard;
+    this.topics = topics;
+    this.scans = scans;
+    Link link = clients.link(node);
+    try {
+      Transactions transactions =
+          new Transactions(
+              link, topics.names().transactionalId(shard), clients.transactionTimeoutMillis());
+      journal = new JournalReader(clients, topics, partition(Topic.JOURNAL));
+      sender =
+          new Sender(
+              "sender-" + shard, link, transactions, this::recreateTopics, clients.buffers());
+    } catch (RuntimeException e) {
+      link.close();
+      throw PipelineException.of("open shard " + shard, e);
+    }
+    drafts =
+        new Drafts(
+            sender, clients.compression(), clients.encoders(), clients.buffers().batchBytes());
+    output = new KafkaOutput(drafts, partition(Topic.EARLY), partition(Topic.SCHEMAS));
+    staging =
+        new Prefetcher(
+            staged -> store.load(shard, staged),
+            clients.fetchers(),
+            clients.buffers().prefetches());
+  }
+
+  @Override
+  public Optional<Saved> recover() {
+    Optional<Checkpoints.Found> found = Checkpoints.read(scans, partition(Topic.CHECKPOINTS));
+    if (found.isEmpty()) {
+      // Starting afresh after there has been output would give old ids to new records.
+      scans.committed(
+          partition(Topic.PROGRESS),
+          0,
+          _ -> {
+            throw Checkpoints.lost(partition(Topic.CHECKPOINTS));
+          });
+    }
+    found.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
+    return found.map(Checkpoints.Found::saved);
+  }
+
+  @Override
+  public void seek(long offset) {
+    journal.seek(offset);
+  }
+
+  @Override
+  public List<Stored> poll(int waitMillis) {
+    sender.check();
+    staging.dropUnclaimed();
+    return journal.poll(waitMillis);
+  }
+
+  @Override
+  public StagingReader staging() {
+    return staging;
+  }
+
+  @Override
+  public Output output() {
+    return output;
+  }
+
+  @Override
+  public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
+    Uuid journalId = journal.journal();
+    TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
+    if (state != null) {
+      drafts
+          .add(
+              checkpoints,
+              state.length,
+              true,
+              batch -> Checkpoints.writeState(batch, journalId, state))
+          .whenStored(offset -> stateOffset = offset);
+    }
+    drafts.add(
+        checkpoints,
+        place.length + 64L,
+        true,
+        batch -> Checkpoints.writePlace(batch, journalId, place));
+    if (progress != null) {
+      report(progress);
+    }
+    Map<TopicPartition, Long> due = trims;
+    trims = Map.of();
+    drafts.commit(() -> trimNow(due));
+  }
+
+  private void report(ShardProgress progress) {
+    Draft draft =
+        drafts.add(
+            partition(Topic.PROGRESS),
+            128 + 448L * progress.lanes().size(),
+            true,
+            batch -> {
+              batch.header(Headers.POS, progress.pos());
+              batch.add(null, Slice.of(ProgressJson.encode(progress)));
+            });
+    if (progress.full()) {
+      draft.whenStored(offset -> {
+        earlierFullReportOffset = fullReportOffset;
+        fullReportOffset = offset;
+      });
+    }
+  }
+
+  /** Takes effect with the next commit. */
+  @Override
+  public void trim(long journalOffset, long stagingOffset) {
+    // One more batch stays, as a relay starts from the last one.
+    trims =
+        Map.of(
+            partition(Topic.JOURNAL), journalOffset - 1, partition(Topic.STAGING), stagingOffset);
+  }
+
+  private void trimNow(Map<TopicPartition, Long> due) {
+    if (!due.isEmpty()) {
+      Map<TopicPartition, Long> below = new HashMap<>(due);
+      below.put(partition(Topic.CHECKPOINTS), stateOffset);
+      below.put(partition(Topic.PROGRESS), earlierFullReportOffset);
+      topics.trim(below);
+    }
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+    staging.close();
+    journal.close();
+  }
+
+  private void recreateTopics() {
+    topics.createFixed();
+    topics.createFor(output.placements());
+  }
+
+  private TopicPartition partition(Topic topic) {
+    return topics.names().partition(topic, shard);
+  }
+}

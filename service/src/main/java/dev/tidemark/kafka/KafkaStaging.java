@@ -1,0 +1,71 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Segment;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.staging.StagingCodec;
+import dev.tidemark.staging.StagingWriter;
+import dev.tidemark.table.Placement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/** Staging: one record for each lane of a chunk, in the partition of the lane's shard. */
+final class KafkaStaging implements StagingWriter {
+  private final Links links;
+  private final Topics topics;
+
+  KafkaStaging(Links links, Topics topics) {
+    this.links = links;
+    this.topics = topics;
+  }
+
+  @Override
+  public List<Staged> stage(Placement placement, List<List<Segment>> lanes) {
+    Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
+    long[] hashes = new long[lanes.size()];
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      if (!lanes.get(lane).isEmpty()) {
+        Slice record = Slice.of(StagingCodec.encode(lanes.get(lane)));
+        hashes[lane] = StagingCodec.hash(record);
+        batches.put(partition(placement.shards().get(lane)), EncodedBatch.of(record).seal());
+      }
+    }
+    Map<TopicPartition, Long> offsets =
+        links.use(link -> new Appends(link, null, topics::createFixed).append(batches));
+    List<Staged> staged = new ArrayList<>();
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      Long offset = offsets.get(partition(placement.shards().get(lane)));
+      staged.add(offset == null ? Staged.NOTHING : new Staged(offset, hashes[lane]));
+    }
+    return staged;
+  }
+
+  /** As {@link StagingReader#fetch}. In a topic made anew the hash tells another chunk apart. */
+  Optional<List<Segment>> load(int shard, Staged staged) {
+    if (staged.equals(Staged.NOTHING)) {
+      return Optional.of(List.of());
+    }
+    try {
+      return links
+          .use(link ->
+              new Fetches(link, topics::createFixed).from(partition(shard), staged.offset(), 1))
+          .stream()
+          .findFirst()
+          .map(Fetches.Fetched::value)
+          .filter(record -> StagingCodec.hash(record) == staged.hash())
+          .map(StagingCodec::decode);
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+  }
+
+  private TopicPartition partition(int shard) {
+    return topics.names().partition(Topic.STAGING, shard);
+  }
+}

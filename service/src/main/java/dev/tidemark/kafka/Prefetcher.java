@@ -1,0 +1,93 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.row.Segment;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.staging.StagingReader;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Fetches and opens one shard's expected chunks on other threads, as far as memory allows. */
+final class Prefetcher implements StagingReader, AutoCloseable {
+  private static final int MAX_AHEAD = 3;
+  private static final int MAX_EXPECTED = 1024;
+  private static final long UNCLAIMED_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Function<Staged, Optional<List<Segment>>> load;
+  private final Executor threads;
+  private final Semaphore permits;
+  private final Set<Staged> waiting = new LinkedHashSet<>();
+  private final Map<Staged, CompletableFuture<Optional<List<Segment>>>> started =
+      new LinkedHashMap<>();
+  private long usedNanos;
+
+  Prefetcher(Function<Staged, Optional<List<Segment>>> load, Executor threads, Semaphore permits) {
+    this.load = load;
+    this.threads = threads;
+    this.permits = permits;
+  }
+
+  @Override
+  public void expect(Staged staged) {
+    if (!staged.equals(Staged.NOTHING)
+        && !started.containsKey(staged)
+        && waiting.size() < MAX_EXPECTED) {
+      waiting.add(staged);
+      startSome();
+    }
+  }
+
+  @Override
+  public Optional<List<Segment>> fetch(Staged staged) {
+    // Chunks are fetched in the order in which they were expected, so earlier ones were ignored.
+    boolean known = started.containsKey(staged) || waiting.contains(staged);
+    CompletableFuture<Optional<List<Segment>>> ahead = null;
+    while (known && ahead == null && !started.isEmpty()) {
+      Staged first = started.keySet().iterator().next();
+      ahead = first.equals(staged) ? started.get(first) : null;
+      started.remove(first);
+      permits.release();
+    }
+    while (waiting.contains(staged)) {
+      waiting.remove(waiting.iterator().next());
+    }
+    startSome();
+    try {
+      return ahead == null ? load.apply(staged) : ahead.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw PipelineException.of("fetch a staged chunk", e);
+    }
+  }
+
+  /** Gives back the memory of chunks that the merger turned out not to want. */
+  void dropUnclaimed() {
+    if (System.nanoTime() - usedNanos > UNCLAIMED_NANOS) {
+      close();
+    }
+  }
+
+  @Override
+  public void close() {
+    permits.release(started.size());
+    started.clear();
+    waiting.clear();
+  }
+
+  private void startSome() {
+    usedNanos = System.nanoTime();
+    while (!waiting.isEmpty() && started.size() < MAX_AHEAD && permits.tryAcquire()) {
+      Staged next = waiting.iterator().next();
+      waiting.remove(next);
+      started.put(next, CompletableFuture.supplyAsync(() -> load.apply(next), threads));
+    }
+  }
+}

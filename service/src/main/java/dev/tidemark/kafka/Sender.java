@@ -1,0 +1,178 @@
+package dev.tidemark.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes drafts in order on a thread of its own, with or without transactions.
+ *
+ * <p>Each turn takes everything up to the newest waiting commit and ends it as one transaction. So
+ * a commit never queues behind others: the slower Kafka is, the more each transaction carries. A
+ * partition has one batch in flight, so a retry cannot reorder anything.
+ */
+final class Sender implements AutoCloseable {
+  private sealed interface Job {}
+
+  private record Write(Draft draft) implements Job {}
+
+  private record Commit(Runnable then) implements Job {}
+
+  private final Link link;
+  private final Appends appends;
+  private final @Nullable Transactions transactions;
+  private final Runnable recreateTopics;
+  private final Buffers buffers;
+  private final Thread thread;
+  private final Deque<Job> jobs = new ArrayDeque<>();
+  private int waitingCommits;
+  private long heldBytes;
+  private volatile @Nullable Throwable failure;
+
+  /** Takes over the link. */
+  Sender(
+      String name,
+      Link link,
+      @Nullable Transactions transactions,
+      Runnable recreateTopics,
+      Buffers buffers) {
+    this.link = link;
+    this.transactions = transactions;
+    this.recreateTopics = recreateTopics;
+    this.buffers = buffers;
+    appends = new Appends(link, transactions == null ? null : transactions.id(), recreateTopics);
+    thread = Thread.ofPlatform().name(name).daemon().start(this::run);
+  }
+
+  /** Blocks while this sender holds more than its share of memory. */
+  synchronized void awaitRoom() {
+    while (failure == null && !buffers.hasRoom(heldBytes)) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        throw PipelineException.of("write to Kafka", e);
+      }
+    }
+    check();
+  }
+
+  synchronized void write(Draft draft) {
+    check();
+    hold(draft.bytes());
+    jobs.add(new Write(draft));
+    notifyAll();
+  }
+
+  /**
+   * Writes these drafts and commits. {@code then} runs on the sender's thread once that is done.
+   */
+  synchronized void commit(Collection<Draft> drafts, Runnable then) {
+    drafts.forEach(this::write);
+    check();
+    jobs.add(new Commit(then));
+    waitingCommits++;
+    notifyAll();
+  }
+
+  /** Throws if a write or a commit has failed. */
+  void check() {
+    Throwable cause = failure;
+    if (cause != null) {
+      throw PipelineException.of("write to Kafka", cause);
+    }
+  }
+
+  /** Does not wait. What is not committed yet may or may not be. */
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void run() {
+    try (link) {
+      while (true) {
+        turn(take());
+      }
+    } catch (Throwable e) {
+      synchronized (this) {
+        failure = e;
+        jobs.clear();
+        hold(-heldBytes);
+        notifyAll();
+      }
+    }
+  }
+
+  private synchronized List<Job> take() throws InterruptedException {
+    while (jobs.isEmpty()) {
+      wait();
+    }
+    List<Job> taken = new ArrayList<>();
+    boolean commits = waitingCommits > 0;
+    while (commits ? waitingCommits > 0 : !jobs.isEmpty()) {
+      Job job = jobs.remove();
+      taken.add(job);
+      waitingCommits -= job instanceof Commit ? 1 : 0;
+    }
+    return taken;
+  }
+
+  private void turn(List<Job> taken) {
+    Map<TopicPartition, Deque<Draft>> queues = new LinkedHashMap<>();
+    List<Runnable> afterCommit = new ArrayList<>();
+    for (Job job : taken) {
+      switch (job) {
+        case Commit(Runnable then) -> afterCommit.add(then);
+        case Write(Draft draft) -> {
+          Deque<Draft> queue = queues.computeIfAbsent(draft.partition(), _ -> new ArrayDeque<>());
+          if (queue.isEmpty() || !queue.getLast().absorb(draft, buffers.batchBytes())) {
+            queue.add(draft);
+          }
+        }
+      }
+    }
+    taken.clear();
+    if (transactions != null) {
+      transactions.join(queues.keySet(), recreateTopics);
+    }
+    while (!queues.isEmpty()) {
+      sendHeads(queues);
+    }
+    if (transactions != null && !afterCommit.isEmpty()) {
+      transactions.commit();
+    }
+    afterCommit.forEach(Runnable::run);
+  }
+
+  private void sendHeads(Map<TopicPartition, Deque<Draft>> queues) {
+    List<Draft> heads = queues.values().stream().map(Deque::remove).toList();
+    queues.values().removeIf(Deque::isEmpty);
+    Map<TopicPartition, MemoryRecords> batches = new LinkedHashMap<>();
+    for (Draft draft : heads) {
+      EncodedBatch batch = draft.batch();
+      batches.put(
+          draft.partition(),
+          transactions == null ? batch.seal() : transactions.number(draft.partition(), batch));
+    }
+    Map<TopicPartition, Long> offsets = appends.append(batches);
+    heads.forEach(draft -> draft.stored(requireNonNull(offsets.get(draft.partition()))));
+    synchronized (this) {
+      hold(-heads.stream().mapToLong(Draft::bytes).sum());
+      notifyAll();
+    }
+  }
+
+  private void hold(long bytes) {
+    heldBytes += bytes;
+    buffers.hold(bytes);
+  }
+}

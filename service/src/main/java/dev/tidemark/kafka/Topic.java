@@ -1,0 +1,29 @@
+package dev.tidemark.kafka;
+
+/** The topics that every pipeline has. All but the catalog have one partition per shard. */
+enum Topic {
+  CHECKPOINTS("_checkpoints", 16),
+  JOURNAL("_journal", 64),
+  STAGING("_staging", 64),
+  PROGRESS("progress", 16),
+  SCHEMAS("schemas", 16),
+  EARLY("early", 256),
+  CATALOG("_catalog", 16);
+
+  private final String suffix;
+  private final int segmentMegabytes;
+
+  Topic(String suffix, int segmentMegabytes) {
+    this.suffix = suffix;
+    this.segmentMegabytes = segmentMegabytes;
+  }
+
+  String suffix() {
+    return suffix;
+  }
+
+  /** Kafka frees disk a whole segment at a time, so the topics that are trimmed have small ones. */
+  int segmentBytes() {
+    return segmentMegabytes << 20;
+  }
+}

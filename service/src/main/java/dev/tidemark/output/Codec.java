@@ -1,0 +1,35 @@
+package dev.tidemark.output;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Segment;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Shape;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One format, for one shape of one table. It has no state, so any thread may use it. */
+public interface Codec {
+  static Codec of(Capture capture) {
+    return switch (capture.settings().format()) {
+      case JSON -> new JsonCodec(capture.shape());
+      case ARROW, DEBEZIUM -> throw new IllegalStateException("this release writes only json");
+    };
+  }
+
+  /** The codec of the early topic, whatever the table's format. */
+  static Codec early(Shape shape) {
+    return new JsonCodec(shape);
+  }
+
+  /** Encodes changes that share a position. {@code ending} is the last one's. */
+  void changes(List<Change> run, Ending ending, RecordSink sink);
+
+  /** As {@link Output#rows}. */
+  void rows(long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink);
+
+  /**
+   * Returns what takes records' values in order and hands on their rows. It also reads records that
+   * were written before columns were added, and throws {@link DamagedDataException} on any other.
+   */
+  Consumer<Slice> decoder(Consumer<Emission> sink);
+}

@@ -1,0 +1,114 @@
+package dev.tidemark.output;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Decimal;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Segment;
+import dev.tidemark.table.Shape;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The json format: one record per row, with a count. See docs/formats.md. */
+final class JsonCodec implements Codec {
+  private static final Slice SEQ = Slice.utf8("{\"seq\":");
+  private static final Slice POS = Slice.utf8(",\"pos\":");
+  private static final Slice OP = Slice.utf8(",\"op\":");
+  private static final Slice COUNT = Slice.utf8(",\"count\":");
+  private static final Slice BEFORE = Slice.utf8(",\"before\":");
+  private static final Slice AFTER = Slice.utf8(",\"after\":");
+  private static final Slice TXID = Slice.utf8(",\"txid\":");
+  private static final Slice TS = Slice.utf8(",\"ts\":");
+  private static final Slice ORIGIN = Slice.utf8(",\"origin\":");
+  private static final Slice MORE = Slice.utf8(",\"last\":false,\"exact\":false}");
+  private static final Slice LAST = Slice.utf8(",\"last\":true,\"exact\":false}");
+  private static final Slice EXACT = Slice.utf8(",\"last\":true,\"exact\":true}");
+
+  private final int columns;
+  private final JsonObjects row;
+  private final JsonObjects key;
+
+  JsonCodec(Shape shape) {
+    List<PlainValue> values =
+        shape.columns().stream().map(column -> new PlainValue(column.kind())).toList();
+    columns = values.size();
+    row = JsonObjects.ofAll(shape, values);
+    key = new JsonObjects(shape, shape.key(), values);
+  }
+
+  @Override
+  public void changes(List<Change> run, Ending ending, RecordSink sink) {
+    Cells cells = new Cells(columns);
+    Rows.of(run, ending, (emission, end) -> write(emission, end, cells, sink));
+  }
+
+  @Override
+  public void rows(
+      long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink) {
+    Cells cells = new Cells(columns);
+    Rows.of(
+        firstSeq, pos, rows, repair, ending, (emission, end) -> write(emission, end, cells, sink));
+  }
+
+  private void write(Emission emission, Ending ending, Cells cells, RecordSink sink) {
+    ByteWriter out = sink.value();
+    out.write(SEQ);
+    Decimal.write(out, emission.seq());
+    out.write(POS);
+    Decimal.write(out, emission.pos());
+    out.write(OP);
+    JsonText.write(out, Labels.of(emission.op()));
+    out.write(COUNT);
+    Decimal.write(out, emission.count());
+    out.write(BEFORE);
+    row.write(out, emission.before(), cells);
+    out.write(AFTER);
+    row.write(out, emission.after(), cells);
+    if (emission.txid() != 0) {
+      out.write(TXID);
+      Decimal.write(out, emission.txid());
+      out.write(TS);
+      Decimal.write(out, emission.commitMicros());
+    }
+    Change.Origin origin = emission.origin();
+    if (origin != null) {
+      out.write(ORIGIN);
+      JsonText.write(out, Labels.of(origin));
+    }
+    out.write(
+        switch (ending) {
+          case MORE -> MORE;
+          case LAST -> LAST;
+          case EXACT -> EXACT;
+        });
+    if (!key.isEmpty() && emission.op() != Op.TRUNCATE) {
+      key.write(sink.key(), cells); // The cells are the after-image's, if there is one.
+    }
+    sink.finish(emission.seq(), emission.pos());
+  }
+
+  @Override
+  public Consumer<Slice> decoder(Consumer<Emission> sink) {
+    ImageBuilder image = new ImageBuilder();
+    return value -> sink.accept(read(new JsonScanner(value), image));
+  }
+
+  private Emission read(JsonScanner in, ImageBuilder image) {
+    in.expect(SEQ);
+    long seq = in.number();
+    in.expect(POS);
+    long pos = in.number();
+    in.expect(OP);
+    Op op = Labels.op(in.string());
+    in.expect(COUNT);
+    long count = in.number();
+    in.expect(BEFORE);
+    Slice before = row.read(in, image);
+    in.expect(AFTER);
+    Slice after = row.read(in, image);
+    long txid = in.take(TXID) ? in.number() : 0;
+    long commitMicros = in.take(TS) ? in.number() : 0;
+    Change.Origin origin = in.take(ORIGIN) ? Labels.origin(in.string()) : null;
+    JsonScanner.require(in.take(MORE) || in.take(LAST) || in.take(EXACT));
+    return new Emission(seq, pos, op, count, before, after, txid, commitMicros, origin);
+  }
+}

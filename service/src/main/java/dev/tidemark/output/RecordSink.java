@@ -1,0 +1,17 @@
+package dev.tidemark.output;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+
+/** Takes encoded records, for one thread. A key or value that is left empty is null. */
+public interface RecordSink {
+  ByteWriter key();
+
+  ByteWriter value();
+
+  /** Gives the present record one more header, a number in decimal. */
+  void header(Slice name, long value);
+
+  /** Ends the present record, and empties the key and the value. */
+  void finish(long seq, long pos);
+}

@@ -1,0 +1,49 @@
+package dev.tidemark.output;
+
+import dev.tidemark.row.Segment;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Walks what a merger emitted as rows of output, which is what every format is made of. */
+final class Rows {
+  private Rows() {}
+
+  static void of(List<Change> run, Ending ending, BiConsumer<Emission, Ending> sink) {
+    for (int index = 0; index < run.size(); index++) {
+      Change change = run.get(index);
+      sink.accept(
+          new Emission(
+              change.seq(),
+              change.pos(),
+              Op.of(change),
+              1,
+              change.before(),
+              change.after(),
+              change.txid(),
+              change.commitMicros(),
+              change.origin()),
+          index == run.size() - 1 ? ending : Ending.MORE);
+    }
+  }
+
+  /** Numbers the entries one by one. */
+  static void of(
+      long firstSeq,
+      long pos,
+      Segment rows,
+      boolean repair,
+      Ending ending,
+      BiConsumer<Emission, Ending> sink) {
+    Change.Origin origin = repair ? Change.Origin.REPAIR : null;
+    long lastSeq = firstSeq + rows.entries() - 1;
+    long[] nextSeq = {firstSeq};
+    rows.forEach((image, count) -> {
+      long seq = nextSeq[0]++;
+      sink.accept(
+          count > 0
+              ? new Emission(seq, pos, Op.READ, count, null, image, 0, 0, origin)
+              : new Emission(seq, pos, Op.DELETE, -count, image, null, 0, 0, origin),
+          seq == lastSeq ? ending : Ending.MORE);
+    });
+  }
+}

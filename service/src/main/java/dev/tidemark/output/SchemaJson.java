@@ -1,0 +1,56 @@
+package dev.tidemark.output;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The records of the schemas topic. See docs/formats.md. */
+public final class SchemaJson {
+  private static final int VERSION = 1;
+
+  private SchemaJson() {}
+
+  public static void write(Lane lane, long seq, long pos, RecordSink sink) {
+    Capture capture = lane.capture();
+    List<Column> columns = capture.shape().columns();
+    ObjectNode json = JsonMapper.shared().createObjectNode();
+    json.put("version", VERSION)
+        .put("table", capture.name().toString())
+        .put("schema", capture.name().schema())
+        .put("name", capture.name().table())
+        .put("topic", capture.placement().topic())
+        .put("partition", capture.placement().partition(lane.index()))
+        .put("lane", lane.index())
+        .put("lanes", capture.placement().lanes())
+        .put("seq", seq)
+        .put("pos", pos)
+        .put("format", lowerCase(capture.settings().format()));
+    ArrayNode described = json.putArray("columns");
+    for (Column column : columns) {
+      ObjectNode one =
+          described
+              .addObject()
+              .put("name", column.name())
+              .put("type", column.type())
+              .put("kind", lowerCase(column.kind()))
+              .put("nullable", column.nullable());
+      if (!column.labels().isEmpty()) {
+        column.labels().forEach(one.putArray("labels")::add);
+      }
+    }
+    ArrayNode key = json.putArray("key");
+    capture.shape().key().forEach(column -> key.add(columns.get(column).name()));
+    sink.key().write(Slice.utf8(capture.name().toString()));
+    sink.value().write(Slice.of(JsonMapper.shared().writeValueAsBytes(json)));
+    sink.finish(seq, pos);
+  }
+
+  private static String lowerCase(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

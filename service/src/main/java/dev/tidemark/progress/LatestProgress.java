@@ -1,0 +1,67 @@
+package dev.tidemark.progress;
+
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Folds each shard's reports, given in order, into its latest state. */
+public final class LatestProgress implements ProgressView {
+  private final Map<Integer, Shard> shards = new HashMap<>();
+
+  private record Shard(ShardProgress latest, Map<TableName, LaneProgress> lanes) {}
+
+  public synchronized void add(ShardProgress report) {
+    Shard known = shards.get(report.shard());
+    if (report.full()) {
+      known = new Shard(report, new LinkedHashMap<>());
+    } else if (known == null) {
+      return;
+    }
+    for (LaneProgress lane : report.lanes()) {
+      known.lanes().put(lane.placement().table(), lane);
+    }
+    shards.put(report.shard(), new Shard(report, known.lanes()));
+  }
+
+  @Override
+  public synchronized Optional<ShardProgress> shard(int shard) {
+    Shard known = shards.get(shard);
+    if (known == null) {
+      return Optional.empty();
+    }
+    ShardProgress latest = known.latest();
+    return Optional.of(
+        new ShardProgress(
+            shard,
+            latest.epoch(),
+            latest.pos(),
+            latest.commitMicros(),
+            latest.changes(),
+            true,
+            List.copyOf(known.lanes().values())));
+  }
+
+  @Override
+  public synchronized long pos(int shard) {
+    Shard known = shards.get(shard);
+    return known == null ? 0 : known.latest().pos();
+  }
+
+  @Override
+  public synchronized List<LaneProgress> lanes(Placement placement) {
+    List<LaneProgress> lanes = new ArrayList<>();
+    for (int shard : placement.shards()) {
+      Shard known = shards.get(shard);
+      LaneProgress lane = known == null ? null : known.lanes().get(placement.table());
+      if (lane != null) {
+        lanes.add(lane);
+      }
+    }
+    return lanes;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tidemark.staging;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Lz4;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Digest;
+import dev.tidemark.row.Segment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One lane's rows of a chunk as one record, inside an {@link Envelope}.
+ *
+ * <pre>
+ * body    = segment*
+ * segment = varint entries | varint copies | digest: 3 x 8 bytes | last hash: 8 bytes
+ *           | varint plain length | block length: 4 bytes | rows as an LZ4 block
+ * </pre>
+ */
+public final class StagingCodec {
+  private static final int VERSION = 1;
+
+  private StagingCodec() {}
+
+  public static byte[] encode(List<Segment> segments) {
+    Slice[] parts = new Slice[2 * segments.size()];
+    ByteWriter scratch = new ByteWriter(0);
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      scratch.setLength(0);
+      Lz4.compress(segment.rows(), scratch);
+      ByteWriter head = new ByteWriter(64);
+      head.writeVarLong(segment.entries());
+      head.writeVarLong(segment.copies());
+      head.writeLong(segment.digest().rows());
+      head.writeLong(segment.digest().high());
+      head.writeLong(segment.digest().low());
+      head.writeLong(segment.lastHash());
+      head.writeVarLong(segment.rows().length());
+      head.writeInt(scratch.length());
+      parts[2 * index] = head.slice();
+      parts[2 * index + 1] = Slice.of(scratch.toArray());
+    }
+    return Envelope.seal(VERSION, parts);
+  }
+
+  public static List<Segment> decode(Slice record) {
+    ByteReader in = new ByteReader(Envelope.open("a staged chunk", VERSION, record));
+    List<Segment> segments = new ArrayList<>();
+    while (in.hasMore()) {
+      int entries = (int) in.readVarLong();
+      long copies = in.readVarLong();
+      Digest digest = new Digest(in.readLong(), in.readLong(), in.readLong());
+      long lastHash = in.readLong();
+      long plainBytes = in.readVarLong();
+      Slice rows = Slice.of(Lz4.decompress(in.read(in.readInt()), plainBytes));
+      segments.add(new Segment(rows, entries, copies, digest, lastHash));
+    }
+    return segments;
+  }
+
+  /** What {@link Staged#hash} holds for this record. */
+  public static long hash(Slice record) {
+    return Hashing.xxh3_64().hashBytesToLong(record.array(), record.offset(), record.length());
+  }
+}

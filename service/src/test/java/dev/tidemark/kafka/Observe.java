@@ -1,0 +1,77 @@
+package dev.tidemark.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Lane;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.shard.ShardLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** A stock consumer's view of topics, and waits. */
+final class Observe {
+  private Observe() {}
+
+  static Pipeline create(String bootstrap, String name, Map<String, String> properties) {
+    Pipeline pipeline = Pipeline.open(new KafkaOptions(name, bootstrap, properties, 2, false));
+    pipeline.create();
+    return pipeline;
+  }
+
+  static List<ConsumerRecord<byte[], byte[]>> committed(
+      Pipeline pipeline, String topic, int index) {
+    Map<String, Object> properties = pipeline.clientProperties();
+    properties.put("isolation.level", "read_committed");
+    properties.put("fetch.max.wait.ms", 10);
+    List<TopicPartition> partition = List.of(new TopicPartition(topic, index));
+    try (var consumer =
+        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      consumer.assign(partition);
+      consumer.seekToBeginning(partition);
+      long end = consumer.endOffsets(partition).get(partition.getFirst());
+      List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+      while (consumer.position(partition.getFirst()) < end) {
+        consumer.poll(Duration.ofMillis(20)).forEach(records::add);
+      }
+      return records;
+    }
+  }
+
+  static String header(ConsumerRecord<byte[], byte[]> record, String name) {
+    return new String(record.headers().lastHeader(name).value(), UTF_8);
+  }
+
+  static List<Emission> emitted(Pipeline pipeline, Lane lane, long firstSeq, long lastSeq) {
+    List<Emission> found = new ArrayList<>();
+    pipeline.emitted().read(lane, firstSeq, lastSeq, Long.MAX_VALUE, found::add);
+    return found;
+  }
+
+  /** Commits shard 0 at this position, and waits until that shows. */
+  static void commit(Pipeline pipeline, ShardLog log, long pos, LaneProgress... lanes) {
+    byte[] place = String.valueOf(pos).getBytes(UTF_8);
+    log.commit(place, place, new ShardProgress(0, 0, pos, 0, 0, true, List.of(lanes)));
+    await(() -> {
+      log.poll(0);
+      return pipeline.progress().pos(0) == pos;
+    });
+  }
+
+  static void await(BooleanSupplier condition) {
+    long start = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(90));
+      java.util.concurrent.locks.LockSupport.parkNanos(2_000_000);
+    }
+  }
+}
