@@ -72,6 +72,10 @@ public record BrokerSettings(
     properties.put("transaction.state.log.num.partitions", "16");
     properties.put("share.coordinator.state.topic.replication.factor", replicas);
     properties.put("share.coordinator.state.topic.min.isr", inSync);
+    if (brokers.size() < 3) {
+      // Reaches the transaction log, which a power loss could otherwise set back in mid-commit.
+      properties.put("log.flush.interval.messages", "1");
+    }
     properties.put("num.network.threads", "4");
     properties.put("socket.send.buffer.bytes", "-1");
     properties.put("socket.receive.buffer.bytes", "-1");
