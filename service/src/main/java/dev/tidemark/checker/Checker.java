@@ -1,0 +1,205 @@
+package dev.tidemark.checker;
+
+import dev.tidemark.config.Config;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Records a source's own log and holds a pipeline's output to it. It may start before or after the
+ * pipeline; output from before its start is checked for order, and counts as rows, but is not
+ * compared with the source. Only {@link #acknowledged} may be called from other threads.
+ */
+public final class Checker implements AutoCloseable {
+  private static final Duration SOURCE_PATIENCE = Duration.ofMinutes(2);
+
+  /** How much is checked. */
+  public enum Mode {
+    /** Every promise at every position. Spools about 130 bytes for each row and change. */
+    EVERY_POSITION,
+    /** The order of records, and each table's digest once writes have stopped. Needs no disk. */
+    DIGEST
+  }
+
+  private final Config config;
+  private final Evidence evidence;
+  private final Findings foundWhileReading = new Findings();
+  private final Acknowledgements acknowledgements = new Acknowledgements();
+  private final List<Stretch> unrecorded = new ArrayList<>();
+  private final Progress progress;
+  private final Consumers consumers;
+  private volatile Map<String, List<String>> keys = Map.of();
+  private Recorder recorder;
+  private long earlierChanges;
+  private int leastEpoch;
+
+  private Checker(Config config, Path directory, Mode mode) {
+    this.config = config;
+    evidence = mode == Mode.DIGEST ? new DigestEvidence() : new FullEvidence(directory);
+    progress = new Progress(evidence, foundWhileReading);
+    consumers =
+        new Consumers(
+            config, mode != Mode.DIGEST, progress, () -> keys, evidence, foundWhileReading);
+    recorder = record(Long.MIN_VALUE, Set.of());
+  }
+
+  /** Reads a baseline of every captured table, while writes go on, and follows the log from it. */
+  public static Checker start(Config config, Path directory, Mode mode) {
+    return new Checker(config, directory, mode);
+  }
+
+  /** Consumes the output from now on. Otherwise that waits for the first {@link #check}. */
+  public void followOutput() {
+    consumers.start();
+  }
+
+  /** The source told a writer that this transaction, which changed rows, had committed. */
+  public void acknowledged(long txid) {
+    acknowledgements.acknowledged(txid);
+  }
+
+  /** Waits until the source's log has been recorded up to now, so that it may expire. */
+  public long awaitLog() {
+    try {
+      return recorder.catchUp(new Deadline(SOURCE_PATIENCE));
+    } catch (TimeoutException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Makes a change that the log does not spell out, such as a rewrite or a rename, and takes a new
+   * baseline. The output is not compared with the source in between.
+   */
+  public void rebase(Runnable change) {
+    Set<String> known = tablesNow(recorder.log()).keySet();
+    long recordedPos = stopRecording();
+    change.run();
+    recorder = record(recordedPos, known);
+  }
+
+  /**
+   * Makes a change that gives the source another history, such as a restore. Call {@link #check}
+   * first, as the old history is forgotten. The pipeline must then announce a new epoch.
+   */
+  public void replaceHistory(Runnable change) {
+    stopRecording();
+    leastEpoch = progress.epoch() + 1;
+    evidence.forgetSource();
+    unrecorded.clear();
+    change.run();
+    recorder = record(Long.MIN_VALUE, Set.of());
+  }
+
+  /**
+   * Waits until every captured table is live beyond the source's present position, and judges all
+   * the output so far. Running out of patience is a finding too. It may be called again.
+   */
+  public Verdict check(Duration patience) {
+    Deadline deadline = new Deadline(patience);
+    consumers.start();
+    try {
+      keys = deadline.retry(recorder.log()::tables);
+      BitSet due = acknowledgements.due();
+      long target = recorder.catchUp(deadline);
+      // Progress stops first, so that all it claims must be among the output that is read next.
+      try (Hold _ = holdOnceLive(target, deadline)) {
+        recorder.catchUp(deadline);
+        return consumers.drained(deadline, () -> judge(due));
+      }
+    } catch (TimeoutException e) {
+      List<String> findings = foundWhileReading.list();
+      findings.add("not finished after " + patience.toSeconds() + " s: " + e.getMessage());
+      return new Verdict(
+          findings, keys.size(), 0, earlierChanges + recorder.changes(), 0, 0, 0, 0, 0);
+    }
+  }
+
+  private Hold holdOnceLive(long target, Deadline deadline) throws TimeoutException {
+    while (true) {
+      consumers.progress().requireAlive();
+      Hold hold = consumers.progress().hold();
+      Optional<String> unfinished = progress.unfinished(keys.keySet(), leastEpoch, target);
+      if (unfinished.isEmpty()) {
+        return hold;
+      }
+      hold.close();
+      deadline.pause(unfinished::get);
+    }
+  }
+
+  private Verdict judge(BitSet due) {
+    try (Hold _ = recorder.hold()) {
+      Findings findings = new Findings();
+      acknowledgements.check(due, findings);
+      List<Evidence.Table> tables = progress.tables(keys.keySet(), unrecorded);
+      Evidence.Totals totals = evidence.judge(tables, findings);
+      List<String> all = foundWhileReading.list();
+      all.addAll(findings.list());
+      return new Verdict(
+          all,
+          keys.size(),
+          totals.rows(),
+          earlierChanges + recorder.changes(),
+          consumers.records(),
+          totals.positions(),
+          totals.resends(),
+          (int) tables.stream().filter(Evidence.Table::hadGap).count(),
+          tables.stream()
+              .flatMap(table -> table.lanes().stream())
+              .mapToInt(Timeline::recopies)
+              .sum());
+    }
+  }
+
+  private long stopRecording() {
+    BitSet due = acknowledgements.due();
+    awaitLog();
+    acknowledgements.check(due, foundWhileReading);
+    recorder.close();
+    earlierChanges += recorder.changes();
+    return recorder.recordedPos();
+  }
+
+  private Recorder record(long recordedPos, Set<String> known) {
+    String url = config.source().url();
+    Scope scope = new Scope(config.sourceOptions());
+    try {
+      SourceLog log =
+          url.startsWith("store:") ? new StoreLog(url, scope) : new PostgresLog(url, scope);
+      try {
+        keys = tablesNow(log);
+        unrecorded.add(new Stretch(recordedPos, log.start() - 1));
+        return new Recorder(log, evidence, acknowledgements, known);
+      } catch (RuntimeException e) {
+        log.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private static Map<String, List<String>> tablesNow(SourceLog log) {
+    try {
+      return log.tables();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    recorder.close();
+    consumers.close();
+    evidence.close();
+  }
+}

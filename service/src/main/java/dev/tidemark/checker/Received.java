@@ -1,0 +1,49 @@
+package dev.tidemark.checker;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of the output, whatever its format.
+ *
+ * @param commit as {@link RowIdentity#commit} for a business event, and zero for any other record
+ */
+record Received(
+    long seq,
+    long pos,
+    long count,
+    long before,
+    long after,
+    long commit,
+    boolean last,
+    boolean exact) {
+
+  boolean truncates() {
+    return before == RowIdentity.NONE && after == RowIdentity.NONE;
+  }
+
+  /** How many rows a record other than a truncate adds to its table. */
+  long growth() {
+    return (after == RowIdentity.NONE ? 0 : count) - (before == RowIdentity.NONE ? 0 : count);
+  }
+
+  void writeTo(Spool.Tape tape) {
+    tape.add(count << 2 | (last ? 2 : 0) | (exact ? 1 : 0));
+    tape.add(seq).add(pos).add(before).add(after).add(commit);
+  }
+
+  static @Nullable Received next(Spool.Reader in) {
+    if (!in.hasNext()) {
+      return null;
+    }
+    long packed = in.next();
+    return new Received(
+        in.next(),
+        in.next(),
+        packed >> 2,
+        in.next(),
+        in.next(),
+        in.next(),
+        (packed & 2) != 0,
+        (packed & 1) != 0);
+  }
+}

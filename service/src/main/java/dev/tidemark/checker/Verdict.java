@@ -1,0 +1,44 @@
+package dev.tidemark.checker;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The checker's judgement, and how much it rests on.
+ *
+ * @param rows in all tables at the end
+ * @param positions how often a whole table was compared with the source
+ * @param resends records that a {@code read_uncommitted} consumer got more than once
+ * @param gaps tables whose consumers were told of a gap
+ * @param recopies copies and repairs after a lane's first copy
+ */
+public record Verdict(
+    List<String> findings,
+    int tables,
+    long rows,
+    long sourceChanges,
+    long records,
+    long positions,
+    long resends,
+    int gaps,
+    int recopies) {
+
+  @JsonProperty
+  public boolean exact() {
+    return findings.isEmpty();
+  }
+
+  public String summary() {
+    return String.format(
+        Locale.ROOT,
+        "%s: %,d tables, %,d rows, %,d source changes, %,d records, %,d comparisons, %,d resends",
+        exact() ? "exact" : "NOT EXACT",
+        tables,
+        rows,
+        sourceChanges,
+        records,
+        positions,
+        resends);
+  }
+}

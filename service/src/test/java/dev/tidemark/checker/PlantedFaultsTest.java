@@ -1,0 +1,170 @@
+package dev.tidemark.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlantedFaultsTest {
+  /** A copy in two chunks, a failover, a gap with its repair, and a truncate. */
+  private static final String RIGHT =
+      """
+      source 0 - a
+      source 0 - a
+      source 0 - a
+      source 0 - x
+      report 10 copying 10 0 0
+      source 15 a -
+      early 1 15 delete 1 a -
+      record 1 20 read 2 - a last
+      report 20 copying 10 1 2
+      source 25 - a
+      record 2 25 insert 1 - a last
+      source 30 x b
+      early 2 30 update 1 x b
+      record 3 30 insert 1 - b boundary last
+      source 35 - y
+      early 3 35 insert 1 - y
+      record 4 40 read 1 - y last exact
+      report 40 live 10 4 5
+      source 50 a c
+      source 50 b -
+      aborted 5 50 update 1 a c
+      record 5 50 update 1 a c
+      record 6 50 delete 1 b - last exact
+      report 55 live 10 6 4
+      source 60 c -
+      source 60 - z
+      report 70 repairing 70 6 4 55 65
+      record 7 80 delete 1 c - repair last
+      report 80 repairing 70 7 3 55 65
+      record 8 90 read 1 - z repair last exact
+      report 90 live 70 8 4 55 65
+      source 95 - -
+      source 95 - d
+      record 9 95 truncate 1 - -
+      record 10 95 insert 1 - d last exact
+      report 100 live 95 10 1 55 65
+      """;
+
+  private static final String TWO_LANES =
+      """
+      source 0 - a
+      source 0 - b
+      record 1 10 read 1 - a last exact
+      record 1 10 read 1 - b last exact @1
+      report 10 live 5 1 1
+      report 10 live 5 1 1 @1
+      source 20 a c
+      record 2 20 delete 1 a - last exact
+      record 2 20 insert 1 - c last exact @1
+      report 30 live 5 2 0
+      report 30 live 5 2 2 @1
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void acceptsRightRuns() {
+    assertThat(Story.findings(new FullEvidence(directory), RIGHT)).isEmpty();
+    assertThat(Story.findings(new FullEvidence(directory), TWO_LANES)).isEmpty();
+    assertThat(Story.findings(new DigestEvidence(), RIGHT)).isEmpty();
+    assertThat(Story.findings(new DigestEvidence(), TWO_LANES)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a delete in the window is ignored | record 1 20 read 2 | record 1 20 read 3 | wrong count at pos 20
+          a delete in the window counts twice | record 1 20 read 2 | record 1 20 read 1 | wrong count at pos 20
+          a copied row misses a change | source 25 - a | source 22 a -;source 23 - a;source 25 - a | missed a change at pos 22
+          a live table misses two changes that cancel | source 50 a c | source 45 - q;source 46 q -;source 50 a c | live at pos 45
+          a row is never copied | source 0 - x | source 0 - x;source 0 - q | exact at pos 40
+          exact is claimed too soon | read 2 - a last | read 2 - a last exact | exact at pos 20
+          exact is withheld | delete 1 b - last exact | delete 1 b - last | not marked exact
+          a count dips below zero | record 2 25 insert 1 - a | record 2 25 update 1 q a | count negative
+          a seq is skipped | record 2 25 | record 3 25 | seq 3 came where 2 was due
+          a committed record is repeated | aborted 5 | record 5 | seq 5 came where 6 was due
+          pos falls | record 3 30 | record 3 24 | pos falls
+          last comes too soon | record 5 50 update 1 a c | record 5 50 update 1 a c last | last is wrong on seq 5
+          last is missing at the end | insert 1 - d last exact | insert 1 - d | not marked last
+          a resend differs | aborted 5 50 update 1 a c | aborted 5 50 update 1 a q | resent with other bytes
+          an aborted record runs ahead | aborted 5 50 | aborted 6 50 | had passed seq 5
+          progress claims a seq too many | report 100 live 95 10 | report 100 live 95 11 | claims seq 11
+          progress claims a pos too soon | report 40 live | report 50 live | had claimed pos 50
+          progress miscounts rows | report 55 live 10 6 4 | report 55 live 10 6 5 | and 5 rows
+          progress falls | report 80 | report 69 | progress falls
+          an early event is lost | early 3 35 insert 1 - y | '' | in neither
+          an event is told twice | insert 1 - b boundary | insert 1 - b | invented, altered or repeated
+          a gap is not announced | ' 55 65' | '' | changes at pos 60 are in neither
+          a repair poses as business | c - repair | c - | invented, altered or repeated
+          a repair leaves a row behind | source 60 c - | source 60 c -;source 60 y - | exact at pos 90
+          a truncate is dropped | 95 truncate 1 - - | 95 read 1 - q | exact at pos 95
+          a header lies | insert 1 - a last | insert 1 - a last mislabelled | headers of seq 2
+          a header is missing | insert 1 - a last | insert 1 - a last headless | lacks the header pos
+          a keyless row has a key | insert 1 - a last | insert 1 - a last keyed | Kafka key of seq 2
+          a record strays | insert 1 - a last | insert 1 - a last astray | another partition
+          an op lies | record 2 25 insert | record 2 25 delete | op does not fit
+          """)
+  void catches(String fault, String right, String wrong, String finding) {
+    assertThat(RIGHT).contains(right);
+    String story = RIGHT.replace(right, wrong.replace(';', '\n'));
+    assertThat(Story.findings(new FullEvidence(directory), story))
+        .as(fault)
+        .anyMatch(found -> found.contains(finding));
+  }
+
+  @Test
+  void catchesHalfAnUpdateLostBetweenLanes() {
+    String story = TWO_LANES.replace("record 2 20 insert 1 - c last exact @1", "");
+    assertThat(Story.findings(new FullEvidence(directory), story))
+        .anyMatch(found -> found.contains("1 of the 2 changes at pos 20"));
+  }
+
+  @Test
+  void theDigestCatchesAWrongRowAndAHole() {
+    assertThat(Story.findings(new DigestEvidence(), RIGHT.replace("1 - d", "1 - q")))
+        .singleElement()
+        .asString()
+        .contains("digests differ");
+    assertThat(Story.findings(new DigestEvidence(), RIGHT.replace("record 2 25", "record 3 25")))
+        .singleElement()
+        .asString()
+        .contains("seq 3 came where 2");
+  }
+
+  @Test
+  void catchesAnAcknowledgedWriteThatIsNotInTheLog() {
+    Acknowledgements acknowledgements = new Acknowledgements();
+    acknowledgements.logged(7);
+    acknowledgements.acknowledged(7);
+    acknowledgements.acknowledged(8);
+    Findings findings = new Findings();
+    acknowledgements.check(acknowledgements.due(), findings);
+    assertThat(findings.list()).singleElement().asString().contains("1 acknowledged", "such as 8");
+  }
+
+  @Test
+  void judgesMoreThanItsBuffersHold() {
+    StringBuilder story = new StringBuilder();
+    int rows = 30_000;
+    for (int row = 1; row <= rows; row++) {
+      story.append("source 0 - r").append(row).append('\n');
+      story.append(
+          "record %d 10 read 1 - r%1$d%s\n".formatted(row, row < rows ? "" : " last exact"));
+    }
+    story.append("report 10 live 5 %d %1$d\n".formatted(rows));
+    assertThat(Story.findings(new FullEvidence(directory), story.toString())).isEmpty();
+    assertThat(
+            Story.findings(
+                new FullEvidence(directory), story.toString().replace("0 - r20000\n", "0 - q\n")))
+        .singleElement()
+        .asString()
+        .contains("2 rows differ");
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tidemark.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Runs the system's small programs, and waits for things. */
+public final class Programs {
+  /** Long enough for a slow machine. Tests wait for results; they do not time them. */
+  public static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private Programs() {}
+
+  public static boolean installed(String program) {
+    return Arrays.stream(System.getenv("PATH").split(":", -1))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
+  }
+
+  /** Returns its standard output, and fails unless it exits 0. */
+  public static String run(String... command) {
+    try {
+      Process process =
+          new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      assertThat(process.waitFor()).as("the exit code of %s", List.of(command)).isZero();
+      return output;
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public static void copy(Path from, Path to) {
+    delete(to);
+    run("cp", "-pR", from.toString(), to.toString());
+  }
+
+  public static void delete(Path directory) {
+    if (Files.exists(directory)) {
+      PostgresServer.delete(directory);
+    }
+  }
+
+  public static void signal(long pid, String signal) {
+    run("sh", "-c", "kill -" + signal + " " + pid);
+  }
+
+  public static void await(String what, BooleanSupplier condition) {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - end > 0) {
+        throw new AssertionError("gave up waiting until " + what);
+      }
+      sleep(Duration.ofMillis(25));
+    }
+  }
+
+  public static void sleep(Duration duration) {
+    long end = System.nanoTime() + duration.toNanos();
+    while (end - System.nanoTime() > 0) {
+      LockSupport.parkNanos(end - System.nanoTime());
+    }
+  }
+}

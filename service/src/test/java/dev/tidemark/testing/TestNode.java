@@ -1,0 +1,123 @@
+package dev.tidemark.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.local.JavaProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** One node's process, with its own disk and its own routes to the source and to Kafka. */
+public final class TestNode implements AutoCloseable {
+  private final Path directory;
+  private final int heapMegabytes;
+  private final TcpProxy toSource;
+  private final TcpProxy toKafka;
+  private final Function<TestNode, String> config;
+  private JavaProcess process;
+
+  TestNode(
+      Path directory,
+      int heapMegabytes,
+      TcpProxy toSource,
+      TcpProxy toKafka,
+      Function<TestNode, String> config) {
+    this.directory = directory;
+    this.heapMegabytes = heapMegabytes;
+    this.toSource = toSource;
+    this.toKafka = toKafka;
+    this.config = config;
+  }
+
+  public TcpProxy toSource() {
+    return toSource;
+  }
+
+  /** Null in a rig with several brokers. */
+  public TcpProxy toKafka() {
+    return toKafka;
+  }
+
+  /** The only folder that the node writes to. */
+  public Path disk() {
+    return directory.resolve("disk");
+  }
+
+  public JavaProcess process() {
+    return process;
+  }
+
+  public boolean running() {
+    return process != null && process.isAlive();
+  }
+
+  /** Whether it was started and has ended by itself, which no fault should make it do. */
+  boolean died() {
+    return process != null && !process.isAlive();
+  }
+
+  /** Starts it with the rig's present configuration, and does not wait. */
+  public void start() {
+    start(Map.of());
+  }
+
+  public void start(Map<String, String> environment) {
+    assertThat(process).as("%s is started twice", this).isNull();
+    Path file = directory.resolve("node.toml");
+    try {
+      Files.createDirectories(disk());
+      Files.writeString(file, config.apply(this));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    process =
+        JavaProcess.start(
+            directory.resolve("node.log"),
+            List.of(
+                "-Xmx" + heapMegabytes + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-UsePerfData",
+                "-Djava.io.tmpdir=" + directory),
+            environment,
+            "dev.tidemark.cli.Main",
+            List.of("node", "--config", file.toString()));
+  }
+
+  /** SIGKILL. */
+  public void kill() {
+    assertThat(died()).as(() -> this + " had died: " + process.lastWords()).isFalse();
+    close();
+  }
+
+  /** SIGTERM, and waits for the end. */
+  public void stop() {
+    process.terminate();
+    process.awaitExit(Programs.PATIENCE);
+    process = null;
+  }
+
+  public void freeze() {
+    Programs.signal(process.pid(), "STOP");
+  }
+
+  public void wake() {
+    Programs.signal(process.pid(), "CONT");
+  }
+
+  @Override
+  public void close() {
+    if (process != null) {
+      process.kill();
+      process = null;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return directory.getFileName().toString();
+  }
+}
