@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Message.Beat;
-import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Signal.Beat;
+import dev.tidemark.cluster.Signal.Decree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

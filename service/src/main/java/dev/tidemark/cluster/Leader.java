@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Message.Claim;
-import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Signal.Claim;
+import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,13 +24,13 @@ final class Leader {
 
   private final String self;
   private final long term;
-  private final Limits limits;
+  private final Quotas quotas;
   private final Census census;
-  private final Consumer<Message> voice;
+  private final Consumer<Signal> voice;
   private final Balancer balancer;
   private final Slots slots;
   private final ProbePermit permit = new ProbePermit();
-  private final Desk desk;
+  private final Bulletin bulletin;
   private final Set<String> sourceUsers = new HashSet<>();
 
   private long number;
@@ -41,20 +41,20 @@ final class Leader {
   Leader(
       String self,
       long term,
-      Limits limits,
+      Quotas quotas,
       Census census,
       @Nullable Decree inherited,
-      Consumer<Message> voice,
+      Consumer<Signal> voice,
       long nowMillis) {
     this.self = self;
     this.term = term;
-    this.limits = limits;
+    this.quotas = quotas;
     this.census = census;
     this.voice = voice;
     Assignment old = inherited == null ? null : inherited.assignment();
-    balancer = new Balancer(self, limits.shards(), old, nowMillis);
-    slots = new Slots(limits.readerSlots(), inherited);
-    desk = new Desk(limits.readerSlots(), inherited != null && inherited.prepared());
+    balancer = new Balancer(self, quotas.shards(), old, nowMillis);
+    slots = new Slots(quotas.readerSlots(), inherited);
+    bulletin = new Bulletin(quotas.readerSlots(), inherited != null && inherited.prepared());
 
     nextDecreeMillis = nowMillis;
     notLostMillis = nowMillis;
@@ -75,16 +75,16 @@ final class Leader {
     decree.draining().keySet().forEach(node -> census.presume(node, 0));
     census.setBusy(Roles.holders(old));
     sourceUsers.add(old.relay());
-    decree.dismissed().forEach(node -> desk.dismiss(node, nowMillis));
-    desk.setHeadroomBytes(decree.headroomBytes());
+    decree.dismissed().forEach(node -> bulletin.dismiss(node, nowMillis));
+    bulletin.setHeadroomBytes(decree.headroomBytes());
   }
 
   long term() {
     return term;
   }
 
-  Desk desk() {
-    return desk;
+  Bulletin bulletin() {
+    return bulletin;
   }
 
   /** Whether it has named a successor, and only waits to hear that. */
@@ -104,7 +104,7 @@ final class Leader {
     for (String node : census.expire()) {
       LOG.info("node {} has fallen silent", node);
       if (sourceUsers.remove(node) || slots.mayHold(node)) {
-        desk.dismiss(node, nowMillis);
+        bulletin.dismiss(node, nowMillis);
       }
       if (node.equals(balancer.relay()) || balancer.mergers().contains(node)) {
         hurry();
@@ -141,11 +141,11 @@ final class Leader {
             heir,
             nodes.size(),
             slots.draining(),
-            desk.dismissed(),
+            bulletin.dismissed(),
             permit.holder(nodes, reach == Reach.LOST, nowMillis),
-            desk.prepared(),
-            desk.headroomBytes(),
-            desk.error()));
+            bulletin.prepared(),
+            bulletin.headroomBytes(),
+            bulletin.error()));
     if (heir != null) {
       resigned = true;
       voice.accept(new Claim(term + 1, heir, number));
@@ -159,18 +159,18 @@ final class Leader {
       known.add(node.id());
       if (node.beat() != null) {
         sessions += node.beat().vitals().readerSessions();
-        desk.pardon(node.id());
+        bulletin.pardon(node.id());
       }
     }
-    desk.setReaderSessions(sessions);
+    bulletin.setReaderSessions(sessions);
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     balancer.balance(nodes, sourceIsUp, nowMillis);
-    slots.plan(nodes, desk.readerSlots(), sourceIsUp, balancer::load);
-    slots.grant(nodes, number, desk.dismissed().isEmpty());
+    slots.plan(nodes, bulletin.readerSlots(), sourceIsUp, balancer::load);
+    slots.grant(nodes, number, bulletin.dismissed().isEmpty());
     sourceUsers.retainAll(known);
     sourceUsers.add(balancer.relay());
 
-    long cap = limits.readBytesPerSecond();
+    long cap = quotas.readBytesPerSecond();
     Map<String, Integer> readers = slots.granted();
     int reads = Math.max(sessions, readers.values().stream().mapToInt(Integer::intValue).sum());
     long capEach = cap == 0 ? 0 : Math.max(1, cap / Math.max(1, reads));

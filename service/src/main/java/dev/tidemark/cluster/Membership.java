@@ -1,10 +1,10 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Message.Beat;
-import dev.tidemark.cluster.Message.Claim;
-import dev.tidemark.cluster.Message.Decree;
-import dev.tidemark.cluster.Message.Phase;
-import dev.tidemark.cluster.Message.Ping;
+import dev.tidemark.cluster.Signal.Beat;
+import dev.tidemark.cluster.Signal.Claim;
+import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.Phase;
+import dev.tidemark.cluster.Signal.Ping;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -25,12 +25,12 @@ public final class Membership {
   /** Longer than Kafka takes to replace a broker. */
   private static final long DEAF_LEADER_MILLIS = 20_000;
 
-  /** After a pause, what the client had already fetched is old news. */
+  /** After a pause or a break, the first decrees to arrive may be old ones. */
   private static final long BACKLOG_MILLIS = 300;
 
   private final Identity self;
-  private final Limits limits;
-  private final Consumer<Message> voice;
+  private final Quotas quotas;
+  private final Consumer<Signal> voice;
   private final Election election;
   private @Nullable Census census;
   private @Nullable Leader leader;
@@ -40,26 +40,28 @@ public final class Membership {
   private boolean beatNow = true;
   private long lastBeatMillis;
   private long lastCallMillis;
-  private long wokeMillis;
+  private long lastDecreeMillis;
+private long wokeMillis;
   private long leaseEndsMillis;
 
   /** {@code voice} writes a message to its log, and may lose it but must not block. */
   public Membership(
       Identity self,
-      Limits limits,
-      Consumer<Message> voice,
+      Quotas quotas,
+      Consumer<Signal> voice,
       RandomGenerator random,
       long nowMillis) {
     this.self = self;
-    this.limits = limits;
+    this.quotas = quotas;
     this.voice = voice;
     election = new Election(self.id(), voice, random, nowMillis);
     lastCallMillis = nowMillis;
-    wokeMillis = nowMillis - BACKLOG_MILLIS;
+    lastDecreeMillis = nowMillis;
+wokeMillis = nowMillis - BACKLOG_MILLIS;
     leaseEndsMillis = nowMillis;
   }
 
-  public void hear(Message message, long nowMillis) {
+  public void hear(Signal message, long nowMillis) {
     noticePause(nowMillis);
     switch (message) {
       case Decree decree -> {
@@ -84,7 +86,9 @@ public final class Membership {
     boolean wasBusy = busy;
     busy = !Roles.of(self.id(), decree.assignment()).isEmpty();
     beatNow |= busy != wasBusy || previousNumber == 0;
-    if (nowMillis - wokeMillis >= BACKLOG_MILLIS) {
+    if (nowMillis - lastDecreeMillis > LEASE_MILLIS + BACKLOG_MILLIS) { wokeMillis = nowMillis; }
+lastDecreeMillis = nowMillis;
+if (nowMillis - wokeMillis >= BACKLOG_MILLIS) {
       leaseEndsMillis = nowMillis + LEASE_MILLIS;
     }
   }
@@ -139,7 +143,7 @@ public final class Membership {
     if (leader == null) {
       leader =
           new Leader(
-              self.id(), election.term(), limits, known, election.decree(), voice, nowMillis);
+              self.id(), election.term(), quotas, known, election.decree(), voice, nowMillis);
     }
     boolean deaf = nowMillis - known.lastEchoMillis() > DEAF_LEADER_MILLIS;
     if (!deaf) {
@@ -189,7 +193,7 @@ public final class Membership {
   }
 
   /** Present while this node leads, and another object in each term. */
-  public Optional<Desk> desk() {
-    return Optional.ofNullable(leader).map(Leader::desk);
+  public Optional<Bulletin> bulletin() {
+    return Optional.ofNullable(leader).map(Leader::bulletin);
   }
 }

@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Message.Beat;
-import dev.tidemark.cluster.Message.Phase;
+import dev.tidemark.cluster.Signal.Beat;
+import dev.tidemark.cluster.Signal.Phase;
 import dev.tidemark.cluster.Vitals.Reach;
 import org.jspecify.annotations.Nullable;
 

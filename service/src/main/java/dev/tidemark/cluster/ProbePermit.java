@@ -1,6 +1,6 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Message.Beat;
+import dev.tidemark.cluster.Signal.Beat;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.Comparator;
 import java.util.HashMap;

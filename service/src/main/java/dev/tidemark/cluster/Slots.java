@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Message.Beat;
-import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Signal.Beat;
+import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.cluster.Desk;
+import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.source.Session;
 
 /**
@@ -13,18 +13,18 @@ public final class Guard implements AutoCloseable {
   private static final long YIELD_MILLIS = 200;
 
   private final Session session;
-  private final Desk desk;
+  private final Bulletin bulletin;
   private final Throttle throttle;
   private long nextYieldMillis = Long.MIN_VALUE;
 
-  public Guard(Session session, Desk desk, Throttle throttle) {
+  public Guard(Session session, Bulletin bulletin, Throttle throttle) {
     this.session = session;
-    this.desk = desk;
+    this.bulletin = bulletin;
     this.throttle = throttle;
   }
 
   public void step(long nowMillis) {
-    desk.carryOutDismissals(session::disconnect, nowMillis);
+    bulletin.carryOutDismissals(session::disconnect, nowMillis);
     if (nowMillis >= nextYieldMillis) {
       nextYieldMillis = nowMillis + YIELD_MILLIS;
       throttle.busyWriters(session.yieldToWriters(), nowMillis);

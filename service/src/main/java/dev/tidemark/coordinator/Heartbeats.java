@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.cluster.Desk;
+import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session;
 import java.util.List;
@@ -16,15 +16,15 @@ public final class Heartbeats implements AutoCloseable {
   private static final long HEADROOM_MILLIS = 1000;
 
   private final Session session;
-  private final Desk desk;
+  private final Bulletin bulletin;
   private final Throttle throttle;
   private final LongSupplier nanoClock;
   private long since;
   private long nextHeadroomMillis = Long.MIN_VALUE;
 
-  public Heartbeats(Session session, Desk desk, Throttle throttle, LongSupplier nanoClock) {
+  public Heartbeats(Session session, Bulletin bulletin, Throttle throttle, LongSupplier nanoClock) {
     this.session = session;
-    this.desk = desk;
+    this.bulletin = bulletin;
     this.throttle = throttle;
     this.nanoClock = nanoClock;
   }
@@ -37,7 +37,7 @@ public final class Heartbeats implements AutoCloseable {
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
       OptionalLong headroom = session.headroomBytes();
-      desk.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
+      bulletin.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
     }
   }
 

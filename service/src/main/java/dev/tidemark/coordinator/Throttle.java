@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.cluster.Desk;
+import dev.tidemark.cluster.Bulletin;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class Throttle {
   private static final int BLAMELESS_ROUNDS = 3;
 
   private final int limit;
-  private final Desk desk;
+  private final Bulletin bulletin;
   private final Sign latency = new Sign(LATENCY_SLACK_MICROS);
   private final Sign busy = new Sign(BUSY_SLACK);
   private long roundEndsMillis = Long.MIN_VALUE;
@@ -52,9 +52,9 @@ public final class Throttle {
     }
   }
 
-  public Throttle(int limit, Desk desk) {
+  public Throttle(int limit, Bulletin bulletin) {
     this.limit = limit;
-    this.desk = desk;
+    this.bulletin = bulletin;
   }
 
   synchronized void markTook(long micros) {
@@ -70,13 +70,13 @@ public final class Throttle {
   }
 
   private void endRound() {
-    int slots = desk.readerSlots();
-    boolean blameless = desk.readerSessions() == 0 || roundsAtFloor >= BLAMELESS_ROUNDS;
+    int slots = bulletin.readerSlots();
+    boolean blameless = bulletin.readerSessions() == 0 || roundsAtFloor >= BLAMELESS_ROUNDS;
     boolean slow = latency.endRound(blameless);
     boolean crowded = busy.endRound(blameless);
     boolean strained = slow || crowded;
     roundsAtFloor = strained && slots == 1 ? roundsAtFloor + 1 : 0;
-    desk.setReaderSlots(
+    bulletin.setReaderSlots(
         strained ? Math.max(1, slots * 2 / 3) : Math.min(limit, slots + Math.ceilDiv(limit, 10)));
   }
 }

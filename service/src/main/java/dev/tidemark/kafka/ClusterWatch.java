@@ -2,9 +2,9 @@ package dev.tidemark.kafka;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.ClusterView;
-import dev.tidemark.cluster.Message;
-import dev.tidemark.cluster.Message.Beat;
-import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Signal;
+import dev.tidemark.cluster.Signal.Beat;
+import dev.tidemark.cluster.Signal.Decree;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +80,7 @@ public final class ClusterWatch implements AutoCloseable {
   private void listen() {
     // The first poll may bring only what was fetched before the last call returned.
     for (int polls = 0; polls < 3 || !complete(); polls++) {
-      reader.poll(20, record -> hear(Message.decode(Slice.of(record.value()))));
+      reader.poll(20, record -> hear(Signal.decode(Slice.of(record.value()))));
     }
   }
 
@@ -89,10 +89,10 @@ public final class ClusterWatch implements AutoCloseable {
         || nowMillis() - listeningSinceMillis >= LISTEN_MILLIS;
   }
 
-  private void hear(Message message) {
+  private void hear(Signal message) {
     if (message instanceof Beat beat) {
       beats.put(beat.node(), new Heard<>(beat, nowMillis()));
-      if (beat.phase() == Message.Phase.GONE) {
+      if (beat.phase() == Signal.Phase.GONE) {
         beats.remove(beat.node());
       }
     } else if (message instanceof Decree heard

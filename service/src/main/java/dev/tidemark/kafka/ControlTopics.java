@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.Letter;
-import dev.tidemark.cluster.Message;
+import dev.tidemark.cluster.Signal;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -58,7 +58,7 @@ public final class ControlTopics implements AutoCloseable {
 
   /** Receives what a poll brings. */
   public interface Listener {
-    void hear(Message message);
+    void hear(Signal message);
 
     void deliver(Letter letter);
   }
@@ -112,8 +112,8 @@ public final class ControlTopics implements AutoCloseable {
     }
   }
 
-  public void say(Message message) {
-    String topic = (message instanceof Message.Beat ? beats : lead).topic();
+  public void say(Signal message) {
+    String topic = (message instanceof Signal.Beat ? beats : lead).topic();
     send(new ProducerRecord<>(topic, 0, null, message.encode()));
   }
 
@@ -156,7 +156,7 @@ public final class ControlTopics implements AutoCloseable {
 
   private void dispatch(ConsumerRecord<byte[], byte[]> record, Listener listener) {
     if (!record.topic().equals(mail.topic())) {
-      listener.hear(Message.decode(Slice.of(record.value())));
+      listener.hear(Signal.decode(Slice.of(record.value())));
       return;
     }
     nextMailOffset = record.offset() + 1;

@@ -1,9 +1,9 @@
 package dev.tidemark.node;
 
 import dev.tidemark.cluster.Assignment;
-import dev.tidemark.cluster.Desk;
+import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.cluster.Mailbox;
-import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.cluster.Vitals.Reach;
@@ -92,15 +92,15 @@ final class Duties {
   }
 
   /**
-   * @param desk present while this node is the coordinator
+   * @param bulletin present while this node is the coordinator
    */
-  void obey(Decree decree, Optional<Desk> desk, long newLeaseEndsMillis, long nowMillis) {
+  void obey(Decree decree, Optional<Bulletin> bulletin, long newLeaseEndsMillis, long nowMillis) {
     Assignment next = decree.assignment();
     int slots = next.readers().getOrDefault(self, 0);
     leaseEndsMillis = newLeaseEndsMillis;
     prepared = decree.prepared();
     relayGate.allow(next.relay().equals(self) ? 1 : 0, newLeaseEndsMillis);
-    officeGate.allow(desk.isPresent() ? OFFICE_CONNECTIONS : 0, newLeaseEndsMillis);
+    officeGate.allow(bulletin.isPresent() ? OFFICE_CONNECTIONS : 0, newLeaseEndsMillis);
     readerGate.allow(slots, newLeaseEndsMillis);
     if (slots == 0 && lifeline.reach(nowMillis) == Reach.LOST) {
       // These reads would hang, and their tasks would seem to be running.
@@ -111,9 +111,9 @@ final class Duties {
       lifeline.probe(nowMillis);
     }
     mayProbe = permitted;
-    boolean newTerm = !desk.equals(Optional.ofNullable(office).map(Office::desk));
+    boolean newTerm = !bulletin.equals(Optional.ofNullable(office).map(Office::bulletin));
     if (newTerm) {
-      changeOffice(desk);
+      changeOffice(bulletin);
     }
     if (newTerm || !next.equals(assignment)) {
       announce(next);
@@ -123,11 +123,11 @@ final class Duties {
     }
   }
 
-  private void changeOffice(Optional<Desk> desk) {
+  private void changeOffice(Optional<Bulletin> bulletin) {
     if (office != null) {
       office.duties().forEach(duty -> staff.dismiss(duty.name()));
     }
-    office = desk.map(it -> new Office(self, config, pipeline, officeGate, it)).orElse(null);
+    office = bulletin.map(it -> new Office(self, config, pipeline, officeGate, it)).orElse(null);
   }
 
   private void announce(Assignment next) {
@@ -200,7 +200,7 @@ final class Duties {
       }
     }
     if (office != null) {
-      office.desk().setError(officeError(office));
+      office.bulletin().setError(officeError(office));
     }
     int probes = lifeline.probes(nowMillis);
     return new Vitals(

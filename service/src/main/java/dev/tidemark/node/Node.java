@@ -4,11 +4,11 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Identity;
 import dev.tidemark.cluster.Letter;
-import dev.tidemark.cluster.Limits;
+import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.Membership;
-import dev.tidemark.cluster.Message;
-import dev.tidemark.cluster.Message.Decree;
+import dev.tidemark.cluster.Signal;
+import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.config.Config;
@@ -78,13 +78,13 @@ public final class Node implements AutoCloseable {
     identity = new Identity(id, hostName(), ProcessHandle.current().pid(), http);
     control = new ControlTopics(pipeline, id);
     duties = new Duties(config, pipeline, source, inbox, this::fail);
-    Limits limits =
-        new Limits(
+    Quotas quotas =
+        new Quotas(
             pipeline.shards(),
             config.source().maxConnections(),
             config.source().maxReadBytesPerSecond());
     startedMillis = Clock.nowMillis();
-    membership = new Membership(identity, limits, control::say, random, startedMillis);
+    membership = new Membership(identity, quotas, control::say, random, startedMillis);
     leaseEndsMillis = startedMillis + Membership.LEASE_MILLIS;
   }
 
@@ -127,7 +127,7 @@ public final class Node implements AutoCloseable {
     if (decree != null) {
       assignment = Optional.of(decree.assignment());
       leaseEndsMillis = membership.leaseEndsMillis();
-      duties.obey(decree, membership.desk(), leaseEndsMillis, nowMillis);
+      duties.obey(decree, membership.bulletin(), leaseEndsMillis, nowMillis);
     }
     Vitals vitals = duties.vitals(nowMillis);
     error = vitals.error();
@@ -207,7 +207,7 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
-    public void hear(Message message) {
+    public void hear(Signal message) {
       membership.hear(message, Clock.nowMillis());
     }
 

@@ -1,6 +1,6 @@
 package dev.tidemark.node;
 
-import dev.tidemark.cluster.Desk;
+import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.config.Config;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
@@ -28,21 +28,21 @@ final class Office {
   private final Config config;
   private final Pipeline pipeline;
   private final Gate gate;
-  private final Desk desk;
+  private final Bulletin bulletin;
   private final Throttle throttle;
   private volatile boolean opened;
 
-  Office(String self, Config config, Pipeline pipeline, Gate gate, Desk desk) {
+  Office(String self, Config config, Pipeline pipeline, Gate gate, Bulletin bulletin) {
     this.self = self;
     this.config = config;
     this.pipeline = pipeline;
     this.gate = gate;
-    this.desk = desk;
-    throttle = new Throttle(desk.readerSlots(), desk);
+    this.bulletin = bulletin;
+    throttle = new Throttle(bulletin.readerSlots(), bulletin);
   }
 
-  Desk desk() {
-    return desk;
+  Bulletin bulletin() {
+    return bulletin;
   }
 
   /** Whether the source has been set up in this term. */
@@ -57,24 +57,24 @@ final class Office {
         new Role(
             "heartbeats",
             Heartbeats.INTERVAL_MILLIS,
-            () -> gate.hasRoom() && desk.cleared() && desk.prepared(),
+            () -> gate.hasRoom() && bulletin.cleared() && bulletin.prepared(),
             this::heartbeats,
             () -> {}),
         new Role(
             TABLES,
             TableKeeper.INTERVAL_MILLIS,
-            () -> gate.hasRoom() && (desk.cleared() || gate.connections() == 0),
+            () -> gate.hasRoom() && (bulletin.cleared() || gate.connections() == 0),
             this::tables,
             () -> {}));
   }
 
   private Run guard() {
-    Guard guard = new Guard(gate.connect(self), desk, throttle);
+    Guard guard = new Guard(gate.connect(self), bulletin, throttle);
     return new Run(guard::step, guard::close);
   }
 
   private Run heartbeats() {
-    Heartbeats heartbeats = new Heartbeats(gate.connect(self), desk, throttle, System::nanoTime);
+    Heartbeats heartbeats = new Heartbeats(gate.connect(self), bulletin, throttle, System::nanoTime);
     return new Run(heartbeats::step, heartbeats::close);
   }
 
@@ -116,7 +116,7 @@ final class Office {
       prepared = true;
       opened = true;
     } finally {
-      desk.setPrepared(prepared);
+      bulletin.setPrepared(prepared);
     }
   }
 

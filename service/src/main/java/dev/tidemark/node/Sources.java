@@ -1,4 +1,5 @@
 package dev.tidemark.node;
+import dev.tidemark.source.postgres.PostgresSource;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
@@ -14,6 +15,6 @@ public final class Sources {
     if (config.source().url().startsWith("store://")) {
       return new StoreSource(config.sourceOptions());
     }
-    throw new ConfigException("the PostgreSQL source is not built yet");
+    try { return new PostgresSource(config.sourceOptions()); } catch (IllegalArgumentException e) { throw new ConfigException("source.url: " + e.getMessage()); }
   }
 }

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where the two halves of a coordinator meet: the one that assigns roles and must never wait, and
- * the one that talks to the source. There is one desk for each term. Safe to share between threads.
+ * the one that talks to the source. There is one bulletin for each term. Safe to share between threads.
  */
-public final class Desk {
+public final class Bulletin {
   /**
    * A node that is cut off from Kafka may reconnect until it notices, so the connections of a dead
    * node are ended twice, this far apart.
@@ -26,7 +26,7 @@ public final class Desk {
 
   private record Dismissal(long dueMillis, boolean last) {}
 
-  public Desk(int readerSlots, boolean prepared) {
+  public Bulletin(int readerSlots, boolean prepared) {
     this.readerSlots = readerSlots;
     this.prepared = prepared;
   }

@@ -6,7 +6,7 @@ package dev.tidemark.cluster;
  * @param connections to the source, for the whole cluster
  * @param readBytesPerSecond for the whole cluster; zero for no cap
  */
-public record Limits(int shards, int connections, long readBytesPerSecond) {
+public record Quotas(int shards, int connections, long readBytesPerSecond) {
   /** The relay's, the coordinator's three, and one for probes, handovers and commands. */
   public static final int RESERVED_CONNECTIONS = 5;
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * another. A {@code sentMillis} is the sender's own monotonic time, and means nothing to others.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "message")
-public sealed interface Message {
+public sealed interface Signal {
   int VERSION = 1;
 
   /**
@@ -21,7 +21,7 @@ public sealed interface Message {
    * @param heard the number of the latest decree that the node has obeyed
    */
   record Beat(Identity who, long sentMillis, long heard, Phase phase, Vitals vitals)
-      implements Message {
+      implements Signal {
     public String node() {
       return who.id();
     }
@@ -52,17 +52,17 @@ public sealed interface Message {
       boolean prepared,
       @Nullable Long headroomBytes,
       @Nullable String error)
-      implements Message {}
+      implements Signal {}
 
   /** A node misses the coordinator, and tests whether the log that carries decrees works. */
-  record Ping(String node, long sentMillis) implements Message {}
+  record Ping(String node, long sentMillis) implements Signal {}
 
   /**
    * The first claim of a term wins it.
    *
    * @param basis the number of the last decree that the writer knew. A later one voids the claim.
    */
-  record Claim(long term, String node, long basis) implements Message {}
+  record Claim(long term, String node, long basis) implements Signal {}
 
   /** Where a node is in its life. */
   enum Phase {
@@ -77,7 +77,7 @@ public sealed interface Message {
     return Envelope.sealJson(VERSION, this);
   }
 
-  static Message decode(Slice bytes) {
-    return Envelope.openJson("a control message", VERSION, bytes, Message.class);
+  static Signal decode(Slice bytes) {
+    return Envelope.openJson("a control message", VERSION, bytes, Signal.class);
   }
 }

@@ -1,0 +1,244 @@
+package dev.tidemark.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+import dev.tidemark.cluster.SimulatedCluster.Peer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** All times are simulated. Each repetition is a seed. */
+class MembershipTest {
+  private static final Quotas QUOTAS = new Quotas(16, 16, 0);
+
+  private static SimulatedCluster settled(long seed, int nodes) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, nodes, QUOTAS);
+    cluster.run(6000);
+    return cluster;
+  }
+
+  private static SimulatedCluster settled(RepetitionInfo repetition, int nodes) {
+    return settled(repetition.getCurrentRepetition(), nodes);
+  }
+
+  private static Predicate<Assignment> without(Peer peer) {
+    return assignment -> Roles.of(peer.id, assignment).isEmpty();
+  }
+
+  private static List<Integer> moved(Assignment before, Assignment after) {
+    return IntStream.range(0, before.mergers().size())
+        .filter(shard -> !before.mergers().get(shard).equals(after.mergers().get(shard)))
+        .boxed()
+        .toList();
+  }
+
+  private static int slots(Assignment assignment) {
+    return assignment.readers().values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  @RepeatedTest(20)
+  void nodesThatStartTogetherElectOneCoordinatorAndShareTheWork(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 4);
+    Assignment assignment = cluster.assignment();
+    assertThat(cluster.decree().term()).isEqualTo(1);
+    assertThat(slots(assignment)).isEqualTo(QUOTAS.readerSlots());
+    for (Peer peer : cluster.peers) {
+      assertThat(Roles.shards(peer.id, assignment)).hasSizeBetween(2, 5);
+      assertThat(assignment.readers().get(peer.id)).isBetween(2, 3);
+    }
+    cluster.run(100_000);
+    assertThat(cluster.assignment()).isEqualTo(assignment);
+  }
+
+  @RepeatedTest(40)
+  void onlyADeadNodesRolesMoveAndItsConnectionsAreEnded(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 4);
+    cluster.run(10L * repetition.getCurrentRepetition());
+    Assignment before = cluster.assignment();
+    Peer victim = cluster.peers.get(repetition.getCurrentRepetition() % 4);
+    victim.running = false;
+    assertThat(cluster.millisUntil(without(victim))).isLessThanOrEqualTo(1200);
+    cluster.run(5000);
+    assertThat(moved(before, cluster.assignment())).isEqualTo(Roles.shards(victim.id, before));
+    assertThat(cluster.disconnected).containsOnly(victim.id);
+    assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
+  }
+
+  @RepeatedTest(20)
+  void aLeavingNodeHandsOverAtOnce(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 4);
+    Assignment before = cluster.assignment();
+    Peer leaver = cluster.peers.get(repetition.getCurrentRepetition() % 4);
+    leaver.membership.leave();
+    assertThat(cluster.millisUntil(without(leaver))).isLessThanOrEqualTo(200);
+    cluster.run(5000);
+    assertThat(moved(before, cluster.assignment())).isEqualTo(Roles.shards(leaver.id, before));
+    assertThat(cluster.disconnected).isEmpty();
+  }
+
+  @RepeatedTest(10)
+  void aJoinerTakesOnlyItsShare(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 3);
+    Assignment before = cluster.assignment();
+    Peer joiner = cluster.add();
+    cluster.run(5000);
+    Assignment after = cluster.assignment();
+    assertThat(moved(before, after)).isEqualTo(Roles.shards(joiner.id, after)).hasSizeBetween(3, 5);
+    assertThat(after.relay()).isEqualTo(before.relay());
+    assertThat(after.coordinator()).isEqualTo(before.coordinator());
+  }
+
+  @RepeatedTest(30)
+  void troubleInKafkaMovesNothing(RepetitionInfo repetition) {
+    int seed = repetition.getCurrentRepetition();
+    SimulatedCluster cluster = settled(seed, 5);
+    Assignment before = cluster.assignment();
+    cluster.leadLogWorks = seed % 3 == 0;
+    cluster.beatLogWorks = seed % 3 == 1;
+    cluster.run(new long[] {700, 1500, 9000, 60_000}[seed % 4]);
+    cluster.leadLogWorks = true;
+    cluster.beatLogWorks = true;
+    cluster.run(30_000);
+    assertThat(moved(before, cluster.assignment())).isEmpty();
+    assertThat(cluster.assignment().relay()).isEqualTo(before.relay());
+    assertThat(cluster.disconnected).isEmpty();
+  }
+
+  @RepeatedTest(10)
+  void aCoordinatorThatWakesAfterItsSuccessionFollows(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 3);
+    Peer sleeper = cluster.peer(cluster.assignment().coordinator());
+    sleeper.running = false;
+    cluster.run(5000);
+    String successor = cluster.assignment().coordinator();
+    sleeper.running = true;
+    cluster.run(5000);
+    assertThat(cluster.assignment().coordinator()).isEqualTo(successor).isNotEqualTo(sleeper.id);
+    assertThat(sleeper.membership.bulletin()).isEmpty();
+    assertThat(cluster.assignment().mergers()).contains(sleeper.id);
+  }
+
+  @RepeatedTest(12)
+  void aNodeThatIsCutOffFromTheSourceKeepsOnlyItsShards(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 3);
+    Peer victim = cluster.peers.get(repetition.getCurrentRepetition() % 3);
+    victim.reachesSource = false;
+    cluster.run(3000);
+    for (int second = 0; second < 20; second++) {
+      assertThat(Roles.of(victim.id, cluster.assignment())).containsExactly("merger");
+      cluster.run(1000);
+    }
+    victim.reachesSource = true;
+    cluster.millisUntil(assignment -> assignment.readers().containsKey(victim.id));
+  }
+
+  @RepeatedTest(5)
+  void aDeadSourceMovesNothing(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 5);
+    Assignment before = cluster.assignment();
+    cluster.sourceWorks = false;
+    cluster.run(30_000);
+    assertThat(cluster.assignment()).isEqualTo(before);
+  }
+
+  @Test
+  void aStuckNodeLosesItsShardsUnlessAllAreStuck() {
+    SimulatedCluster cluster = settled(1, 2);
+    Peer stuck = cluster.peers.getFirst();
+    stuck.stuck = true;
+    cluster.millisUntil(assignment -> !assignment.mergers().contains(stuck.id));
+    Assignment before = cluster.assignment();
+    cluster.peers.getLast().stuck = true;
+    cluster.run(5000);
+    assertThat(cluster.assignment().mergers()).contains(cluster.peers.getLast().id);
+    assertThat(cluster.assignment().relay()).isEqualTo(before.relay());
+  }
+
+  @Test
+  void aHotShardShedsItsNeighboursAndThenAllRests() {
+    SimulatedCluster cluster = settled(1, 4);
+    cluster.peers.forEach(peer -> peer.shardLoads.put(0, 900));
+    String owner = cluster.assignment().mergers().getFirst();
+    cluster.run(200_000);
+    Assignment after = cluster.assignment();
+    assertThat(Roles.shards(owner, after)).containsExactly(0);
+    cluster.run(200_000);
+    assertThat(cluster.assignment()).isEqualTo(after);
+  }
+
+  @Test
+  void theReadCapIsSharedOutAndFollowsTheThrottle() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 15, 1000));
+    cluster.run(6000);
+    assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(100);
+    Peer coordinator = cluster.peer(cluster.assignment().coordinator());
+    coordinator.membership.bulletin().orElseThrow().setReaderSlots(2);
+    cluster.run(10_000);
+    assertThat(slots(cluster.assignment())).isEqualTo(2);
+    assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(500);
+  }
+
+  @RepeatedTest(50)
+  void anyRunOfFaultsEndsWithOneCoordinatorAndEveryRoleHeld(RepetitionInfo repetition) {
+    Random random = new Random(repetition.getCurrentRepetition());
+    SimulatedCluster cluster = settled(repetition, 2 + random.nextInt(6));
+    for (int fault = 0; fault < 40; fault++) {
+      Peer peer = cluster.peers.get(random.nextInt(cluster.peers.size()));
+      switch (random.nextInt(6)) {
+        case 0 -> peer.running = !peer.running;
+        case 1 -> peer.reachesKafka = !peer.reachesKafka;
+        case 2 -> peer.reachesSource = !peer.reachesSource;
+        case 3 -> cluster.leadLogWorks = random.nextInt(3) > 0;
+        case 4 -> cluster.beatLogWorks = random.nextInt(3) > 0;
+        default -> cluster.add();
+      }
+      cluster.run(random.nextInt(3000));
+    }
+    cluster.leadLogWorks = true;
+    cluster.beatLogWorks = true;
+    for (Peer peer : cluster.peers) {
+      peer.running = true;
+      peer.reachesKafka = true;
+      peer.reachesSource = true;
+    }
+    cluster.run(30_000);
+    assertThat(cluster.peers).filteredOn(peer -> peer.membership.bulletin().isPresent()).hasSize(1);
+    assertThat(cluster.decree().nodes()).isEqualTo(cluster.peers.size());
+    assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
+    assertThat(cluster.peers)
+        .allMatch(peer -> peer.membership.decree().orElseThrow().term() == cluster.decree().term());
+  }
+
+  @Test
+  void aThousandNodesCostEachNoMoreThanThirtyDoAndSurviveLosingAHundred() {
+    assertThat(idleTraffic(settled(1, 30))).isEqualTo(60);
+    SimulatedCluster cluster = settled(1, 1000);
+    assertThat(idleTraffic(cluster)).isEqualTo(60);
+
+    Set<String> dead = new HashSet<>(cluster.decree().deputies());
+    dead.add(cluster.assignment().coordinator());
+    dead.add(cluster.assignment().relay());
+    cluster.peers.stream().limit(100).forEach(peer -> dead.add(peer.id));
+    dead.forEach(id -> cluster.peer(id).running = false);
+    int messages = cluster.leadLog.size();
+    assertThat(cluster.millisUntil(now -> Collections.disjoint(Roles.holders(now), dead)))
+        .isLessThan(4000);
+    assertThat(cluster.leadLog.size() - messages).as("the election's messages").isLessThan(150);
+  }
+
+  /** The messages that a node with no role writes and reads in ten seconds, to the nearest ten. */
+  private static long idleTraffic(SimulatedCluster cluster) {
+    Set<String> busy = Roles.holders(cluster.assignment());
+    Peer idle = cluster.peers.stream().filter(peer -> !busy.contains(peer.id)).findAny().orElseThrow();
+    long before = idle.read + idle.written;
+    cluster.run(10_000);
+    return Math.round((idle.read + idle.written - before) / 10.0) * 10;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tidemark.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+import dev.tidemark.cluster.Signal.Beat;
+import dev.tidemark.cluster.Signal.Claim;
+import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.Ping;
+
+/** Nodes are upgraded one at a time, so what one release says, the next must understand. */
+class SignalFormatTest {
+  private static Signal saved(String json) {
+    return Signal.decode(Slice.of(Envelope.seal(1, Slice.utf8(json))));
+  }
+
+  private static void check(Signal message, String json) {
+    assertThat(saved(json)).isEqualTo(message);
+    assertThat(Signal.decode(Slice.of(message.encode()))).isEqualTo(message);
+  }
+
+  @Test
+  void aBeat() {
+    Vitals vitals = new Vitals(Vitals.Reach.LOST, 1, 2, 3, Map.of(7, 250), 40, true, "why");
+    check(
+        new Beat(new Identity("a", "h", 9, null), 5, 6, Signal.Phase.LEAVING, vitals),
+        """
+        {"message":"Beat","who":{"id":"a","host":"h","pid":9,"http":null},"sentMillis":5,"heard":6,
+         "phase":"LEAVING","vitals":{"reach":"LOST","probes":1,"readerSessions":2,
+         "readerCapacity":3,"shardLoads":{"7":250},"relayLoad":40,"stuck":true,"error":"why"}}""");
+  }
+
+  @Test
+  void aDecree() {
+    Assignment assignment = new Assignment("a", "b", List.of("a", "b"), Map.of("b", 3), 100);
+    check(
+        new Decree(
+            1, 2, assignment, List.of("b"), null, 2, Map.of("a", 1), List.of("c"), "b", true, 8L, null),
+        """
+        {"message":"Decree","term":1,"number":2,"assignment":{"coordinator":"a","relay":"b",
+         "mergers":["a","b"],"readers":{"b":3},"readBytesPerSecond":100},"deputies":["b"],
+         "heir":null,"nodes":2,"draining":{"a":1},"dismissed":["c"],"prober":"b","prepared":true,
+         "headroomBytes":8,"error":null}""");
+  }
+
+  @Test
+  void anElection() {
+    check(new Ping("a", 4), "{\"message\":\"Ping\",\"node\":\"a\",\"sentMillis\":4}");
+    check(new Claim(3, "a", 4), "{\"message\":\"Claim\",\"term\":3,\"node\":\"a\",\"basis\":4}");
+  }
+
+  @Test
+  void aLetter() {
+    Letter letter = new Letter("ab", 300, Slice.utf8("hi"));
+    byte[] saved = Envelope.seal(1, Slice.of(HexFormat.of().parseHex("036162ac026869")));
+    assertThat(letter.encode()).isEqualTo(saved);
+    assertThat(Letter.decode(Slice.of(saved))).isEqualTo(letter);
+    saved[2] ^= 1;
+    assertThatThrownBy(() -> Letter.decode(Slice.of(saved)))
+        .isInstanceOf(DamagedDataException.class);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.tidemark.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+import dev.tidemark.cluster.Signal.Beat;
+import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Vitals.Reach;
+
+/**
+ * Real {@link Membership}s over two simulated logs and a simulated clock. After every tick it checks
+ * that the readers keep to their limit.
+ */
+final class SimulatedCluster {
+  private static final int TICK_MILLIS = 10;
+
+  final Quotas quotas;
+  final List<Peer> peers = new ArrayList<>();
+  final List<Signal> leadLog = new ArrayList<>();
+  final List<String> disconnected = new ArrayList<>();
+  boolean leadLogWorks = true;
+  boolean beatLogWorks = true;
+  boolean sourceWorks = true;
+  long nowMillis;
+
+  private final List<Signal> beatLog = new ArrayList<>();
+  private final Random random;
+
+  /** One node, whose clock has an origin of its own. */
+  final class Peer {
+    final String id = Long.toHexString(random.nextLong());
+    final Membership membership;
+    final Map<Integer, Integer> shardLoads = new TreeMap<>();
+    boolean running = true;
+    boolean reachesKafka = true;
+    boolean reachesSource = true;
+    boolean stuck;
+    int sessions;
+    long written;
+    long read;
+
+    private final long originMillis = random.nextInt(1_000_000_000);
+    private final Deque<Signal> outbox = new ArrayDeque<>();
+    private int leadOffset = Math.max(0, leadLog.size() - 50);
+    private int beatOffset;
+    private int probes;
+    private boolean probed;
+    private long triedMillis = -10_000;
+    private boolean answered;
+
+    Peer() {
+      Identity who = new Identity(id, "host", 1, null);
+      membership = new Membership(who, quotas, outbox::add, random, clock());
+    }
+
+    private long clock() {
+      return originMillis + nowMillis;
+    }
+
+    private void tick() {
+      if (reachesKafka) {
+        while (leadLogWorks && leadOffset < leadLog.size()) {
+          hear(leadLog.get(leadOffset++));
+        }
+        while (beatLogWorks && membership.wantsBeats() && beatOffset < beatLog.size()) {
+          hear(beatLog.get(beatOffset++));
+        }
+      }
+      membership.decree().ifPresent(this::obey);
+      if (!membership.wantsBeats()) {
+        beatOffset = beatLog.size();
+      }
+      membership.step(vitals(), clock());
+      // A message may be held up, but those of one node stay in order.
+      while (!outbox.isEmpty() && random.nextInt(4) > 0) {
+        write(outbox.removeFirst());
+      }
+    }
+
+    private void hear(Signal message) {
+      read++;
+      membership.hear(message, clock());
+    }
+
+    private void write(Signal message) {
+      written++;
+      if (reachesKafka && (message instanceof Beat ? beatLogWorks : leadLogWorks)) {
+        (message instanceof Beat ? beatLog : leadLog).add(message);
+      }
+    }
+
+    private void obey(Decree decree) {
+      Assignment assignment = decree.assignment();
+      int slots = assignment.readers().getOrDefault(id, 0);
+      boolean connects = reachesSource && sourceWorks;
+      boolean leased = clock() < membership.leaseEndsMillis();
+      if (sessions < slots && leased && connects) {
+        sessions++;
+      } else if (sessions > slots && random.nextInt(50) == 0) {
+        sessions--;
+      }
+      boolean probe = id.equals(decree.prober()) && !probed;
+      probed = id.equals(decree.prober());
+      probes += probe ? 1 : 0;
+      if (probe || slots > 0 || id.equals(assignment.relay()) || membership.bulletin().isPresent()) {
+        triedMillis = nowMillis;
+        answered = connects;
+      }
+      if (connects) {
+        membership.bulletin().ifPresent(bulletin -> bulletin.carryOutDismissals(this::disconnect, clock()));
+      }
+    }
+
+    private void disconnect(String node) {
+      disconnected.add(node);
+      peer(node).sessions = 0;
+    }
+
+    Vitals vitals() {
+      Reach reach = nowMillis - triedMillis < 1000 ? Reach.REACHED : Reach.UNKNOWN;
+      boolean lost = triedMillis >= 0 && !answered;
+      return new Vitals(
+          lost ? Reach.LOST : reach, probes, sessions, 8, Map.copyOf(shardLoads), 0, stuck, null);
+    }
+  }
+
+  SimulatedCluster(long seed, int nodes, Quotas quotas) {
+    this.quotas = quotas;
+    random = new Random(seed);
+    for (int node = 0; node < nodes; node++) {
+      add();
+    }
+  }
+
+  Peer add() {
+    peers.add(new Peer());
+    return peers.getLast();
+  }
+
+  Peer peer(String id) {
+    return peers.stream().filter(peer -> peer.id.equals(id)).findFirst().orElseThrow();
+  }
+
+  void run(long millis) {
+    for (long end = nowMillis + millis; nowMillis < end; nowMillis += TICK_MILLIS) {
+      int sessions = 0;
+      for (Peer peer : peers) {
+        if (peer.running) {
+          peer.tick();
+        }
+        sessions += peer.sessions;
+      }
+      assertThat(sessions).as("readers' connections").isLessThanOrEqualTo(quotas.readerSlots());
+    }
+  }
+
+  /** Returns the simulated time until the assignment has the property. */
+  long millisUntil(Predicate<Assignment> property) {
+    long startMillis = nowMillis;
+    while (!property.test(assignment())) {
+      assertThat(nowMillis - startMillis).as("time waited").isLessThan(60_000);
+      run(TICK_MILLIS);
+    }
+    return nowMillis - startMillis;
+  }
+
+  /** The latest decree of the highest term. */
+  Decree decree() {
+    return leadLog.reversed().stream()
+        .flatMap(message -> message instanceof Decree decree ? Stream.of(decree) : Stream.empty())
+        .max(Comparator.comparingLong(Decree::term))
+        .orElseThrow();
+  }
+
+  Assignment assignment() {
+    return decree().assignment();
+  }
+}

@@ -1,0 +1,227 @@
+package dev.tidemark.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.row.Digest;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Token;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+import dev.tidemark.source.Session.Listing;
+import java.util.concurrent.CompletableFuture;
+
+/** A source, catalog and mergers that do just enough for a table keeper. */
+final class FakeWorld implements Session, Catalog, ProgressView, Topics {
+  final Map<TableName, Listing> tables = new TreeMap<>();
+  final Map<TableName, String> refusals = new HashMap<>();
+  final List<TableName> released = new ArrayList<>();
+  final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
+  int layout = 1;
+
+  private final List<Route> routes = new ArrayList<>();
+  private final Set<String> topics = new HashSet<>();
+  private final List<Mark.ForTable> unmerged = new ArrayList<>();
+  private long logPos;
+  private long mergedPos;
+
+  TableName create(String table, long bytes) {
+    TableName name = new TableName("public", table);
+    tables.put(name, new Listing(name, ++logPos, bytes, bytes / 100, 0));
+    return name;
+  }
+
+  /** Lets the shards catch up, and returns the marks for tables that they met. */
+  List<Mark.ForTable> merge() {
+    List<Mark.ForTable> marks = List.copyOf(unmerged);
+    unmerged.clear();
+    mergedPos = logPos;
+    for (Mark.ForTable mark : marks) {
+      List<LaneProgress> states = new ArrayList<>();
+      for (int lane = 0; lane < mark.placement().lanes(); lane++) {
+        states.add(
+            switch (mark) {
+              case Mark.Start start -> lane(start.capture(), lane, TableState.LIVE, logPos);
+              case Mark.Refuse refuse ->
+                  lane(mark.placement(), null, lane, TableState.FAILED, logPos, refuse.reason());
+              default -> lane(mark.placement(), null, lane, TableState.RETIRED, logPos, null);
+            });
+      }
+      lanes.put(mark.placement().table(), states);
+    }
+    return marks;
+  }
+
+  static LaneProgress lane(Capture capture, int lane, TableState state, long generation) {
+    return lane(capture.placement(), capture, lane, state, generation, null);
+  }
+
+  private static LaneProgress lane(
+      Placement placement,
+      @Nullable Capture capture,
+      int lane,
+      TableState state,
+      long generation,
+      @Nullable String refusal) {
+    return new LaneProgress(
+        placement, lane, state,
+        capture == null ? 0 : capture.shape().relation(),
+        capture == null ? 0 : capture.shape().layout(),
+        capture == null ? null : capture.settings(),
+        generation, 0, 0, 1, Digest.EMPTY, null, 0, 0, 0, false, false, refusal, refusal != null, null, "");
+  }
+
+  @Override
+  public List<Listing> list() {
+    return List.copyOf(tables.values());
+  }
+
+  @Override
+  public List<Description> capture(List<TableName> names) {
+    List<Description> descriptions = new ArrayList<>();
+    Column id = new Column("id", "int", Column.Kind.INTEGER, Column.Order.NUMBER, false, List.of());
+    for (TableName name : names) {
+      long relation = requireNonNull(tables.get(name)).relation();
+      String refusal = refusals.get(name);
+      descriptions.add(
+          refusal != null
+              ? new Description.Refused(name, refusal)
+              : new Description.Usable(
+                  new Shape(name, relation, layout, List.of(id), List.of(0), List.of())));
+    }
+    return descriptions;
+  }
+
+  @Override
+  public void release(List<TableName> names) {
+    released.addAll(names);
+  }
+
+  @Override
+  public Token token() {
+    return new Token(1, List.of());
+  }
+
+  @Override
+  public long mark(List<byte[]> marks) {
+    for (byte[] bytes : marks) {
+      if (Mark.decode(Slice.of(bytes)) instanceof Mark.ForTable mark) {
+        unmerged.add(mark);
+        if (mark instanceof Mark.Start start) {
+          assertThat(topics).contains(start.placement().topic());
+          assertThat(routes).contains(new Route(start.capture().shape().relation(), start.placement()));
+        }
+      }
+    }
+    return ++logPos;
+  }
+
+  @Override
+  public List<Route> routes() {
+    return List.copyOf(routes);
+  }
+
+  @Override
+  public List<Route> add(List<Route> added) {
+    routes.addAll(added);
+    return added;
+  }
+
+  @Override
+  public long pos(int shard) {
+    return mergedPos;
+  }
+
+  @Override
+  public List<LaneProgress> lanes(Placement placement) {
+    return lanes.getOrDefault(placement.table(), List.of());
+  }
+
+  @Override
+  public String topicFor(TableName table) {
+    return table.toString();
+  }
+
+  @Override
+  public boolean shared() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Void> create(List<Placement> placements) {
+    placements.forEach(placement -> topics.add(placement.topic()));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public String identity() {
+    return "fake";
+  }
+
+  @Override
+  public Optional<ShardProgress> shard(int shard) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<Binding> binding() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Binding bind(Binding binding) {
+    return binding;
+  }
+
+  @Override
+  public Snapshot snapshot(Shape shape) {
+    throw new ShapeChangedException(shape.name());
+  }
+
+  @Override
+  public Optional<Snapshot> join(Shape shape, String shared) {
+    return Optional.empty();
+  }
+
+  @Override
+  public OptionalLong headroomBytes() {
+    return OptionalLong.empty();
+  }
+
+  @Override
+  public int yieldToWriters() {
+    return 0;
+  }
+
+  @Override
+  public void setUp() {}
+
+  @Override
+  public void disconnect(String owner) {}
+
+  @Override
+  public void close() {}
+}
