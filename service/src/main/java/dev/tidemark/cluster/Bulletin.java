@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where the two halves of a coordinator meet: the one that assigns roles and must never wait, and
- * the one that talks to the source. There is one bulletin for each term. Safe to share between threads.
+ * the one that talks to the source. There is one bulletin for each term. Safe to share between
+ * threads.
  */
 public final class Bulletin {
   /**

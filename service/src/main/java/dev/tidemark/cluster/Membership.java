@@ -41,7 +41,7 @@ public final class Membership {
   private long lastBeatMillis;
   private long lastCallMillis;
   private long lastDecreeMillis;
-private long wokeMillis;
+  private long wokeMillis;
   private long leaseEndsMillis;
 
   /** {@code voice} writes a message to its log, and may lose it but must not block. */
@@ -57,7 +57,7 @@ private long wokeMillis;
     election = new Election(self.id(), voice, random, nowMillis);
     lastCallMillis = nowMillis;
     lastDecreeMillis = nowMillis;
-wokeMillis = nowMillis - BACKLOG_MILLIS;
+    wokeMillis = nowMillis - BACKLOG_MILLIS;
     leaseEndsMillis = nowMillis;
   }
 
@@ -86,9 +86,11 @@ wokeMillis = nowMillis - BACKLOG_MILLIS;
     boolean wasBusy = busy;
     busy = !Roles.of(self.id(), decree.assignment()).isEmpty();
     beatNow |= busy != wasBusy || previousNumber == 0;
-    if (nowMillis - lastDecreeMillis > LEASE_MILLIS + BACKLOG_MILLIS) { wokeMillis = nowMillis; }
-lastDecreeMillis = nowMillis;
-if (nowMillis - wokeMillis >= BACKLOG_MILLIS) {
+    if (nowMillis - lastDecreeMillis > LEASE_MILLIS + BACKLOG_MILLIS) {
+      wokeMillis = nowMillis;
+    }
+    lastDecreeMillis = nowMillis;
+    if (nowMillis - wokeMillis >= BACKLOG_MILLIS) {
       leaseEndsMillis = nowMillis + LEASE_MILLIS;
     }
   }

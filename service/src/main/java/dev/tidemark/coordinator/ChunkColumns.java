@@ -21,7 +21,9 @@ final class ChunkColumns {
   static List<Integer> choose(Shape shape, Optional<String> configured) {
     List<List<Integer>> indexes = new ArrayList<>(shape.indexes());
     // The key counts only among the indexes, as its own may have an order that Java lacks.
-indexes.sort(Comparator.<List<Integer>, Boolean>comparing(index -> !index.equals(shape.key())).thenComparingInt(index -> -usablePrefix(shape, index).size()));
+    indexes.sort(
+        Comparator.<List<Integer>, Boolean>comparing(index -> !index.equals(shape.key()))
+            .thenComparingInt(index -> -usablePrefix(shape, index).size()));
     Optional<Integer> first = configured.map(name -> find(shape, name));
     return indexes.stream()
         .map(index -> usablePrefix(shape, index))

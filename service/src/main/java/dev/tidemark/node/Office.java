@@ -74,7 +74,8 @@ final class Office {
   }
 
   private Run heartbeats() {
-    Heartbeats heartbeats = new Heartbeats(gate.connect(self), bulletin, throttle, System::nanoTime);
+    Heartbeats heartbeats =
+        new Heartbeats(gate.connect(self), bulletin, throttle, System::nanoTime);
     return new Run(heartbeats::step, heartbeats::close);
   }
 

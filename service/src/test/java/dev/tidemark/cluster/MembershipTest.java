@@ -1,18 +1,18 @@
 package dev.tidemark.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.cluster.SimulatedCluster.Peer;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
-
-import dev.tidemark.cluster.SimulatedCluster.Peer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
 
 /** All times are simulated. Each repetition is a seed. */
 class MembershipTest {
@@ -236,7 +236,8 @@ class MembershipTest {
   /** The messages that a node with no role writes and reads in ten seconds, to the nearest ten. */
   private static long idleTraffic(SimulatedCluster cluster) {
     Set<String> busy = Roles.holders(cluster.assignment());
-    Peer idle = cluster.peers.stream().filter(peer -> !busy.contains(peer.id)).findAny().orElseThrow();
+    Peer idle =
+        cluster.peers.stream().filter(peer -> !busy.contains(peer.id)).findAny().orElseThrow();
     long before = idle.read + idle.written;
     cluster.run(10_000);
     return Math.round((idle.read + idle.written - before) / 10.0) * 10;

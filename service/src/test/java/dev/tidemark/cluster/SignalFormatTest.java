@@ -2,18 +2,18 @@ package dev.tidemark.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-
 import dev.tidemark.cluster.Signal.Beat;
 import dev.tidemark.cluster.Signal.Claim;
 import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Signal.Ping;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** Nodes are upgraded one at a time, so what one release says, the next must understand. */
 class SignalFormatTest {
@@ -34,7 +34,8 @@ class SignalFormatTest {
         """
         {"message":"Beat","who":{"id":"a","host":"h","pid":9,"http":null},"sentMillis":5,"heard":6,
          "phase":"LEAVING","vitals":{"reach":"LOST","probes":1,"readerSessions":2,
-         "readerCapacity":3,"shardLoads":{"7":250},"relayLoad":40,"stuck":true,"error":"why"}}""");
+         "readerCapacity":3,"shardLoads":{"7":250},"relayLoad":40,"stuck":true,"error":"why"}}\
+        """);
   }
 
   @Test
@@ -42,12 +43,24 @@ class SignalFormatTest {
     Assignment assignment = new Assignment("a", "b", List.of("a", "b"), Map.of("b", 3), 100);
     check(
         new Decree(
-            1, 2, assignment, List.of("b"), null, 2, Map.of("a", 1), List.of("c"), "b", true, 8L, null),
+            1,
+            2,
+            assignment,
+            List.of("b"),
+            null,
+            2,
+            Map.of("a", 1),
+            List.of("c"),
+            "b",
+            true,
+            8L,
+            null),
         """
         {"message":"Decree","term":1,"number":2,"assignment":{"coordinator":"a","relay":"b",
          "mergers":["a","b"],"readers":{"b":3},"readBytesPerSecond":100},"deputies":["b"],
          "heir":null,"nodes":2,"draining":{"a":1},"dismissed":["c"],"prober":"b","prepared":true,
-         "headroomBytes":8,"error":null}""");
+         "headroomBytes":8,"error":null}\
+        """);
   }
 
   @Test

@@ -1,6 +1,10 @@
 package dev.tidemark.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.cluster.Signal.Beat;
+import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Vitals.Reach;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,17 +12,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.Decree;
-import dev.tidemark.cluster.Vitals.Reach;
+import java.util.stream.Stream;
 
 /**
- * Real {@link Membership}s over two simulated logs and a simulated clock. After every tick it checks
- * that the readers keep to their limit.
+ * Real {@link Membership}s over two simulated logs and a simulated clock. After every tick it
+ * checks that the readers keep to their limit.
  */
 final class SimulatedCluster {
   private static final int TICK_MILLIS = 10;
@@ -111,12 +111,17 @@ final class SimulatedCluster {
       boolean probe = id.equals(decree.prober()) && !probed;
       probed = id.equals(decree.prober());
       probes += probe ? 1 : 0;
-      if (probe || slots > 0 || id.equals(assignment.relay()) || membership.bulletin().isPresent()) {
+      if (probe
+          || slots > 0
+          || id.equals(assignment.relay())
+          || membership.bulletin().isPresent()) {
         triedMillis = nowMillis;
         answered = connects;
       }
       if (connects) {
-        membership.bulletin().ifPresent(bulletin -> bulletin.carryOutDismissals(this::disconnect, clock()));
+        membership
+            .bulletin()
+            .ifPresent(bulletin -> bulletin.carryOutDismissals(this::disconnect, clock()));
       }
     }
 

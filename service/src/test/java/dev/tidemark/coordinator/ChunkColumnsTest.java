@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.source.TableException;
 import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
@@ -35,14 +36,17 @@ class ChunkColumnsTest {
 
   @Test
   void theKeyComesFirst() {
-    assertThat(choose(null, List.of(ID), List.of(List.of(DEPOT, ID), List.of(ID)))).containsExactly(ID);
-assertThat(choose(null, List.of(ID), List.of())).isEmpty();
-    assertThat(choose(null, List.of(DEPOT, ID), List.of(List.of(DEPOT, ID)))).containsExactly(DEPOT, ID);
+    assertThat(choose(null, List.of(ID), List.of(List.of(DEPOT, ID), List.of(ID))))
+        .containsExactly(ID);
+    assertThat(choose(null, List.of(ID), List.of())).isEmpty();
+    assertThat(choose(null, List.of(DEPOT, ID), List.of(List.of(DEPOT, ID))))
+        .containsExactly(DEPOT, ID);
   }
 
   @Test
   void aPrefixEndsAtAColumnThatIsNullableOrUnordered() {
-    assertThat(choose(null, List.of(), List.of(List.of(DEPOT, UNORDERED, ID)))).containsExactly(DEPOT);
+    assertThat(choose(null, List.of(), List.of(List.of(DEPOT, UNORDERED, ID))))
+        .containsExactly(DEPOT);
     assertThat(choose(null, List.of(), List.of(List.of(DEPOT, NULLABLE)))).containsExactly(DEPOT);
     assertThat(choose(null, List.of(), List.of(List.of(NULLABLE, ID)))).containsExactly(NULLABLE);
   }

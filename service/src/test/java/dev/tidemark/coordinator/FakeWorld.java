@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.mark.Mark;
@@ -12,6 +13,7 @@ import dev.tidemark.progress.TableState;
 import dev.tidemark.row.Digest;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
+import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Token;
@@ -29,10 +31,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-
-import dev.tidemark.source.Session.Listing;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A source, catalog and mergers that do just enough for a table keeper. */
 final class FakeWorld implements Session, Catalog, ProgressView, Topics {
@@ -87,11 +87,27 @@ final class FakeWorld implements Session, Catalog, ProgressView, Topics {
       long generation,
       @Nullable String refusal) {
     return new LaneProgress(
-        placement, lane, state,
+        placement,
+        lane,
+        state,
         capture == null ? 0 : capture.shape().relation(),
         capture == null ? 0 : capture.shape().layout(),
         capture == null ? null : capture.settings(),
-        generation, 0, 0, 1, Digest.EMPTY, null, 0, 0, 0, false, false, refusal, refusal != null, null, "");
+        generation,
+        0,
+        0,
+        1,
+        Digest.EMPTY,
+        null,
+        0,
+        0,
+        0,
+        false,
+        false,
+        refusal,
+        refusal != null,
+        null,
+        "");
   }
 
   @Override
@@ -132,7 +148,8 @@ final class FakeWorld implements Session, Catalog, ProgressView, Topics {
         unmerged.add(mark);
         if (mark instanceof Mark.Start start) {
           assertThat(topics).contains(start.placement().topic());
-          assertThat(routes).contains(new Route(start.capture().shape().relation(), start.placement()));
+          assertThat(routes)
+              .contains(new Route(start.capture().shape().relation(), start.placement()));
         }
       }
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.config.Config;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.LaneProgress;
@@ -25,8 +26,7 @@ class TableKeeperTest {
   /** A new coordinator. The text goes at the end of the config's source section. */
   private TableKeeper keeper(String more) {
     Config config =
-        Config.parse(
-            "name = 'n'\nkafka.bootstrap = 'k:1'\n[source]\nurl = 'store://s:1'\n" + more);
+        Config.parse("name = 'n'\nkafka.bootstrap = 'k:1'\n[source]\nurl = 'store://s:1'\n" + more);
     return new TableKeeper(world, config, SHARDS, world, world, world);
   }
 

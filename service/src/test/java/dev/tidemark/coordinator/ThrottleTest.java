@@ -1,13 +1,13 @@
 package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
-import java.util.function.IntToLongFunction;
 
 import dev.tidemark.cluster.Bulletin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
 class ThrottleTest {
   private final Bulletin bulletin = new Bulletin(11, true);
   private final Throttle throttle = new Throttle(11, bulletin);
