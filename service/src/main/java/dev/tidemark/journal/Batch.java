@@ -5,10 +5,20 @@ import java.util.List;
 /**
  * All of one shard's entries after {@code from} and up to {@code to}.
  *
- * @param epoch rises when the source is restored or replaced
  * @param floor no relay will ever again send a commit at or below this position
  * @param stamp identifies the transaction at {@code to}, so that a relay can tell whether the
- *     source still has the same history; zero if unknown
+ *     source still has the same history
  */
 public record Batch(
-    int epoch, long floor, Cursor from, Cursor to, long stamp, List<Entry> entries) {}
+    Lineage lineage, long floor, Cursor from, Cursor to, long stamp, List<Entry> entries) {
+
+  /**
+   * Which history of the source a relay is reading.
+   *
+   * @param epoch rises when the source is found to be restored or replaced
+   * @param boot identifies the run of the source's server
+   * @param vouchedPos the furthest transaction that the shard held when the relay began. The relay
+   *     goes no further unless the source has {@code vouchedStamp} there.
+   */
+  public record Lineage(int epoch, long boot, long vouchedPos, long vouchedStamp) {}
+}

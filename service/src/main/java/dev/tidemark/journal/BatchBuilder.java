@@ -4,13 +4,15 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.Description;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link Batch}, inside an {@link Envelope}. Numbers are varints unless a width is given.
  *
  * <pre>
- * batch    = epoch | floor | from.pos | from.entries | to.pos | to.entries | stamp: 8 | entry*
+ * batch    = lineage | floor | from.pos | from.entries | to.pos | to.entries | stamp | entry*
+ * lineage  = epoch | boot | vouched pos | vouched stamp
  * begin    = 1 | pos | txid | commit time
  * row      = 2 | number | relation | layout: 4 | sized before | sized after
  * truncate = 3 | number | relation
@@ -74,13 +76,12 @@ public final class BatchBuilder {
   }
 
   /** Returns the batch and starts an empty one. */
-  public byte[] finish(int epoch, long floor, Cursor from, Cursor to, long stamp) {
+  public byte[] finish(Batch.Lineage lineage, long floor, Cursor from, Cursor to, long stamp) {
     ByteWriter header = new ByteWriter(80);
-    for (long field :
-        new long[] {epoch, floor, from.pos(), from.entries(), to.pos(), to.entries()}) {
-      header.writeVarLong(field);
-    }
-    header.writeLong(stamp);
+    LongStream.of(lineage.epoch(), lineage.boot(), lineage.vouchedPos(), lineage.vouchedStamp())
+        .forEach(header::writeVarLong);
+    LongStream.of(floor, from.pos(), from.entries(), to.pos(), to.entries(), stamp)
+        .forEach(header::writeVarLong);
     byte[] batch = Envelope.seal(VERSION, header.slice(), entries.slice());
     if (entries.array().length > KEPT_BUFFER_BYTES) {
       entries = new ByteWriter(1024);

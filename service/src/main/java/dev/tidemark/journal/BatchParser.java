@@ -17,16 +17,18 @@ public final class BatchParser {
 
   public static Batch parse(Slice bytes) {
     ByteReader in = new ByteReader(Envelope.open("a journal batch", BatchBuilder.VERSION, bytes));
-    int epoch = (int) in.readVarLong();
+    Batch.Lineage lineage =
+        new Batch.Lineage(
+            (int) in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong());
     long floor = in.readVarLong();
     Cursor from = new Cursor(in.readVarLong(), in.readVarLong());
     Cursor to = new Cursor(in.readVarLong(), in.readVarLong());
-    long stamp = in.readLong();
+    long stamp = in.readVarLong();
     List<Entry> entries = new ArrayList<>();
     while (in.hasMore()) {
       entries.add(entry(in));
     }
-    return new Batch(epoch, floor, from, to, stamp, entries);
+    return new Batch(lineage, floor, from, to, stamp, entries);
   }
 
   private static Entry entry(ByteReader in) {

@@ -14,9 +14,11 @@ public final class Sequencer {
   }
 
   private int epoch;
+  private long boot;
   private Cursor cursor;
 
-  public Sequencer(int epoch, Cursor cursor) {
+  public Sequencer(int epoch, long boot, Cursor cursor) {
+    this.boot = boot;
     this.epoch = epoch;
     this.cursor = cursor;
   }
@@ -25,19 +27,31 @@ public final class Sequencer {
     return epoch;
   }
 
+  /** The run of the source from which the entries up to the cursor last came. */
+  public long boot() {
+    return boot;
+  }
+
   public Cursor cursor() {
     return cursor;
   }
 
   public void accept(Batch batch, Listener listener) {
-    if (batch.epoch() < epoch) {
+    Batch.Lineage lineage = batch.lineage();
+    if (lineage.epoch() < epoch
+        || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0)) {
       return;
     }
-    if (batch.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
+    if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
       if (!skipTo(batch, listener)) {
         return;
       }
+    } else if (lineage.boot() != boot && cursor.pos() > lineage.vouchedPos()) {
+      // A late write got in after this relay compared histories, and the source has restarted.
+      listener.gap(lineage.vouchedPos(), cursor.pos());
+      cursor = Cursor.after(cursor.pos());
     }
+    boot = lineage.boot();
     long pos = 0;
     for (Entry entry : batch.entries()) {
       pos = entry instanceof Entry.Begin begin ? begin.pos() : pos;
@@ -53,14 +67,14 @@ public final class Sequencer {
   /** Moves over what lies before the batch, unless a relay can still send it. */
   private boolean skipTo(Batch batch, Listener listener) {
     Cursor resume = Cursor.after(batch.from().pos());
-    if (batch.epoch() > epoch) {
+    if (batch.lineage().epoch() > epoch) {
       listener.restart(resume.pos());
     } else if (Cursor.after(batch.floor()).compareTo(cursor) > 0) {
       listener.gap(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1, resume.pos());
     } else {
       return false;
     }
-    epoch = batch.epoch();
+    epoch = batch.lineage().epoch();
     cursor = resume;
     return true;
   }

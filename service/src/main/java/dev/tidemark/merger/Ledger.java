@@ -7,6 +7,7 @@ import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.row.Digest;
 import dev.tidemark.row.Segment;
+import java.time.Instant;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * until it is known whether that is the last at its position.
  */
 final class Ledger {
-  /** More records than an aborted transaction can have held. */
-  private static final long SEQ_JUMP = 1L << 32;
+  /** Faster than any lane emits, and slow enough to stay below 2^53 until the 2090s. */
+  private static final long SEQS_PER_MILLI = 4000;
+
+  private static final long JUMP_EPOCH_MILLIS =
+      Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
   record Saved(long seq, long earlySeq, long firstSeq, Digest digest) {
     static final Saved NEW = new Saved(0, 0, 1, Digest.EMPTY);
@@ -82,12 +86,13 @@ final class Ledger {
   }
 
   /**
-   * Moves both seqs past any that may have been sent and cannot be sent again alike. The source's
-   * time is above them even if the lane's state was lost too.
+   * Moves both seqs past any that may have been sent and cannot be sent again alike. Nothing that
+   * is left says how far those went, so this is the one place where the merge asks for the time.
    */
   void jump() {
-    seq = Math.max(seq + SEQ_JUMP, shard.transaction.commitMicros());
-    earlySeq = Math.max(earlySeq + SEQ_JUMP, shard.transaction.commitMicros());
+    long byTime = (shard.wallMillis.getAsLong() - JUMP_EPOCH_MILLIS) * SEQS_PER_MILLI;
+    seq = Math.max(seq, byTime);
+    earlySeq = Math.max(earlySeq, byTime);
   }
 
   void release(Ending ending) {

@@ -121,8 +121,9 @@ final class Lifecycle {
     if (lane.isKnown()) {
       if (lost) {
         lane.ledger.jump();
-        lane.written = true;
       }
+      // Even an empty table needs the record, as only a truncate may move seq or pos like this.
+      lane.written = true;
       lane.tryToEmpty();
       lane.written |= lost && lane.placement.lanes() > 1;
     }

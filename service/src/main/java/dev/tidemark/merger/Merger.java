@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Merges one shard's entries, which a {@link Sequencer} gives it once each and in order. */
 public final class Merger implements Sequencer.Listener, AutoCloseable {
@@ -35,8 +36,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       StagingReader staging,
       Output output,
       long budgetBytes,
-      Path spillDirectory) {
-    shard = new Shard(index, staging, new Spills(budgetBytes, spillDirectory), output);
+      Path spillDirectory,
+      LongSupplier wallMillis) {
+    shard = new Shard(index, staging, new Spills(budgetBytes, spillDirectory), output, wallMillis);
     shard.transaction = state.transaction();
     shard.emitted = state.emitted();
     shard.paused = state.paused();

@@ -3,6 +3,7 @@ package dev.tidemark.merger;
 import dev.tidemark.journal.Entry;
 import dev.tidemark.output.Output;
 import dev.tidemark.staging.StagingReader;
+import java.util.function.LongSupplier;
 
 /**
  * What the lanes of one shard share.
@@ -13,6 +14,7 @@ final class Shard {
   final int index;
   final StagingReader staging;
   final Spills spills;
+  final LongSupplier wallMillis;
   Output output;
   Entry.Begin transaction = new Entry.Begin(0, 0, 0);
   boolean paused;
@@ -20,7 +22,8 @@ final class Shard {
   /** Counts the seqs handed out, so that a replay can be checked against the first run. */
   long emitted;
 
-  Shard(int index, StagingReader staging, Spills spills, Output output) {
+  Shard(int index, StagingReader staging, Spills spills, Output output, LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
     this.index = index;
     this.staging = staging;
     this.spills = spills;

@@ -19,8 +19,8 @@
  * <p>Whatever casts doubt on a table (a gap, a change of shape, a request to read it again) has one
  * answer: the table is frozen as pending, and the next start mark begins a new generation.
  *
- * <p>The output depends on the journal and the staged chunks only. There is no clock here, and no
- * iteration in hash order.
+ * <p>The output depends on the journal and the staged chunks only. No clock and no iteration in
+ * hash order decides it, unless one of the two has been lost.
  */
 @NullMarked
 package dev.tidemark.merger;

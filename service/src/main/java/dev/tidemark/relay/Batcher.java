@@ -1,5 +1,6 @@
 package dev.tidemark.relay;
 
+import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchBuilder;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.Entry;
@@ -14,7 +15,7 @@ final class Batcher {
   private static final int BATCH_BYTES = 64 << 10;
 
   private final JournalWriter journal;
-  private final int epoch;
+
   private final int splitBytes;
   private final Feed[] feeds;
   private final List<Feed> inTransaction = new ArrayList<>();
@@ -27,25 +28,27 @@ final class Batcher {
 
   private static final class Feed {
     final int shard;
+    final Batch.Lineage lineage;
     final BatchBuilder builder = new BatchBuilder();
     Cursor from;
     boolean open;
 
-    Feed(int shard, long start) {
+    Feed(int shard, Batch.Lineage lineage, long start) {
+      this.lineage = lineage;
       this.shard = shard;
       this.from = Cursor.after(start);
     }
   }
 
   /** A transaction is split over batches only once it has taken one past {@code splitBytes}. */
-  Batcher(JournalWriter journal, int epoch, long start, int splitBytes) {
+  Batcher(JournalWriter journal, List<Batch.Lineage> lineages, long start, int splitBytes) {
     this.journal = journal;
-    this.epoch = epoch;
+
     this.splitBytes = splitBytes;
     this.floor = start;
     this.committedPos = start;
     this.feeds = new Feed[journal.shards()];
-    Arrays.setAll(feeds, shard -> new Feed(shard, start));
+    Arrays.setAll(feeds, shard -> new Feed(shard, lineages.get(shard), start));
   }
 
   long appends() {
@@ -110,7 +113,7 @@ final class Batcher {
   }
 
   private void send(Feed feed, Cursor to, long stamp) {
-    journal.append(feed.shard, feed.builder.finish(epoch, floor, feed.from, to, stamp));
+    journal.append(feed.shard, feed.builder.finish(feed.lineage, floor, feed.from, to, stamp));
     feed.from = to;
     appends++;
   }

@@ -8,6 +8,8 @@ import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -23,6 +25,19 @@ import java.util.TreeMap;
  * the source look short.
  */
 final class History {
+  /** The furthest transaction in a shard. A batch that only repeats passes on the one it knew. */
+  private record Head(long pos, long stamp) {
+    static final Head NONE = new Head(0, 0);
+
+    static Head of(Batch batch) {
+      Batch.Lineage lineage = batch.lineage();
+      return batch.to().pos() > lineage.vouchedPos()
+          ? new Head(batch.to().pos(), batch.stamp())
+          : new Head(lineage.vouchedPos(), lineage.vouchedStamp());
+    }
+  }
+
+  private final List<Head> heads = new ArrayList<>();
   private final Catalog catalog;
   private final Optional<Catalog.Binding> bound;
   private final NavigableMap<Long, Long> expectedStamps = new TreeMap<>();
@@ -31,17 +46,29 @@ final class History {
     this.catalog = catalog;
     this.bound = catalog.binding();
     for (int shard = 0; shard < journal.shards(); shard++) {
-      journal
-          .last(shard)
-          .flatMap(History::parse)
-          .filter(batch -> batch.epoch() == epoch() && batch.stamp() != 0)
-          .ifPresent(batch -> expectedStamps.put(batch.to().pos(), batch.stamp()));
+      Head head =
+          journal
+              .last(shard)
+              .flatMap(History::parse)
+              .filter(batch -> batch.lineage().epoch() == epoch())
+              .map(Head::of)
+              .orElse(Head.NONE);
+      heads.add(head);
+      expectedStamps.put(head.pos(), head.stamp());
     }
+  }
+
+  /** What each shard's batches are to say about their history. */
+  List<Batch.Lineage> lineages(Catalog.Binding binding, LogTail tail) {
+    return heads.stream()
+        .map(head -> binding.epoch() == epoch() ? head : Head.NONE)
+        .map(head -> new Batch.Lineage(binding.epoch(), tail.boot(), head.pos(), head.stamp()))
+        .toList();
   }
 
   /** Only the low half of the id is in every source's log. */
   static long stamp(long txid, long commitMicros) {
-    return (commitMicros * 0x9E3779B97F4A7C15L + (int) txid) | 1;
+    return commitMicros * 0x9E3779B97F4A7C15L + (int) txid;
   }
 
   /** Returns the binding under which this tail may be relayed. */

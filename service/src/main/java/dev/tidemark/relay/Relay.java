@@ -45,7 +45,7 @@ public final class Relay implements AutoCloseable {
       opened = source.tail(owner);
       Catalog.Binding binding = history.open(source.address(), opened);
       tail = opened;
-      batcher = new Batcher(journal, binding.epoch(), tail.start(), splitBytes);
+      batcher = new Batcher(journal, history.lineages(binding, tail), tail.start(), splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
       router =

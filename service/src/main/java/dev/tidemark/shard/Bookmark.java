@@ -4,10 +4,10 @@ import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.Sequencer;
 
 /** A place between transactions in a shard's journal: the next offset, and the cursor there. */
-record Bookmark(long offset, int epoch, Cursor cursor) {
-  static final Bookmark START = new Bookmark(-1, 0, Cursor.after(0));
+record Bookmark(long offset, int epoch, long boot, Cursor cursor) {
+  static final Bookmark START = new Bookmark(-1, 0, 0, Cursor.after(0));
 
   Sequencer sequencer() {
-    return new Sequencer(epoch, cursor);
+    return new Sequencer(epoch, boot, cursor);
   }
 }

@@ -69,7 +69,7 @@ final class Playback implements AutoCloseable {
   }
 
   Bookmark here() {
-    return new Bookmark(offset, sequencer.epoch(), sequencer.cursor());
+    return new Bookmark(offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor());
   }
 
   Checkpoint checkpoint() {
@@ -187,7 +187,8 @@ final class Playback implements AutoCloseable {
     sequencer =
         behind
             ? last.sequencer()
-            : new Sequencer(sequencer.epoch(), Cursor.after(sequencer.cursor().pos()));
+            : new Sequencer(
+                sequencer.epoch(), sequencer.boot(), Cursor.after(sequencer.cursor().pos()));
     phase = Phase.EMIT;
     merger.setOutput(log.output(), false);
     bookmarks.clear();

@@ -3,6 +3,7 @@ package dev.tidemark.shard;
 import dev.tidemark.merger.Merger;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** One owner's run of a shard, from taking it over until a call throws. */
 public final class ShardRunner implements AutoCloseable {
@@ -34,6 +35,17 @@ public final class ShardRunner implements AutoCloseable {
   /** Takes over the log, and closes it also if recovery fails. */
   public ShardRunner(
       int shard, ShardLog log, Planning planning, long budgetBytes, Path spillDirectory) {
+    this(shard, log, planning, budgetBytes, spillDirectory, System::currentTimeMillis);
+  }
+
+  /** As above, with the clock that numbers records after a loss of Kafka's data. */
+  public ShardRunner(
+      int shard,
+      ShardLog log,
+      Planning planning,
+      long budgetBytes,
+      Path spillDirectory,
+      LongSupplier wallMillis) {
     this.log = log;
     this.planning = planning;
     try {
@@ -46,7 +58,13 @@ public final class ShardRunner implements AutoCloseable {
               .orElse(new Checkpoint.Place(Bookmark.START, 0));
       merger =
           new Merger(
-              shard, checkpoint.merger(), log.staging(), log.output(), budgetBytes, spillDirectory);
+              shard,
+              checkpoint.merger(),
+              log.staging(),
+              log.output(),
+              budgetBytes,
+              spillDirectory,
+              wallMillis);
       playback = new Playback(shard, log, merger, checkpoint, place);
       reported = Bookmark.START;
     } catch (RuntimeException e) {

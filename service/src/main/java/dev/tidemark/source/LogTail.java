@@ -11,6 +11,11 @@ public interface LogTail extends AutoCloseable {
   /** Where the log ended when the tail opened: at or above every position ever delivered. */
   long end();
 
+  /** Differs each time that the server is started, which is when its history can have changed. */
+  default long boot() {
+    return 0;
+  }
+
   /**
    * Delivers whole transactions that have arrived, waiting at most {@code waitMillis} for the
    * first. It returns after a bounded amount of work.

@@ -30,6 +30,7 @@ final class Broker {
   static final class Topics {
     final Partition<byte[]> journal = new Partition<>();
     final Partition<StagedRows> staging = new Partition<>();
+    final Partition<byte[]> runs = new Partition<>();
     final Map<TableName, LaneProgress> lanes = new TreeMap<>();
     ShardProgress report;
     byte[] state;
@@ -39,19 +40,19 @@ final class Broker {
 
   final World world;
   final Oracle oracle;
-  final World.Signal journaled;
+  final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
   final List<Catalog.Route> routes = new ArrayList<>();
   Catalog.Binding binding;
   long downUntil;
 
-  /** Output that was committed before this time has expired. */
+  /** How many of each lane's first records have expired. */
   final Map<Oracle.LaneId, Integer> expiredRecords = new HashMap<>();
 
   Broker(World world, Oracle oracle, int shardCount) {
     this.world = world;
     this.oracle = oracle;
-    journaled = world.new Signal();
+    journaled = world.new Bell();
     while (shards.size() < shardCount) {
       shards.add(new Topics());
     }

@@ -28,7 +28,7 @@ final class Database {
   record Backup(List<Relation> relations, List<Commit> log, long pos, long txid, long confirmed) {}
 
   final World world;
-  final World.Signal changed;
+  final World.Bell changed;
   final List<Relation> relations = new ArrayList<>();
   final TreeMap<Long, Commit> log = new TreeMap<>();
   final TreeSet<Long> running = new TreeSet<>();
@@ -48,7 +48,7 @@ final class Database {
 
   Database(World world) {
     this.world = world;
-    changed = world.new Signal();
+    changed = world.new Bell();
     histories.add(new TreeMap<>());
   }
 
@@ -63,9 +63,13 @@ final class Database {
 
   long log(long txid, List<Consumer<LogListener>> entries) {
     pos += 1 + world.random.nextInt(3);
-    log.put(pos, new Commit(pos, txid, 1_800_000_000_000_000L + world.now() * 1000, entries));
+    log.put(pos, new Commit(pos, txid, micros(), entries));
     changed.fire();
     return pos;
+  }
+
+  long micros() {
+    return world.wallMillis() * 1000;
   }
 
   Token token() {

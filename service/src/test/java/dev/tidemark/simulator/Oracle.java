@@ -67,6 +67,7 @@ final class Oracle {
       world.count("early");
       return;
     }
+    world.trace(sent);
     Mirror mirror = mirror(sent.id());
     boolean truncate = row.op() == Op.TRUNCATE;
     boolean restored = database.histories.size() > 1;
@@ -97,6 +98,7 @@ final class Oracle {
 
   /** P1 and P2: a report vouches for every lane of its shard, changed or not. */
   void reported(ShardProgress report) {
+    world.trace(report);
     for (LaneProgress lane : report.lanes()) {
       mirror(new LaneId(lane.placement().table(), lane.lane())).progress = lane;
       world.count("state " + lane.state());
@@ -133,7 +135,10 @@ final class Oracle {
         return;
       }
     }
-    require(false, "%s at %d has %s and not %s", id, pos, text(output), text(expected));
+    Map<Slice, Long> surplus = new TreeMap<>(output);
+    expected.forEach((image, count) -> surplus.merge(image, -count, Long::sum));
+    surplus.values().removeIf(count -> count == 0);
+    require(false, "%s at %d (whole: %b) is off by %s", id, pos, whole, text(surplus));
   }
 
   private static void add(Mirror mirror, Slice image, long count) {

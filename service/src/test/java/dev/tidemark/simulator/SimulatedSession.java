@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.Session;
@@ -19,6 +20,13 @@ import java.util.function.Consumer;
 
 /** A session with the simulated source. */
 final class SimulatedSession implements Session {
+  private record Logged(long pos, List<byte[]> marks) {
+    @Override
+    public String toString() {
+      return "logged at " + pos + marks.stream().map(Slice::of).map(Mark::decode).toList();
+    }
+  }
+
   private final Database database;
   private final Connection connection;
 
@@ -92,7 +100,11 @@ final class SimulatedSession implements Session {
   public long mark(List<byte[]> marks) {
     List<Consumer<LogListener>> entries = new ArrayList<>();
     marks.forEach(mark -> entries.add(listener -> listener.mark(Slice.of(mark))));
-    return connection.call(() -> commit(entries));
+    return connection.call(() -> {
+      long pos = commit(entries);
+      database.world.trace(new Logged(pos, marks));
+      return pos;
+    });
   }
 
   private long commit(List<Consumer<LogListener>> entries) {

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/** A read of the simulated source. Its chunk column is always column 0. */
+/** A read of the simulated source. There is at most one chunk column. */
 final class SimulatedSnapshot implements Snapshot {
   final String id;
 
@@ -37,7 +37,7 @@ final class SimulatedSnapshot implements Snapshot {
 
   @Override
   public List<List<String>> sample(List<Integer> columns, int parts) {
-    List<Long> values = connection.call(() -> values(Range.ALL));
+    List<Long> values = connection.call(() -> values(columns, Range.ALL));
     TreeSet<Long> bounds = new TreeSet<>();
     for (int part = 1; part <= parts && !values.isEmpty(); part++) {
       bounds.add(values.get((values.size() - 1) * part / parts));
@@ -47,7 +47,7 @@ final class SimulatedSnapshot implements Snapshot {
 
   @Override
   public Optional<List<String>> boundAfter(List<Integer> columns, Range range, long count) {
-    List<Long> values = connection.call(() -> values(range));
+    List<Long> values = connection.call(() -> values(columns, range));
     return values.stream()
         .skip(count)
         .filter(value -> value > values.getFirst())
@@ -57,7 +57,9 @@ final class SimulatedSnapshot implements Snapshot {
 
   @Override
   public void read(List<Integer> columns, Range range, Consumer<Slice> images) {
-    connection.call(() -> rows).stream().filter(row -> within(range, row)).forEach(images);
+    connection.call(() -> rows).stream()
+        .filter(row -> within(range, value(columns, row)))
+        .forEach(images);
     connection.check();
   }
 
@@ -85,21 +87,21 @@ final class SimulatedSnapshot implements Snapshot {
     connection.reading = 0;
   }
 
-  private List<Long> values(Range range) {
+  private List<Long> values(List<Integer> columns, Range range) {
     return rows.stream()
-        .filter(row -> within(range, row) && value(row) != Long.MIN_VALUE)
-        .map(SimulatedSnapshot::value)
+        .filter(row -> within(range, value(columns, row)) && value(columns, row) != Long.MIN_VALUE)
+        .map(row -> value(columns, row))
         .sorted()
         .toList();
   }
 
-  private static boolean within(Range range, Slice row) {
-    return (range.from().isEmpty() || value(row) >= Long.parseLong(range.from().getFirst()))
-        && (range.to().isEmpty() || value(row) < Long.parseLong(range.to().getFirst()));
+  private static boolean within(Range range, long value) {
+    return (range.from().isEmpty() || value >= Long.parseLong(range.from().getFirst()))
+        && (range.to().isEmpty() || value < Long.parseLong(range.to().getFirst()));
   }
 
-  private static long value(Slice row) {
-    Slice cell = Image.cell(row, 0);
+  private static long value(List<Integer> columns, Slice row) {
+    Slice cell = columns.isEmpty() ? null : Image.cell(row, columns.getFirst());
     return cell == null ? Long.MIN_VALUE : Long.parseLong(cell.text());
   }
 

@@ -45,6 +45,7 @@ record SimulatedSource(Database database, Host host) implements Source {
     private final String identity;
     private final long start;
     private final long end;
+    private final long boot;
     private long delivered;
 
     Tail(Database database, Connection connection) {
@@ -56,7 +57,13 @@ record SimulatedSource(Database database, Host host) implements Source {
       identity = database.identity;
       start = database.confirmed;
       end = database.pos;
+      boot = database.crashes;
       delivered = start;
+    }
+
+    @Override
+    public long boot() {
+      return boot;
     }
 
     @Override

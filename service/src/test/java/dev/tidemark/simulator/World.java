@@ -32,7 +32,7 @@ final class World {
   }
 
   /** Wakes those who wait for something to change. */
-  final class Signal {
+  final class Bell {
     private final List<Runnable> waiters = new ArrayList<>();
 
     /** Returns whether the condition came to hold within the time. */
@@ -55,6 +55,8 @@ final class World {
       waiters.clear();
     }
   }
+
+  private static final boolean TRACE = Boolean.getBoolean("trace");
 
   final SplittableRandom random;
   final Map<String, Long> counters = new TreeMap<>();
@@ -81,6 +83,17 @@ final class World {
     return now;
   }
 
+  long wallMillis() {
+    return 1_800_000_000_000L + now;
+  }
+
+  /** Prints the course of a run, given -Dtrace=true. */
+  void trace(Object event) {
+    if (TRACE) {
+      System.out.println(now + " " + event);
+    }
+  }
+
   boolean chance(double probability) {
     return random.nextDouble() < probability;
   }
@@ -90,6 +103,7 @@ final class World {
   }
 
   void count(String what) {
+    trace(what);
     counters.merge(what, 1L, Long::sum);
   }
 

@@ -1,0 +1,144 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.table.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Injects the kinds of trouble that the seed has switched on. */
+final class Faults {
+  private enum Kind {
+    KILL,
+    KILL_ALL,
+    PAUSE,
+    CUT_FROM_SOURCE,
+    CUT_FROM_KAFKA,
+    KAFKA_DOWN,
+    SOURCE_CRASH,
+    LOG_EXPIRY,
+    ALTER,
+    TRUNCATE,
+    RESNAPSHOT,
+    PAUSE_COPYING,
+    STRAY_READ,
+    RESTORE,
+    LOSE_JOURNAL,
+    LOSE_STAGING,
+    LOSE_OUTPUT
+  }
+
+  private static final Set<Kind> NEED_TRUNCATE =
+      Set.of(Kind.RESTORE, Kind.LOSE_JOURNAL, Kind.LOSE_STAGING, Kind.LOSE_OUTPUT);
+
+  private final Simulation simulation;
+  private final World world;
+  private final Database database;
+  private final Broker broker;
+  private final Host operator = new Host("operator");
+  private final List<Kind> kinds = new ArrayList<>();
+  private final int meanGapMillis;
+  private Database.Backup backup;
+
+  Faults(Simulation simulation) {
+    this.simulation = simulation;
+    world = simulation.world;
+    database = simulation.database;
+    broker = simulation.broker;
+    meanGapMillis = world.pick(List.of(150, 500, 1500));
+    for (Kind kind : Kind.values()) {
+      if (world.chance(0.25) && (simulation.setup.canTruncate() || !NEED_TRUNCATE.contains(kind))) {
+        kinds.add(kind);
+      }
+    }
+    backup = database.backUp();
+  }
+
+  void schedule() {
+    world.after(
+        1 + world.random.nextInt(2 * meanGapMillis),
+        () -> {
+          if (world.stormy && !kinds.isEmpty()) {
+            Kind kind = world.pick(kinds);
+            world.count("fault " + kind);
+            inject(kind);
+            schedule();
+          }
+        });
+  }
+
+  private void inject(Kind kind) {
+    Host host = world.pick(simulation.nodes).host;
+    long until = world.now() + world.random.nextInt(3000);
+    Broker.Topics shard = world.pick(broker.shards);
+    switch (kind) {
+      case KILL -> simulation.replace(host);
+      case KILL_ALL -> List.copyOf(simulation.nodes).forEach(node -> simulation.replace(node.host));
+      case PAUSE -> host.pausedUntil = until;
+      case CUT_FROM_SOURCE -> host.cutFromSourceUntil = until;
+      case CUT_FROM_KAFKA -> host.cutFromKafkaUntil = until;
+      case KAFKA_DOWN -> broker.downUntil = until;
+      case SOURCE_CRASH -> database.crash();
+      case LOG_EXPIRY -> database.expireLog();
+      case ALTER -> simulation.application.alter(world.pick(simulation.setup.names()));
+      case TRUNCATE ->
+          database
+              .find(world.pick(simulation.setup.names()))
+              .ifPresent(simulation.application::truncate);
+      case RESNAPSHOT -> withPlacement(placement -> mark(new Mark.Resnapshot(placement)));
+      case PAUSE_COPYING ->
+          withPlacement(placement -> mark(new Mark.Pause(placement, world.chance(0.5))));
+      case STRAY_READ -> withPlacement(this::strayRead);
+      case RESTORE -> restore();
+      case LOSE_JOURNAL -> shard.journal.trim(Long.MAX_VALUE);
+      case LOSE_STAGING -> {
+        shard.staging.recreate();
+        shard.runs.recreate();
+      }
+      case LOSE_OUTPUT ->
+          withPlacement(placement -> {
+            Oracle.LaneId lane = new Oracle.LaneId(placement.table(), 0);
+            broker.expiredRecords.put(lane, broker.oracle.mirror(lane).records.size() / 2);
+          });
+    }
+  }
+
+  /** Ends what would otherwise last for ever. It repeats, as a gap can swallow a mark. */
+  void heal() {
+    simulation.application.repairAll();
+    mark(new Mark.PauseAll(false));
+    world.after(5000, this::heal);
+  }
+
+  private void restore() {
+    if (world.chance(0.5)) {
+      backup = database.backUp();
+      return;
+    }
+    database.restore(backup);
+    if (world.chance(0.3)) {
+      database.identity += " replaced";
+    }
+    if (world.chance(0.3)) {
+      database.expireLog();
+    }
+  }
+
+  private void strayRead(Placement placement) {
+    world.spawn(operator, () -> new StrayReader(simulation, operator, placement).run());
+  }
+
+  private void withPlacement(Consumer<Placement> action) {
+    if (!broker.routes.isEmpty()) {
+      action.accept(world.pick(broker.routes).placement());
+    }
+  }
+
+  private void mark(Mark mark) {
+    long txid = database.begin();
+    database.log(txid, List.of(log -> log.mark(Slice.of(mark.encode()))));
+    database.running.remove(txid);
+  }
+}

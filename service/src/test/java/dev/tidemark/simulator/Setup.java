@@ -1,0 +1,54 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a seed chooses before anything runs. */
+record Setup(
+    Config config,
+    List<TableName> names,
+    int nodes,
+    int rows,
+    long chunkBytes,
+    long mergerBudgetBytes,
+    int splitBytes,
+    boolean canTruncate) {
+
+  static Setup draw(World world) {
+    int shards = 1 + world.random.nextInt(3);
+    boolean debezium = world.chance(0.2);
+    StringBuilder toml =
+        new StringBuilder(
+            """
+            name = "simulated"
+            shards = %d
+            [source]
+            url = "store://127.0.0.1:1"
+            [kafka]
+            bootstrap = "127.0.0.1:2"
+            [output]
+            format = "%s"
+            """
+                .formatted(shards, debezium ? "debezium" : "json"));
+    List<TableName> names = new ArrayList<>();
+    for (int count = 1 + world.random.nextInt(3); count > 0; count--) {
+      names.add(new TableName("public", "t" + count));
+      if (world.chance(0.3)) {
+        toml.append("[tables.\"%s\"]\npartitions = %d\n".formatted(names.getLast(), shards));
+      }
+    }
+    world.failureRate = world.pick(List.of(0.0, 0.0, 0.001, 0.005));
+    world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));
+    return new Setup(
+        Config.parse(toml.toString()),
+        names,
+        1 + world.random.nextInt(3),
+        world.pick(List.of(6, 20, 60)),
+        world.pick(List.of(60L, 200L, 1000L)),
+        world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
+        world.pick(List.of(40, 1 << 20)),
+        !debezium);
+  }
+}

@@ -1,0 +1,249 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.Bulletin;
+import dev.tidemark.cluster.Identity;
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.cluster.Membership;
+import dev.tidemark.cluster.Quotas;
+import dev.tidemark.cluster.Signal;
+import dev.tidemark.cluster.Vitals;
+import dev.tidemark.coordinator.Guard;
+import dev.tidemark.coordinator.Heartbeats;
+import dev.tidemark.coordinator.TableKeeper;
+import dev.tidemark.coordinator.Throttle;
+import dev.tidemark.coordinator.Topics;
+import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.relay.Relay;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.shard.ShardRunner;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * A node made of the production roles, with fibers in place of threads. It lets an overtaken role
+ * run on for a while, and does not guard the source's connections, so it is harsher than a real
+ * one.
+ */
+final class SimulatedNode implements Mailbox, Topics {
+  private record Run(LongConsumer step, Runnable close) {}
+
+  final Host host;
+
+  private final World world;
+  private final Setup setup;
+  private final Broker broker;
+  private final Network network;
+  private final Path spills;
+  private final Source source;
+  private final SimulatedPipeline pipeline;
+  private final Membership membership;
+  private final SimulatedReading reading;
+  private final Set<Object> roles = new HashSet<>();
+
+  SimulatedNode(
+      String id, Setup setup, Database database, Broker broker, Network network, Path spills) {
+    this.setup = setup;
+    this.broker = broker;
+    this.network = network;
+    this.spills = spills;
+    world = broker.world;
+    host = new Host(id);
+    source = new SimulatedSource(database, host);
+    pipeline = new SimulatedPipeline(broker, host);
+    membership =
+        new Membership(
+            new Identity(id, id, 1, null),
+            new Quotas(broker.shards.size(), Quotas.RESERVED_CONNECTIONS + 3, 0),
+            message -> network.speak(host, message),
+            world.random,
+            world.now());
+    reading = new SimulatedReading(setup, source, this, pipeline, spills);
+    world.spawn(host, this::control);
+  }
+
+  @Override
+  public String self() {
+    return host.name;
+  }
+
+  @Override
+  public void send(String node, int shard, byte[] message) {
+    network.post(host, node, shard, message);
+  }
+
+  @Override
+  public Optional<Assignment> assignment() {
+    return membership.decree().map(Signal.Decree::assignment);
+  }
+
+  @Override
+  public String topicFor(TableName table) {
+    return table.toString();
+  }
+
+  @Override
+  public boolean shared() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Void> create(List<Placement> placements) {
+    return broker.call(host, () -> CompletableFuture.completedFuture(null));
+  }
+
+  private void control() {
+    long lead = Math.max(0, network.lead.end() - 20);
+    long beats = network.beats.end();
+    Deque<Network.Mail> inbox = network.inbox(self());
+    while (true) {
+      beats = membership.wantsBeats() ? beats : network.beats.end();
+      if (broker.reachable(host)) {
+        lead = hear(network.lead, lead);
+        beats = hear(network.beats, beats);
+        while (!inbox.isEmpty()) {
+          reading.deliver(inbox.removeFirst());
+        }
+      }
+      obey();
+      membership.step(
+          new Vitals(Vitals.Reach.REACHED, 0, reading.slots(), 8, Map.of(), 0, false, null),
+          world.now());
+      long heard = network.lead.end();
+      network.spoken.await(
+          () -> broker.reachable(host) && (network.lead.end() > heard || !inbox.isEmpty()),
+          Math.clamp(membership.waitMillis(world.now()), 30, 50));
+    }
+  }
+
+  private long hear(Partition<Signal> log, long from) {
+    long end = log.end();
+    for (long offset = from; offset < end; offset++) {
+      membership.hear(log.get(offset).orElseThrow(), world.now());
+    }
+    return end;
+  }
+
+  private void obey() {
+    membership.bulletin().ifPresent(this::coordinate);
+    assignment().ifPresent(reading::assign);
+    employ("relay", 0, () -> holds(Assignment::relay), this::relay);
+    for (int index = 0; index < broker.shards.size(); index++) {
+      int shard = index;
+      employ(shard, 0, () -> holds(now -> now.mergers().get(shard)), () -> merger(shard));
+    }
+  }
+
+  private boolean holds(Function<Assignment, String> role) {
+    return assignment().map(role).filter(self()::equals).isPresent();
+  }
+
+  private void coordinate(Bulletin bulletin) {
+    if (roles.contains(List.of(bulletin, "guard"))) {
+      return;
+    }
+    world.count("term");
+    BooleanSupplier leads = () -> membership.bulletin().equals(Optional.of(bulletin));
+    Throttle throttle = new Throttle(bulletin.readerSlots(), bulletin);
+    employ(
+        List.of(bulletin, "guard"),
+        2 * Guard.INTERVAL_MILLIS,
+        leads,
+        () -> {
+          Guard guard = new Guard(source.connect(self()), bulletin, throttle);
+          return new Run(guard::step, guard::close);
+        });
+    employ(
+        List.of(bulletin, "heartbeats"),
+        Heartbeats.INTERVAL_MILLIS,
+        leads,
+        () -> {
+          Heartbeats beats =
+              new Heartbeats(
+                  source.connect(self()), bulletin, throttle, () -> world.now() * 1_000_000);
+          return new Run(beats::step, beats::close);
+        });
+    employ(
+        List.of(bulletin, "tables"),
+        TableKeeper.INTERVAL_MILLIS,
+        leads,
+        () -> {
+          Session session = source.connect(self());
+          TableKeeper keeper =
+              new TableKeeper(
+                  session, setup.config(), broker.shards.size(), pipeline, pipeline, this);
+          return new Run(keeper::step, keeper::close);
+        });
+  }
+
+  private Run relay() {
+    JournalWriter journal = new SimulatedJournalWriter(broker, host);
+    Relay relay = new Relay(source, self(), journal, pipeline, setup.splitBytes());
+    return new Run(relay::step, relay::close);
+  }
+
+  private Run merger(int shard) {
+    ShardLog log = new SimulatedShardLog(broker, host, shard);
+    ShardRunner runner =
+        new ShardRunner(
+            shard,
+            log,
+            reading.planning(shard),
+            setup.mergerBudgetBytes(),
+            spills,
+            world::wallMillis);
+    return new Run(
+        runner::step,
+        () -> {
+          if (runner.spilledBytes() > 0) {
+            world.count("window spilled");
+          }
+          runner.close();
+        });
+  }
+
+  private void employ(Object role, long restMillis, BooleanSupplier wanted, Supplier<Run> start) {
+    if (!roles.contains(role) && wanted.getAsBoolean()) {
+      roles.add(role);
+      world.spawn(
+          host,
+          () -> {
+            while (wanted.getAsBoolean()) {
+              attempt(restMillis, wanted, start);
+            }
+            roles.remove(role);
+          });
+    }
+  }
+
+  private void attempt(long restMillis, BooleanSupplier wanted, Supplier<Run> start) {
+    try {
+      Run run = start.get();
+      try {
+        while (wanted.getAsBoolean() || (world.stormy && world.chance(0.7))) {
+          run.step().accept(world.now());
+          world.sleep(restMillis);
+        }
+      } finally {
+        run.close().run();
+      }
+    } catch (SourceException | Broker.Unreachable e) {
+      world.sleep(50);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.planner.Planner;
+import dev.tidemark.reader.Desk;
+import dev.tidemark.reader.Limits;
+import dev.tidemark.reader.Ports;
+import dev.tidemark.reader.Slot;
+import dev.tidemark.shard.Planning;
+import dev.tidemark.source.Source;
+import dev.tidemark.task.Message;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A node's planners and reader slots, with a fiber for each slot. */
+final class SimulatedReading {
+  private final World world;
+  private final Host host;
+  private final Ports ports;
+  private final Limits limits;
+  private final Desk desk;
+  private final World.Bell ordered;
+  private final Map<Integer, Planner> planners = new HashMap<>();
+  private final Deque<Slot> slots = new ArrayDeque<>();
+  private long orders;
+
+  SimulatedReading(
+      Setup setup, Source source, Mailbox mailbox, SimulatedPipeline pipeline, Path spills) {
+    world = pipeline.broker().world;
+    host = pipeline.host();
+    SimulatedRuns runs = new SimulatedRuns(pipeline.broker(), host);
+    ports = new Ports(source, mailbox, pipeline, runs, pipeline, pipeline, world.random);
+    limits = new Limits(setup.chunkBytes(), 1 << 20, spills);
+    desk = new Desk(mailbox);
+    ordered = world.new Bell();
+  }
+
+  Planning planning(int shard) {
+    Planner planner =
+        new Planner(
+            shard,
+            ports.mailbox(),
+            ports.progress(),
+            ports.runs(),
+            world.random,
+            limits.chunkBytes());
+    planners.put(shard, planner);
+    return planner;
+  }
+
+  void deliver(Network.Mail mail) {
+    Message message = Message.decode(mail.message().toArray());
+    if (!(message instanceof Message.Report report)) {
+      desk.accept(mail.shard(), message, world.now());
+      orders++;
+      ordered.fire();
+    } else if (planners.containsKey(mail.shard())) {
+      planners.get(mail.shard()).deliver(mail.from(), report);
+    }
+  }
+
+  int slots() {
+    return slots.size();
+  }
+
+  void assign(Assignment assignment) {
+    desk.tick(world.now());
+    int share = assignment.readers().getOrDefault(host.name, 0);
+    while (slots.size() > share) {
+      Slot slot = slots.removeLast();
+      slot.retire();
+      world.after(300, slot::abort);
+    }
+    while (slots.size() < share) {
+      Slot slot = new Slot(ports, desk, () -> limits, _ -> {}, Runnable::run);
+      slots.add(slot);
+      world.spawn(host, () -> work(slot));
+    }
+  }
+
+  private void work(Slot slot) {
+    try (slot) {
+      while (true) {
+        long seen = orders;
+        switch (slot.step(world.now())) {
+          case BUSY -> world.sleep(0);
+          case WAITING -> world.sleep(20);
+          case IDLE -> {
+            if (!slots.contains(slot)) {
+              return;
+            }
+            ordered.await(() -> orders > seen, 200);
+          }
+        }
+      }
+    }
+  }
+}

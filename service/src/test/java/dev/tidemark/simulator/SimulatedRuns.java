@@ -1,0 +1,43 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.staging.Runs;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Where scans keep their pieces, as one host reaches it. */
+record SimulatedRuns(Broker broker, Host host) implements Runs {
+  @Override
+  public List<Address> put(int shard, int spread, List<byte[]> blocks) {
+    return broker.call(
+        host,
+        () ->
+            blocks.stream()
+                .map(block ->
+                    new Address(shard, runs(shard).append(block), Slice.of(block).hashCode()))
+                .toList());
+  }
+
+  @Override
+  public Optional<byte[]> get(Address address) {
+    return broker.call(
+        host,
+        () ->
+            runs(address.partition())
+                .get(address.offset())
+                .filter(block -> Slice.of(block).hashCode() == address.hash()));
+  }
+
+  @Override
+  public CompletableFuture<Void> clear(int shard) {
+    if (broker.reachable(host)) {
+      runs(shard).trim(Long.MAX_VALUE);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private Partition<byte[]> runs(int shard) {
+    return broker.shards.get(shard).runs;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+
+/**
+ * One seed's run of the whole cluster: a storm of faults under writes, then calm, in which every
+ * table must go live. The oracle checks each record and each report on the way.
+ */
+public final class Simulation {
+  private static final long HEALING_MILLIS = 120_000;
+
+  final World world;
+  final Setup setup;
+  final Database database;
+  final Broker broker;
+  final Application application;
+  final Path spills;
+  final List<SimulatedNode> nodes = new ArrayList<>();
+
+  private final Network network;
+  private int started;
+
+  private Simulation(long seed, Path spills) {
+    this.spills = spills;
+    world = new World(seed);
+    setup = Setup.draw(world);
+    database = new Database(world);
+    broker = new Broker(world, new Oracle(world, database), setup.config().shards());
+    network = new Network(broker);
+    application = new Application(world, database, setup.rows());
+  }
+
+  /** Returns how often each thing of note happened. Throws if a promise was broken. */
+  public static Map<String, Long> run(long seed, Path spills) {
+    Simulation simulation = new Simulation(seed, spills);
+    try {
+      simulation.run();
+    } catch (AssertionError e) {
+      throw new AssertionError("seed " + seed + " " + e.getMessage(), e.getCause());
+    } finally {
+      simulation.world.end();
+    }
+    return simulation.world.counters;
+  }
+
+  /** Runs the seeds from the first argument up to the second, on all cores. */
+  public static void main(String[] arguments) throws IOException {
+    Path spills = Files.createTempDirectory("simulator");
+    Map<String, Long> counters = new ConcurrentSkipListMap<>();
+    LongStream.range(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]))
+        .parallel()
+        .forEach(seed -> {
+          try {
+            run(seed, spills).forEach((what, count) -> counters.merge(what, count, Long::sum));
+            counters.merge("seeds passed", 1L, Long::sum);
+          } catch (AssertionError e) {
+            System.out.println("FAILED " + e.getMessage());
+            counters.merge("seeds failed", 1L, Long::sum);
+          }
+        });
+    Files.delete(spills);
+    System.out.println(counters);
+    System.exit(counters.containsKey("seeds failed") ? 1 : 0);
+  }
+
+  /** Kills a node, and starts another a little later. */
+  void replace(Host host) {
+    host.dead = true;
+    if (world.chance(0.7)) {
+      List.copyOf(database.connections).stream()
+          .filter(c -> c.host.equals(host))
+          .forEach(Connection::kill);
+    }
+    nodes.removeIf(node -> node.host.equals(host));
+    startNode();
+    nodes.getLast().host.pausedUntil = world.now() + world.random.nextInt(1000);
+  }
+
+  private void run() {
+    setup.names().forEach(application::create);
+    application.write(world.pick(List.of(10, 40, 200)), world.pick(List.of(0.0, 0.03, 0.2)));
+    while (nodes.size() < setup.nodes()) {
+      startNode();
+    }
+    Faults faults = new Faults(this);
+    faults.schedule();
+    world.runUntil(() -> false, 3000 + world.random.nextInt(7000));
+    world.stormy = false;
+    faults.heal();
+    long calmMicros = database.micros();
+    if (!world.runUntil(() -> isLive(calmMicros), HEALING_MILLIS)) {
+      throw new AssertionError(
+          "did not heal; the source is at %d: %s"
+              .formatted(
+                  database.pos,
+                  broker.shards.stream().map(shard -> shard.report + " " + shard.lanes).toList()));
+    }
+  }
+
+  private boolean isLive(long calmMicros) {
+    SimulatedPipeline pipeline = new SimulatedPipeline(broker, new Host("observer"));
+    for (Broker.Topics shard : broker.shards) {
+      if (shard.report == null || shard.report.commitMicros() <= calmMicros) {
+        return false;
+      }
+    }
+    for (TableName name : setup.names()) {
+      Optional<Placement> placement =
+          broker.routes.stream()
+              .map(Catalog.Route::placement)
+              .filter(p -> p.table().equals(name))
+              .findFirst();
+      List<LaneProgress> lanes = placement.map(pipeline::lanes).orElse(List.of());
+      boolean settled =
+          database.find(name).isPresent()
+              ? placement.isPresent()
+                  && lanes.size() == placement.get().lanes()
+                  && lanes.stream().allMatch(lane -> lane.state() == TableState.LIVE)
+              : lanes.stream()
+                  .allMatch(
+                      lane -> lane.state() == TableState.RETIRED && lane.digest().rows() == 0);
+      if (!settled) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void startNode() {
+    nodes.add(new SimulatedNode("node" + ++started, setup, database, broker, network, spills));
+  }
+}

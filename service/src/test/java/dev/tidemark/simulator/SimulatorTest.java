@@ -1,0 +1,63 @@
+package dev.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SimulatorTest {
+  /** Thousands on a large machine, in about the same time as a few hundred on a small one. */
+  private static final int SEEDS = 100 * Runtime.getRuntime().availableProcessors();
+
+  @TempDir Path spills;
+
+  @Test
+  void keepsThePromisesAndReachesTheRareBranches() {
+    Map<String, Long> counters = new ConcurrentSkipListMap<>();
+    LongStream.range(0, SEEDS)
+        .parallel()
+        .mapToObj(seed -> Simulation.run(seed, spills))
+        .forEach(run -> run.forEach((what, count) -> counters.merge(what, count, Long::sum)));
+
+    assertThat(counters)
+        .containsKeys(
+            "append lost",
+            "BOUNDARY DELETE",
+            "BOUNDARY INSERT",
+            "early",
+            "fenced",
+            "gap",
+            "REPAIR DELETE",
+            "REPAIR READ",
+            "REPAIR TRUNCATE",
+            "resend",
+            "seq jump",
+            "state FAILED",
+            "state RETIRED",
+            "stray read",
+            "TRUNCATE",
+            "window spilled");
+  }
+
+  @Test
+  void seedsThatOnceFailedPass() throws IOException {
+    List<String> seeds = Files.readAllLines(Path.of("src/test/resources/simulator-seeds.txt"));
+
+    assertThat(seeds.parallelStream().map(seed -> Simulation.run(Long.parseLong(seed), spills)))
+        .hasSameSizeAs(seeds);
+  }
+
+  @Test
+  void aSeedAlwaysRunsAlike() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(Simulation.run(seed, spills)).isEqualTo(Simulation.run(seed, spills));
+    }
+  }
+}
