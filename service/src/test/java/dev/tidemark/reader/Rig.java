@@ -1,0 +1,164 @@
+package dev.tidemark.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.planner.Planner;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.staging.Runs;
+import dev.tidemark.task.Message;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** A planner and three reader nodes on one thread and one clock, copying one table. */
+final class Rig implements Runs {
+  static final long CHUNK_BYTES = 4096;
+  private static final int SLOTS = 2;
+  private static final int TICK_MILLIS = 10;
+
+  final FakeTable table = new FakeTable();
+  final FakeCopy copy;
+  final Map<String, Node> nodes = new TreeMap<>();
+  final Map<Long, byte[]> blocks = new HashMap<>();
+  long nowMillis;
+  Runnable eachTick = () -> {};
+
+  private final Random random = new Random(7);
+  private final Path spills;
+  private final Deque<Runnable> mail = new ArrayDeque<>();
+  private Planner planner;
+  private long nextOffset;
+
+  Rig(List<Integer> chunkColumns, Path spills) {
+    this.spills = spills;
+    copy = new FakeCopy(chunkColumns);
+    List.of("a", "b", "c").forEach(name -> nodes.put(name, new Node(name)));
+    replacePlanner();
+  }
+
+  void replacePlanner() {
+    planner = new Planner(0, new Node("planner"), copy, this, random, CHUNK_BYTES);
+  }
+
+  void kill(String node) {
+    nodes.remove(node).slots.forEach(Slot::close);
+  }
+
+  void runUntil(BooleanSupplier done) {
+    for (long deadline = nowMillis + 600_000; !done.getAsBoolean(); nowMillis += TICK_MILLIS) {
+      assertThat(nowMillis).as("the copy makes progress").isLessThan(deadline);
+      eachTick.run();
+      planner.plan(copy.complete() ? List.of() : List.of(copy), copy.pos, nowMillis);
+      while (!mail.isEmpty()) {
+        mail.remove().run();
+      }
+      for (Node node : nodes.values()) {
+        node.desk.tick(nowMillis);
+        if (!node.stuck) {
+          node.slots.forEach(slot -> slot.step(nowMillis));
+        }
+      }
+    }
+  }
+
+  void runFor(long millis) {
+    long end = nowMillis + millis;
+    runUntil(() -> nowMillis >= end);
+  }
+
+  @Override
+  public List<Address> put(int shard, int spread, List<byte[]> more) {
+    List<Address> addresses = new ArrayList<>();
+    for (byte[] block : more) {
+      blocks.put(nextOffset, block);
+      addresses.add(new Address(0, nextOffset++, 0));
+    }
+    return addresses;
+  }
+
+  @Override
+  public Optional<byte[]> get(Address address) {
+    return Optional.ofNullable(blocks.get(address.offset()));
+  }
+
+  @Override
+  public CompletableFuture<Void> clear(int shard) {
+    blocks.clear();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Readers use only a few of a source's methods; any other call fails the test. */
+  private <T> T only(Class<T> type) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "connect" -> only(Session.class);
+                  case "snapshot" -> table.snapshot();
+                  case "join" -> table.join((String) arguments[1]);
+                  case "mark" ->
+                      copy.apply(
+                          Mark.decode(Slice.of((byte[]) ((List<?>) arguments[0]).getFirst())));
+                  case "close" -> null;
+                  default -> throw new AssertionError(method);
+                }));
+  }
+
+  /** A stuck node still reports, but its slots stand still. */
+  final class Node implements Mailbox {
+    final Desk desk = new Desk(this);
+    boolean stuck;
+    private final String name;
+    private final List<Slot> slots = new ArrayList<>();
+
+    Node(String name) {
+      this.name = name;
+      Ports ports = new Ports(only(Source.class), this, copy, Rig.this, copy, copy, random);
+      Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
+      while (slots.size() < SLOTS) {
+        slots.add(new Slot(ports, desk, () -> limits, _ -> {}, Runnable::run));
+      }
+    }
+
+    @Override
+    public String self() {
+      return name;
+    }
+
+    @Override
+    public void send(String node, int shard, byte[] bytes) {
+      Message message = Message.decode(bytes);
+      mail.add(() -> {
+        if (message instanceof Message.Report report && nodes.containsKey(name)) {
+          planner.deliver(name, report);
+        } else if (nodes.containsKey(node)) {
+          nodes.get(node).desk.accept(shard, message, nowMillis);
+        }
+      });
+    }
+
+    @Override
+    public Optional<Assignment> assignment() {
+      Map<String, Integer> readers = new TreeMap<>();
+      nodes.keySet().forEach(node -> readers.put(node, SLOTS));
+      return Optional.of(new Assignment("planner", "planner", List.of("planner"), readers, 0));
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tidemark.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.row.Digest;
+import dev.tidemark.source.Token;
+import dev.tidemark.staging.Runs;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.Settings;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MessageTest {
+  private static final Token TOKEN = new Token(9, List.of(7L));
+  private static final Runs.Address RUN = new Runs.Address(1, 2, 3);
+  private static final ScanLayout LAYOUT = new ScanLayout(2, true, 4);
+  private static final ScanState.Opened OPENED = new ScanState.Opened(5, TOKEN, 100);
+  private static final ScanState.Piece PIECE = new ScanState.Piece(1, RUN, Digest.EMPTY);
+
+  @Test
+  void readsWhatAnEarlierReleaseWrote() throws IOException {
+    Path saved = Path.of("src/test/resources/formats/task-messages-1.hex");
+    List<Message> read =
+        Files.readAllLines(saved).stream()
+            .map(line -> Message.decode(HexFormat.of().parseHex(line)))
+            .toList();
+    assertThat(read).isEqualTo(messages());
+  }
+
+  @Test
+  void readsWhatItWrites() {
+    assertThat(messages()).allMatch(message -> Message.decode(message.encode()).equals(message));
+  }
+
+  static List<Message> messages() {
+    TableName name = new TableName("public", "t");
+    Placement placement = new Placement(name, "topic", false, List.of(3));
+    Shape shape = new Shape(name, 1, 1, List.of(), List.of(), List.of());
+    Capture capture =
+        new Capture(shape, placement, new Settings(Format.JSON, false, false, false), List.of());
+    Repair repair = new Repair(List.of(new Repair.Records(0, 1, 8)), new Digest(1, 2, 3), false);
+    List<Chunk> chunks = List.of(Chunk.of(new Range(List.of("1"), List.of())));
+    Work.Scan scan =
+        new Work.Scan(LAYOUT, repair, OPENED, List.of("id"), List.of(0), List.of(PIECE), true);
+    List<Message> messages = new ArrayList<>();
+    for (Work work :
+        List.of(
+            new Work.Survey(16),
+            new Work.Read(chunks, true, 200, repair),
+            scan,
+            new Work.Fold(
+                new Mark.Scanned(placement, 4, 5, TOKEN, 4, List.of(RUN), true), 1, chunks),
+            new Work.GiveUp(5))) {
+      messages.add(new Message.Order(new Task(6, capture, 4, Task.Urgency.BULK, work)));
+    }
+    ScanState state = new ScanState(LAYOUT, OPENED, "id", 0, List.of(PIECE));
+    Status status =
+        new Status(
+            6,
+            name,
+            4,
+            Status.Kind.SCAN,
+            Status.Phase.RUNNING,
+            5,
+            chunks.getFirst(),
+            1,
+            2,
+            3,
+            4,
+            state);
+    messages.add(new Message.Report(1, List.of(status)));
+    messages.add(new Message.Amend(6, scan));
+    messages.add(new Message.Release(List.of(6L)));
+    return messages;
+  }
+}
