@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.config.Spelling;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.util.HashSet;
 import java.util.Set;
@@ -22,18 +24,30 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Version.class,
     scope = ScopeType.INHERIT,
     subcommands = {
-      BrokerCommand.class,
+      CheckCommand.class,
+      UpCommand.class,
+      DownCommand.class,
       NodeCommand.class,
+      StatusCommand.class,
+      TailCommand.class,
+      ResnapshotCommand.class,
+      PauseCommand.class,
+      ResumeCommand.class,
+      DestroyCommand.class,
       StoreCommand.class,
       LoadCommand.class,
+      BrokerCommand.class,
+      CompletionCommand.class,
+ CommandLine.HelpCommand.class,
     })
 public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // System.out would hide that its reader has gone.
     System.exit(
         run(
-            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8),
             new PrintWriter(System.err, true, UTF_8),
             arguments));
   }
@@ -69,11 +83,27 @@ public final class Main {
   }
 
   private static int failed(Exception failure, CommandLine command) {
+    if (failure instanceof OutputClosedException) {
+      return ExitCode.SOFTWARE;
+    }
     command.getErr().println("tidemark: " + oneLine(failure));
     if (System.getenv("TIDEMARK_DEBUG") != null) {
       failure.printStackTrace(command.getErr());
     }
     return failure instanceof ConfigException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  /**
+   * Flushes, and quietly fails the command if its output goes nowhere, as in {@code tail | head}.
+   */
+  static void stopIfClosed(PrintWriter out) {
+    if (out.checkError()) {
+      throw new OutputClosedException();
+    }
+  }
+
+  private static final class OutputClosedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   static String oneLine(Throwable failure) {

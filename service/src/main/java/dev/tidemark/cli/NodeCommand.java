@@ -1,14 +1,20 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Node;
 import dev.tidemark.node.Sources;
+import dev.tidemark.status.OnDemandStatus;
+import dev.tidemark.status.StatusServer;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Runs one node in the foreground.")
 final class NodeCommand implements Runnable {
@@ -16,19 +22,20 @@ final class NodeCommand implements Runnable {
 
   @Mixin private final ConfigOption configOption = new ConfigOption();
 
+  @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Replaces node.listen.")
+  private @Nullable String listen;
+
   @Override
   public void run() {
     Config config = configOption.load();
     CountDownLatch stopped = new CountDownLatch(1);
-    try (Pipeline pipeline =
-            Pipeline.open(
-                new dev.tidemark.kafka.KafkaOptions(
-                    config.name(),
-                    config.kafka().bootstrap(),
-                    config.kafka().properties(),
-                    config.shards(),
-                    config.output().sharedTopics()));
-        Node node = new Node(config, pipeline, Sources.open(config), null)) {
+    InetSocketAddress address =
+        listen == null ? config.node().listen() : Addresses.parse("--listen", listen);
+    try (StatusServer server = new StatusServer(address);
+        Pipeline pipeline = Pipeline.open(config);
+        Node node = new Node(config, pipeline, Sources.open(config), server.url())) {
+      server.serve(config.name(), node::health, new OnDemandStatus(config));
+      LoggerFactory.getLogger(NodeCommand.class).info("the status page is at {}", server.url());
       Thread.setDefaultUncaughtExceptionHandler((_, bug) -> node.fail(bug));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, stopped), "stop"));
       node.run();

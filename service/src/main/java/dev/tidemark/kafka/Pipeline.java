@@ -129,6 +129,10 @@ public final class Pipeline implements AutoCloseable {
     return emitted;
   }
 
+  public TableTail tail(Placement placement) {
+    return new TableTail(scans, topics, placement);
+  }
+
   /** A fresh copy of what any client needs to connect. */
   public Map<String, Object> clientProperties() {
     return clients.properties();

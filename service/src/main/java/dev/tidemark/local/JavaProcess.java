@@ -18,10 +18,12 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A JVM on this class path, with its output appended to a log file. It may outlive this JVM. */
 public final class JavaProcess implements AutoCloseable {
+  static final String TIDEMARK = "dev.tidemark.cli.Main";
   private static final String TAG = "-Dtidemark.process=";
   private static final Duration GRACE = Duration.ofSeconds(30);
 
@@ -42,7 +44,7 @@ public final class JavaProcess implements AutoCloseable {
 
   /** Runs a {@code tidemark} command. */
   public static JavaProcess tidemark(Path log, List<String> jvmOptions, String... arguments) {
-    return start(log, jvmOptions, Map.of(), "dev.tidemark.cli.Main", List.of(arguments));
+    return start(log, jvmOptions, Map.of(), TIDEMARK, List.of(arguments));
   }
 
   public static JavaProcess start(
@@ -190,7 +192,7 @@ public final class JavaProcess implements AutoCloseable {
     kill();
   }
 
-  private static boolean await(java.util.function.BooleanSupplier condition, Duration timeout) {
+  private static boolean await(BooleanSupplier condition, Duration timeout) {
     long deadline = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadline > 0) {

@@ -1,0 +1,51 @@
+# Prometheus alerts. Scrape every node in a job named "tidemark".
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkSilent
+        expr: absent(tidemark_nodes{job="tidemark"})
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No coordinator reports. The nodes or Kafka are down, and the source's log is piling up.
+      - alert: TidemarkLagging
+        expr: max by (pipeline) (tidemark_lag_seconds) > 30
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.pipeline }} is {{ $value | humanizeDuration }} behind its source."
+      - alert: TidemarkLogRunningOut
+        expr: >
+          min by (pipeline) (tidemark_log_headroom_bytes) < 512 * 1024 * 1024
+          or min by (pipeline) (predict_linear(tidemark_log_headroom_bytes[5m], 900)) < 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The source will soon discard log that {{ $labels.pipeline }} has not read."
+      - alert: TidemarkTableFailed
+        expr: max by (pipeline, table) (tidemark_table_not_live{state="failed"})
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.table }} is not being captured. tidemark status names the remedy."
+      - alert: TidemarkGap
+        expr: >
+          max by (pipeline) (tidemark_last_gap_position)
+          > max by (pipeline) (tidemark_last_gap_position offset 30m)
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.pipeline }} lost a stretch of the log. Tables are repaired, but single events are missing."
+      - alert: TidemarkCopyStalled
+        expr: >
+          max by (pipeline) (tidemark_copy_rows_left) > 0
+          and max by (pipeline) (tidemark_copy_rows_left offset 30m) > 0
+          and sum by (pipeline) (increase(tidemark_node_read_rows_total[30m])) == 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.pipeline }} has read nothing for 30 minutes. It is paused, or waits for an open transaction."
+      - alert: TidemarkNodeUnhealthy
+        expr: up{job="tidemark"} == 0 or tidemark_node_healthy == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down, or its /healthz names a problem."

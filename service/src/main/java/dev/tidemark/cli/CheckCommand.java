@@ -1,0 +1,53 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.control.Checks;
+import dev.tidemark.node.Sources;
+import dev.tidemark.source.Source;
+import dev.tidemark.status.Units;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "check", description = "Tests the source and Kafka, and prints each problem's fix.")
+final class CheckCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption configOption;
+
+  @Option(names = "--sql", description = "Prints the script that sets the source up, and its undo.")
+  private boolean sql;
+
+  @Override
+  public Integer call() {
+    Config config = configOption.load();
+    Source source = Sources.open(config);
+    PrintWriter out = spec.commandLine().getOut();
+    if (sql) {
+      out.println(source.setUpScript());
+      return 0;
+    }
+    boolean sound = report(out, "Source at " + source.address(), Checks.source(config));
+    String kafka = "Kafka at " + config.kafka().bootstrap();
+    if (Checks.embeddedBrokerIsDown(config)) {
+      out.println(kafka + ": not running; tidemark up will start it");
+    } else {
+      sound &= report(out, kafka, Checks.kafka(config));
+    }
+    return sound ? 0 : 1;
+  }
+
+  private static boolean report(PrintWriter out, String subject, List<Source.Problem> problems) {
+    out.println(
+        subject + ": " + (problems.isEmpty() ? "ok" : Units.count(problems.size(), "problem")));
+    for (Source.Problem problem : problems) {
+      out.println("  problem: " + Units.printable(problem.cause()));
+      out.println("      fix: " + Units.printable(problem.remedy()));
+    }
+    return problems.isEmpty();
+  }
+}

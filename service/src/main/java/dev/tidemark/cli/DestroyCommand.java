@@ -1,0 +1,74 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.control.Checks;
+import dev.tidemark.kafka.ClusterWatch;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.node.Sources;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.status.Units;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "destroy",
+    description = "Lists or removes what Tidemark made in the source and Kafka.")
+final class DestroyCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption configOption;
+
+  @Option(names = "--yes", description = "Removes it all, the tables' topics included.")
+  private boolean remove;
+
+  /** One side's failure does not hold up the other: a forgotten slot can fill the source's disk. */
+  @Override
+  public Integer call() {
+    Config config = configOption.load();
+    PrintWriter out = spec.commandLine().getOut();
+    boolean complete = true;
+    if (Checks.embeddedBrokerIsDown(config)) {
+      out.println("Kafka is not running. Its topics are in the folder given to up: delete that.");
+    } else {
+      complete = report("Kafka", () -> destroyTopics(config));
+    }
+    complete &= report("the source", () -> Sources.open(config).destroy(remove));
+    if (!remove) {
+      out.println("Nothing was changed. To remove these, add --yes.");
+    }
+    return complete ? 0 : 1;
+  }
+
+  private List<String> destroyTopics(Config config) {
+    try (Pipeline pipeline = Pipeline.open(config);
+        ClusterWatch watch = ClusterWatch.open(pipeline)) {
+      if (remove && !watch.view().nodes().isEmpty()) {
+        throw new IllegalStateException(
+            "nodes are running, and would make it all again; stop them first, as with"
+                + " tidemark down --keep-broker");
+      }
+      return pipeline.destroy(remove);
+    }
+  }
+
+  private boolean report(String place, Supplier<List<String>> action) {
+    try {
+      List<String> things = action.get();
+      PrintWriter out = spec.commandLine().getOut();
+      out.println(
+          (remove ? "Removed from " : "In ") + place + (things.isEmpty() ? ": nothing" : ":"));
+      things.forEach(thing -> out.println("  " + Units.printable(thing)));
+      return true;
+    } catch (SourceException | PipelineException e) {
+      spec.commandLine().getErr().println("tidemark: " + Main.oneLine(e));
+      return false;
+    }
+  }
+}

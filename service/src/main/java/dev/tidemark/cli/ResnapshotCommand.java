@@ -1,0 +1,37 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.config.ConfigException;
+import dev.tidemark.control.Control;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.status.Units;
+import dev.tidemark.table.Placement;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "resnapshot", description = "Reads tables again, and emits any difference.")
+final class ResnapshotCommand implements Runnable {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption config;
+  @Mixin private RequestOptions request;
+
+  @Option(names = "--all", description = "Every table.")
+  private boolean all;
+
+  @Override
+  public void run() {
+    if (all != request.tables().isEmpty()) {
+      throw new ConfigException("give either the tables' names or --all");
+    }
+    try (Control control = new Control(config.load())) {
+      List<Placement> tables = control.tables(request.tables());
+      control.apply(tables.stream().map(Mark.Resnapshot::new).toList(), request.timeout());
+      spec.commandLine()
+          .getOut()
+          .println("Reading " + Units.count(tables.size(), "table") + " again.");
+    }
+  }
+}

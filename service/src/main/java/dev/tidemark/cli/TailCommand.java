@@ -1,0 +1,76 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.config.ConfigException;
+import dev.tidemark.control.TableChoice;
+import dev.tidemark.kafka.TableTail;
+import dev.tidemark.status.StatusReader;
+import dev.tidemark.table.Placement;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "tail", description = "Prints a table's records, one to a line.")
+final class TailCommand implements Callable<Integer> {
+  private static final int BATCH_CHARACTERS = 1 << 16;
+
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption config;
+
+  @Parameters(paramLabel = "TABLE", description = "As schema.table.")
+  private String table;
+
+  @Option(
+      names = {"-n", "--last"},
+      paramLabel = "N",
+      description = "Only the last N records of each partition. Default: all.")
+  private @Nullable Integer last;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Waits for more instead of exiting.")
+  private boolean follow;
+
+  private final StringBuilder batch = new StringBuilder();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (last != null && last < 0) {
+      throw new ConfigException("--last must not be negative");
+    }
+    try (StatusReader reader = new StatusReader(config.load())) {
+      Placement placement = TableChoice.among(reader.placements(), List.of(table)).getFirst();
+      TableTail tail = reader.pipeline().tail(placement);
+      if (last != null) {
+        tail.skipToLast(last);
+      }
+      while (true) {
+        tail.read(this::print);
+        flush();
+        if (!follow) {
+          return 0;
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private void print(String line) {
+    if (batch.append(line).append('\n').length() > BATCH_CHARACTERS) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    PrintWriter out = spec.commandLine().getOut();
+    out.print(batch);
+    batch.setLength(0);
+    Main.stopIfClosed(out);
+  }
+}

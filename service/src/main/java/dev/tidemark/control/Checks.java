@@ -1,0 +1,118 @@
+package dev.tidemark.control;
+
+import dev.tidemark.config.Addresses;
+import dev.tidemark.config.Config;
+import dev.tidemark.config.Spelling;
+import dev.tidemark.config.TablePatterns;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.node.Sources;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.table.TableName;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Looks for problems in the source, in Kafka and in how the configuration fits them. */
+public final class Checks {
+  private Checks() {}
+
+  /** A fatal one stops all capture. */
+  public static List<Source.Problem> source(Config config) {
+    Source source = Sources.open(config);
+    try {
+      List<Source.Problem> problems = new ArrayList<>(source.check());
+      if (problems.stream().noneMatch(Source.Problem::fatal)) {
+        try (Session session = source.connect("command")) {
+          problems.addAll(
+              names(config, session.list().stream().map(Session.Listing::name).toList()));
+        }
+      }
+      return problems;
+    } catch (SourceException e) {
+      return List.of(new Source.Problem(String.valueOf(e.getMessage()), "check source.url", true));
+    }
+  }
+
+  /** A misspelt name would quietly leave a table out, or let an excluded column through. */
+  static List<Source.Problem> names(Config config, List<TableName> tables) {
+    List<String> names = tables.stream().map(TableName::toString).toList();
+    List<Source.Problem> problems = new ArrayList<>();
+    for (String section : config.tables().keySet()) {
+      if (!names.contains(section)) {
+        problems.add(
+            new Source.Problem(
+                "[tables.\"" + section + "\"] names no table of the source",
+                "correct the name" + Spelling.suggestion(section, names),
+                false));
+      }
+    }
+    for (String pattern : config.source().include().patterns()) {
+      if (!pattern.equals("*")
+          && tables.stream().noneMatch(new TablePatterns(List.of(pattern))::matches)) {
+        problems.add(
+            new Source.Problem(
+                pattern + " in source.include matches no table",
+                "correct the pattern" + Spelling.suggestion(pattern, names),
+                false));
+      }
+    }
+    return problems;
+  }
+
+  public static List<Source.Problem> kafka(Config config) {
+    try (Pipeline pipeline = Pipeline.open(config)) {
+      List<Source.Problem> problems = new ArrayList<>();
+      pipeline
+          .check()
+          .forEach(found -> problems.add(new Source.Problem(found.what(), found.fix(), false)));
+      otherSource(config, pipeline).ifPresent(problems::add);
+      return problems;
+    } catch (PipelineException e) {
+      String remedy = "check kafka.bootstrap and [kafka.properties]";
+      return List.of(new Source.Problem(String.valueOf(e.getMessage()), remedy, true));
+    }
+  }
+
+  /** Whether the pipeline's name is bound to another database. Empty if that cannot be told. */
+  public static Optional<Source.Problem> otherSource(Config config, Pipeline pipeline) {
+    Source source = Sources.open(config);
+    Optional<Catalog.Binding> bound =
+        pipeline.exists() ? pipeline.catalog().binding() : Optional.empty();
+    if (bound.isEmpty() || bound.get().address().equals(source.address())) {
+      return Optional.empty();
+    }
+    try (Session session = source.connect("command")) {
+      return session.identity().equals(bound.get().identity())
+          ? Optional.empty()
+          : Optional.of(
+              new Source.Problem(
+                  "the name %s already captures the database at %s, and %s is another one"
+                      .formatted(config.name(), bound.get().address(), source.address()),
+                  "choose another name, or run tidemark destroy first",
+                  true));
+    } catch (SourceException unreachable) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether the broker is one that {@code up} starts, and nothing listens at its address. */
+  public static boolean embeddedBrokerIsDown(Config config) {
+    if (!config.kafka().embedded()) {
+      return false;
+    }
+    InetSocketAddress address = Addresses.parse("kafka.bootstrap", config.kafka().bootstrap());
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address.getHostString(), address.getPort()), 2000);
+      return false;
+    } catch (IOException refused) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.tidemark.control;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.node.Sources;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.status.StatusReader;
+import dev.tidemark.table.Placement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Writes marks on the source's spare connection, and sees them through. */
+public final class Control implements AutoCloseable {
+  private final StatusReader reader;
+  private final Source source;
+
+  public Control(Config config) {
+    this.source = Sources.open(config);
+    this.reader = new StatusReader(config);
+  }
+
+  /** The captured tables with these names; all of them if there are no names. */
+  public List<Placement> tables(List<String> names) {
+    Map<String, Placement> captured = reader.placements();
+    captured.values().removeIf(table -> anyLane(table, lane -> lane.state() == TableState.RETIRED));
+    return TableChoice.among(captured, names);
+  }
+
+  public boolean anyLane(Placement table, Predicate<LaneProgress> test) {
+    return reader.pipeline().progress().lanes(table).stream().anyMatch(test);
+  }
+
+  /** Writes the marks, and returns once every merger has committed their effect. */
+  public void apply(List<? extends Mark> marks, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long pos;
+    try (Session session = connect()) {
+      if (!marks.isEmpty()) {
+        session.mark(marks.stream().map(Mark::encode).toList());
+      }
+      pos = present(session);
+    }
+    if (reader.cluster().nodes().isEmpty()) {
+      throw new IllegalStateException(
+          "no node is running; the request is in the source's log, and takes effect when one starts");
+    }
+    if (!awaitPosition(pos, deadlineNanos)) {
+      throw new IllegalStateException(
+          "the request is in the source's log, but the nodes have not reached it after "
+              + timeout.toSeconds()
+              + " s; see tidemark status");
+    }
+  }
+
+  StatusReader reader() {
+    return reader;
+  }
+
+  /** Refuses a source other than the pipeline's, whose positions would mean nothing to it. */
+  Session connect() {
+    Pipeline pipeline = reader.pipeline();
+    Catalog.Binding binding =
+        (pipeline.exists() ? pipeline.catalog().binding() : Optional.<Catalog.Binding>empty())
+            .orElseThrow(() -> new IllegalStateException("no node has read the source's log yet"));
+    Session session = source.connect("command");
+    try {
+      if (!binding.identity().equals(session.identity())) {
+        throw new IllegalStateException(
+            "the database at %s is not the one that this pipeline follows, at %s"
+                .formatted(source.address(), binding.address()));
+      }
+      return session;
+    } catch (RuntimeException e) {
+      session.close();
+      throw e;
+    }
+  }
+
+  /** A position above every commit so far. */
+  static long present(Session session) {
+    return session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+  }
+
+  /**
+   * Whether every shard got there in time. Each must also be seen to move, as a restored source's
+   * positions may lie below those already reached.
+   */
+  boolean awaitPosition(long pos, long deadlineNanos) {
+    ProgressView progress = reader.pipeline().progress();
+    long[] before =
+        IntStream.range(0, reader.pipeline().shards()).mapToLong(progress::pos).toArray();
+    for (int shard = 0; shard < before.length; shard++) {
+      while (progress.pos(shard) < pos || progress.pos(shard) == before[shard]) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          return false;
+        }
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+}

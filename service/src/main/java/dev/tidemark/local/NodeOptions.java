@@ -1,0 +1,57 @@
+package dev.tidemark.local;
+
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * JVM options for nodes that share one machine. A few nodes get options for throughput. A crowd,
+ * most of which is idle, gets the fewest threads and the least memory.
+ *
+ * @param heapMegabytes the limit for each node; zero to derive it from the machine's memory
+ */
+record NodeOptions(int nodes, int heapMegabytes) {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  boolean crowded() {
+    return nodes > Math.max(16, CORES);
+  }
+
+  /** Starting takes a core, so more at once would only starve the nodes that run. */
+  int startingAtOnce() {
+    return Math.max(4, CORES);
+  }
+
+  List<String> jvmOptions() {
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + (heapMegabytes > 0 ? heapMegabytes : fairHeapMegabytes()) + "m");
+    options.addAll(
+        List.of("-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
+    options.addAll(
+        crowded()
+            ? List.of(
+                "-XX:+UseSerialGC",
+                "-Xms8m",
+                "-Xss256k",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:CICompilerCount=1",
+                "-XX:ReservedCodeCacheSize=24m")
+            : List.of(
+                "-XX:+UseParallelGC",
+                "-XX:ParallelGCThreads=" + Math.clamp(CORES / nodes, Math.min(2, CORES), 8)));
+    return options;
+  }
+
+  Map<String, String> environment() {
+    return crowded() ? Map.of("MALLOC_ARENA_MAX", "1") : Map.of();
+  }
+
+  /** Any node may become a merger, so even in a crowd its heap must be free to grow to 256 MB. */
+  private int fairHeapMegabytes() {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
+            .getTotalMemorySize();
+    return Math.clamp((machineBytes >> 20) / 3 / nodes, 256, 4096);
+  }
+}

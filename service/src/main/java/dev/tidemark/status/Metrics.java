@@ -1,0 +1,87 @@
+package dev.tidemark.status;
+
+import dev.tidemark.node.Node;
+import dev.tidemark.progress.LaneProgress;
+import java.util.List;
+import java.util.Objects;
+
+/** Prometheus's text format. */
+final class Metrics {
+  private static final List<String> ROLES = List.of("coordinator", "relay", "merger", "reader");
+
+  private final StringBuilder text = new StringBuilder();
+  private final String pipeline;
+  private String family = "";
+
+  Metrics(String pipeline) {
+    this.pipeline = pipeline;
+  }
+
+  void addNode(Node.Health node, boolean healthy) {
+    family("node_healthy", "Whether /healthz answers 200.").sample(healthy ? 1 : 0);
+    family("node_role", "Whether this node has the role.");
+    ROLES.forEach(role -> sample(node.roles().contains(role) ? 1 : 0, "role", role));
+    family("node_active_reads", "Reads of the source under way.").sample(node.activeReads());
+    family("node_read_rows_total", "Rows read from the source.").sample(node.rowsRead());
+    family("node_read_bytes_total", "Bytes read from the source.").sample(node.bytesRead());
+    Runtime jvm = Runtime.getRuntime();
+    family("node_heap_used_bytes", "Garbage included.")
+        .sample(jvm.totalMemory() - jvm.freeMemory());
+    family("node_heap_max_bytes", "The heap's limit.").sample(jvm.maxMemory());
+  }
+
+  void addPipeline(Status status) {
+    family("nodes", "Live nodes.").sample(status.nodes().size());
+    family("tables", "Tables in each state.");
+    Status.STATES.forEach(state -> sample(status.count(state), "state", state));
+    family("changes_total", "Source changes merged.").sample(status.changes());
+    family("copy_rows_left", "An estimate, over all copies and repairs.").sample(status.rowsLeft());
+    if (status.lagMillis() != null) {
+      family("lag_seconds", "Age of the latest commit that the slowest shard has merged.")
+          .sample(status.lagMillis() / 1000.0);
+    }
+    if (status.headroomBytes() != null) {
+      family("log_headroom_bytes", "How much more log the source will keep.")
+          .sample(status.headroomBytes());
+    }
+    family("last_gap_position", "Where the latest lost stretch of the log ends; 0 if none.")
+        .sample(
+            status.tables().stream()
+                .map(Status.Table::gap)
+                .filter(Objects::nonNull)
+                .mapToLong(LaneProgress.Gap::to)
+                .max()
+                .orElse(0));
+    family("table_not_live", "One series for each table that is not live.");
+    for (Status.Table table : status.tables()) {
+      if (!table.live()) {
+        sample(1, "table", table.name(), "state", table.state());
+      }
+    }
+  }
+
+  /** Prometheus takes a name that ends in {@code _total} for a counter. */
+  private Metrics family(String name, String help) {
+    family = "tidemark_" + name;
+    text.append("# HELP " + family + " " + help + "\n");
+    text.append("# TYPE " + family + (name.endsWith("_total") ? " counter\n" : " gauge\n"));
+    return this;
+  }
+
+  private void sample(Number value, String... labelsAndValues) {
+    text.append(family + "{pipeline=\"" + pipeline + "\"");
+    for (int index = 0; index < labelsAndValues.length; index += 2) {
+      String escaped =
+          labelsAndValues[index + 1]
+              .replace("\\", "\\\\")
+              .replace("\"", "\\\"")
+              .replace("\n", "\\n");
+      text.append("," + labelsAndValues[index] + "=\"" + escaped + "\"");
+    }
+    text.append("} " + value + "\n");
+  }
+
+  String text() {
+    return text.toString();
+  }
+}

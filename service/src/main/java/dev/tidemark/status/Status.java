@@ -1,0 +1,100 @@
+package dev.tidemark.status;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tidemark.progress.LaneProgress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A pipeline at one moment. Its JSON is what {@code status --json} prints.
+ *
+ * @param lagMillis the age of the latest commit that the slowest shard has merged; null until every
+ *     shard has merged one
+ * @param headroomBytes how much more log the source will keep; null if unlimited or unknown
+ * @param changes a running count of the source changes that have been merged
+ * @param warnings what needs an operator, apart from the tables' and the nodes' own errors
+ */
+public record Status(
+    String name,
+    long timeMillis,
+    @Nullable Long lagMillis,
+    @Nullable Long headroomBytes,
+    long changes,
+    List<String> warnings,
+    List<Table> tables,
+    List<Node> nodes) {
+
+  /** A table's states, as users see them. */
+  public static final List<String> STATES =
+      List.of("live", "copying", "repairing", "pending", "failed");
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  /**
+   * One table, summed over its lanes.
+   *
+   * @param node the merger of its first lane; null while there is none
+   * @param rows how many rows its output adds up to
+   * @param copiedRows by the copy under way; all of them once the table is live
+   * @param waiting whether the copy waits for transactions that were open when it started
+   * @param map a {@link dev.tidemark.chunk.CopyMap}
+   */
+  public record Table(
+      String name,
+      String state,
+      long pos,
+      @Nullable String node,
+      String topic,
+      @Nullable String error,
+      @Nullable Long lagMillis,
+      long rows,
+      long copiedRows,
+      long estimatedRows,
+      boolean paused,
+      boolean waiting,
+      String map,
+      LaneProgress.@Nullable Gap gap) {
+
+    public boolean live() {
+      return state.equals("live");
+    }
+
+    public boolean failed() {
+      return state.equals("failed");
+    }
+
+    /** The estimate may be low, so an unfinished copy always has something left. */
+    @JsonProperty("rows_left")
+    public long rowsLeft() {
+      return live() || failed() ? 0 : Math.max(estimatedRows - copiedRows, copiedRows / 99 + 1);
+    }
+  }
+
+  /** One live node. {@code http} is the address of its page and its metrics. */
+  public record Node(
+      String id,
+      String host,
+      long pid,
+      List<String> roles,
+      @Nullable String http,
+      @Nullable String error) {}
+
+  public long count(String state) {
+    return tables.stream().filter(table -> table.state().equals(state)).count();
+  }
+
+  public long copiedRows() {
+    return tables.stream().mapToLong(Table::copiedRows).sum();
+  }
+
+  public long rowsLeft() {
+    return tables.stream().mapToLong(Table::rowsLeft).sum();
+  }
+
+  public String json() {
+    return JSON.writeValueAsString(this);
+  }
+}

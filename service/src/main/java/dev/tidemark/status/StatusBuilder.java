@@ -1,0 +1,170 @@
+package dev.tidemark.status;
+
+import dev.tidemark.chunk.CopyMap;
+import dev.tidemark.cluster.ClusterView;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the catalog, the shards' progress and the cluster's view into a {@link Status}. */
+final class StatusBuilder {
+  /** About half a minute of log at 60,000 writes a second. */
+  static final long LOW_HEADROOM_BYTES = 512L << 20;
+
+  private static final long PROMISED_LAG_MILLIS = 5_000;
+
+  /** A table is in the first of these states that any of its lanes is in. */
+  private static final List<TableState> PRECEDENCE =
+      List.of(
+          TableState.FAILED,
+          TableState.PENDING,
+          TableState.REPAIRING,
+          TableState.COPYING,
+          TableState.RETIRED,
+          TableState.LIVE);
+
+  private final List<Optional<ShardProgress>> shards;
+  private final ClusterView cluster;
+  private final long nowMillis;
+  private final Set<String> alive;
+  private final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
+
+  StatusBuilder(List<Optional<ShardProgress>> shards, ClusterView cluster, long nowMillis) {
+    this.shards = shards;
+    this.cluster = cluster;
+    this.nowMillis = nowMillis;
+    this.alive = cluster.nodes().stream().map(ClusterView.Member::id).collect(Collectors.toSet());
+    shards.stream()
+        .flatMap(shard -> shard.stream().flatMap(report -> report.lanes().stream()))
+        .sorted(Comparator.comparingInt(LaneProgress::lane))
+        .forEach(lane ->
+            lanes.computeIfAbsent(lane.placement().table(), _ -> new ArrayList<>()).add(lane));
+  }
+
+  Status build(String name, Collection<Placement> placements) {
+    Long lagMillis = lagMillis(shards);
+    return new Status(
+        name,
+        nowMillis,
+        lagMillis,
+        cluster.headroomBytes().isPresent() ? cluster.headroomBytes().getAsLong() : null,
+        shards.stream().flatMap(Optional::stream).mapToLong(ShardProgress::changes).sum(),
+        warnings(lagMillis),
+        placements.stream()
+            .sorted(Comparator.comparing(Placement::table))
+            .flatMap(placement -> table(placement).stream())
+            .toList(),
+        cluster.nodes().stream()
+            .map(node ->
+                new Status.Node(
+                    node.id(), node.host(), node.pid(), node.roles(), node.http(), node.error()))
+            .toList());
+  }
+
+  private List<String> warnings(@Nullable Long lagMillis) {
+    List<String> warnings = new ArrayList<>();
+    if (cluster.nodes().isEmpty()) {
+      warnings.add("no node is running, so nothing is being captured");
+    } else if (cluster.assignment().isEmpty()) {
+      warnings.add("the nodes have no coordinator");
+    }
+    cluster.error().ifPresent(warnings::add);
+    if (lagMillis != null && lagMillis > PROMISED_LAG_MILLIS) {
+      warnings.add("the output is " + Units.time(lagMillis) + " behind the source");
+    }
+    long headroomBytes = cluster.headroomBytes().orElse(Long.MAX_VALUE);
+    if (headroomBytes < LOW_HEADROOM_BYTES) {
+      warnings.add(
+          "the source will keep only "
+              + Units.bytes(headroomBytes)
+              + " more of its log; beyond that, every table needs a repair");
+    }
+    return warnings;
+  }
+
+  /** Empty for a table that is no longer captured. */
+  private Optional<Status.Table> table(Placement placement) {
+    List<LaneProgress> own = lanes.getOrDefault(placement.table(), List.of());
+    List<TableState> states = new ArrayList<>(own.stream().map(LaneProgress::state).toList());
+    if (own.size() < placement.lanes()) {
+      states.add(TableState.PENDING);
+    }
+    TableState state = Collections.min(states, Comparator.comparingInt(PRECEDENCE::indexOf));
+    if (state == TableState.RETIRED) {
+      return Optional.empty();
+    }
+    List<Optional<ShardProgress>> reports = placement.shards().stream().map(shards::get).toList();
+    long rows = sum(own, lane -> lane.digest().rows());
+    long estimatedRows = own.isEmpty() ? 0 : own.getFirst().estimatedRows();
+    String map = own.isEmpty() ? "" : own.getFirst().map();
+    long copiedRows =
+        switch (state) {
+          case LIVE -> rows;
+          // A repair stages only differences, so its own count says little of how far it is.
+          case REPAIRING ->
+              estimatedRows
+                  * map.chars().filter(cell -> cell == CopyMap.COVERED).count()
+                  / Math.max(1, map.length());
+          case COPYING, PENDING, FAILED, RETIRED -> sum(own, LaneProgress::copiedRows);
+        };
+    return Optional.of(
+        new Status.Table(
+            placement.table().toString(),
+            state.name().toLowerCase(Locale.ROOT),
+            reports.stream()
+                .mapToLong(report -> report.map(ShardProgress::pos).orElse(0L))
+                .min()
+                .orElse(0),
+            cluster
+                .assignment()
+                .map(assignment -> assignment.mergers().get(placement.shards().getFirst()))
+                .filter(alive::contains)
+                .orElse(null),
+            placement.topic(),
+            first(own, LaneProgress::error),
+            lagMillis(reports),
+            rows,
+            copiedRows,
+            estimatedRows,
+            own.stream().anyMatch(LaneProgress::paused),
+            own.stream().anyMatch(LaneProgress::waiting),
+            map,
+            first(own, LaneProgress::gap)));
+  }
+
+  /** Heartbeats commit ten times a second, so the age of the latest commit is the lag. */
+  private @Nullable Long lagMillis(List<Optional<ShardProgress>> reports) {
+    long oldestMicros =
+        reports.stream()
+            .mapToLong(report -> report.map(ShardProgress::commitMicros).orElse(0L))
+            .min()
+            .orElse(0);
+    return oldestMicros == 0 ? null : Math.max(0, nowMillis - oldestMicros / 1000);
+  }
+
+  private static long sum(List<LaneProgress> lanes, ToLongFunction<LaneProgress> figure) {
+    return lanes.stream().mapToLong(figure).sum();
+  }
+
+  private static <T> @Nullable T first(
+      List<LaneProgress> lanes, Function<LaneProgress, @Nullable T> field) {
+    return lanes.stream().map(field).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+}

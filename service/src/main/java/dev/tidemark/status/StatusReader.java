@@ -1,0 +1,71 @@
+package dev.tidemark.status;
+
+import dev.tidemark.cluster.ClusterView;
+import dev.tidemark.config.Config;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.ClusterWatch;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.table.Placement;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Follows a pipeline's progress and heartbeats. Safe to share between threads. */
+public final class StatusReader implements AutoCloseable {
+  private final Pipeline pipeline;
+  private final ClusterWatch watch;
+
+  public StatusReader(Config config) {
+    this.pipeline = Pipeline.open(config);
+    this.watch = ClusterWatch.open(pipeline);
+  }
+
+  public Pipeline pipeline() {
+    return pipeline;
+  }
+
+  public synchronized ClusterView cluster() {
+    return watch.view();
+  }
+
+  public Status read() {
+    ClusterView cluster = cluster();
+    boolean exists = pipeline.exists();
+    List<Optional<ShardProgress>> shards =
+        IntStream.range(0, exists ? pipeline.shards() : 0)
+            .mapToObj(shard -> pipeline.progress().shard(shard))
+            .toList();
+    return new StatusBuilder(shards, cluster, System.currentTimeMillis())
+        .build(pipeline.name(), exists ? routes().values() : List.of());
+  }
+
+  /**
+   * Every table that has ever been captured, by the name that users see. Fails if no node has ever
+   * run.
+   */
+  public Map<String, Placement> placements() {
+    if (!pipeline.exists()) {
+      throw new IllegalStateException(
+          "Kafka has no pipeline named " + pipeline.name() + "; start a node first");
+    }
+    return routes();
+  }
+
+  private Map<String, Placement> routes() {
+    Map<String, Placement> placements = new TreeMap<>();
+    for (Catalog.Route route : pipeline.catalog().routes()) {
+      placements.putIfAbsent(route.placement().table().toString(), route.placement());
+    }
+    return placements;
+  }
+
+  @Override
+  public synchronized void close() {
+    try (pipeline) {
+      watch.close();
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tidemark;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The boundaries between packages. */
+class ArchitectureTest {
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.tidemark");
+
+  private static final String[] VALUES =
+      own("bytes", "table", "row", "chunk", "mark", "journal", "progress");
+  private static final String[] ROLES =
+      own("merger", "shard", "relay", "planner", "coordinator", "cluster");
+
+  @Test
+  void onlyTheAdapterAndTheToolsKnowKafka() {
+    onlyUsedBy(own("kafka", "checker", "bench", "demo", "local"), "org.apache.kafka..", "kafka..");
+  }
+
+  @Test
+  void onlyThePostgresSourceAndTheToolsKnowJdbc() {
+    onlyUsedBy(own("source.postgres", "load", "checker"), "java.sql..", "org.postgresql..");
+  }
+
+  @Test
+  void onlyTheCommandLineKnowsItsParser() {
+    onlyUsedBy(own("cli"), "picocli..");
+  }
+
+  @Test
+  void theServiceSeesOnlyTheStoresClientAndProtocol() {
+    onlyUsedBy(
+        own("store.server", "cli", "demo", "bench"),
+        "dev.tidemark.store.server..",
+        "org.rocksdb..");
+    onlyUsedBy(
+        own("store", "source.store", "load", "checker", "cli", "demo", "bench"), own("store"));
+  }
+
+  @Test
+  void theStoreSharesOnlyPlainValuesWithTheService() {
+    usesOnly(own("store"), own("store", "bytes", "row", "table"));
+  }
+
+  @Test
+  void theCheckerSharesNoCodeWithTheMerge() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(own("checker"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            own("merger", "shard", "relay", "reader", "planner", "chunk", "journal"))
+        .allowEmptyShould(true)
+        .check(CODE);
+  }
+
+  @Test
+  void rolesAndValuesTalkOnlyToPorts() {
+    noClasses()
+        .that(
+            resideInAnyPackage(ROLES)
+                .or(resideInAnyPackage(VALUES))
+                .or(resideInAnyPackage(own("reader"))))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(own("kafka", "source.postgres", "source.store", "node", "cli", "local"))
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAPackage("java.net..")
+        .check(CODE);
+  }
+
+  @Test
+  void rolesReadNoClockAndStartNoThread() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(ROLES)
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(java.time.Instant.class, "now")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, java.util.concurrent.Executors.class)
+        .check(CODE);
+  }
+
+  @Test
+  void theMergeSeesNoLocalSetting() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(own("merger", "shard", "output"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(own("config"))
+        .check(CODE);
+  }
+
+  private static void onlyUsedBy(String[] users, String... packages) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(users)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(packages)
+        .check(CODE);
+  }
+
+  private static void usesOnly(String[] users, String[] allowed) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(users)
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.tidemark..").and(not(resideInAnyPackage(allowed))))
+        .check(CODE);
+  }
+
+  private static String[] own(String... packages) {
+    return Stream.of(packages).map(name -> "dev.tidemark." + name + "..").toArray(String[]::new);
+  }
+}

@@ -1,0 +1,141 @@
+package dev.tidemark.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Settings;
+import dev.tidemark.table.TableName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigTest {
+  private static final String SMALLEST =
+      """
+      name = "orders"
+      [source]
+      url = "postgresql://capture:hunter2@127.0.0.1/orders"
+      [kafka]
+      bootstrap = "127.0.0.1:9092"
+      """;
+  private static final TableName SCANS = new TableName("public", "scan_log");
+
+  @TempDir Path directory;
+
+  @Test
+  void threeKeysAreEnough() {
+    Config config = Config.parse(SMALLEST);
+    assertThat(config.shards()).isEqualTo(16);
+    assertThat(config.source().maxConnections()).isEqualTo(16);
+    assertThat(config.copy().chunkBytes()).isEqualTo(4 << 20);
+    assertThat(config.node().listen().getHostString()).isEqualTo("127.0.0.1");
+    assertThat(config.includes(SCANS)).isTrue();
+    assertThat(config.settings(SCANS)).isEqualTo(new Settings(Format.JSON, false, false, false));
+  }
+
+  @Test
+  void aTableOverridesTheDefaults() {
+    Config config =
+        Config.parse(
+            SMALLEST
+                + """
+                [output]
+                format = "arrow"
+                tombstones = true
+                [tables."public.scan_log"]
+                format = "debezium"
+                on_schema_change = "stop"
+                partitions = 4
+                chunk_column = "depot_id"
+                exclude_columns = ["phone"]
+                """);
+    assertThat(config.settings(SCANS)).isEqualTo(new Settings(Format.DEBEZIUM, true, false, true));
+    assertThat(config.table(SCANS).partitions()).isEqualTo(4);
+    assertThat(config.table(SCANS).chunkColumn()).contains("depot_id");
+    assertThat(config.sourceOptions().excludedColumns().apply(SCANS)).containsExactly("phone");
+    assertThat(config.settings(new TableName("public", "other")))
+        .isEqualTo(new Settings(Format.ARROW, false, false, false));
+  }
+
+  @Test
+  void onlyAStarIsSpecialInAPattern() {
+    Config config =
+        Config.parse(
+            SMALLEST.replace(
+                "[kafka]", "include = ['public.*', 'a.b+']\nexclude = ['*.tmp_*']\n[kafka]"));
+    assertThat(config.includes(SCANS)).isTrue();
+    assertThat(config.includes(new TableName("a", "b+"))).isTrue();
+    assertThat(config.includes(new TableName("a", "bb"))).isFalse();
+    assertThat(config.includes(new TableName("publicity", "x"))).isFalse();
+    assertThat(config.includes(new TableName("public", "tmp_1"))).isFalse();
+  }
+
+  @Test
+  void readsTheEnvironmentOnce() {
+    Config config =
+        ConfigParser.parse(
+            "shards = '${SHARDS}'\n"
+                + SMALLEST
+                + "[kafka.properties]\nssl.key.password = '${SECRET} $${SECRET}'\n'linger.ms' = 5",
+            Map.of("SHARDS", "4", "SECRET", "$1\\${SHARDS}"),
+            directory);
+    assertThat(config.shards()).isEqualTo(4);
+    assertThat(config.kafka().properties())
+        .isEqualTo(Map.of("ssl.key.password", "$1\\${SHARDS} ${SECRET}", "linger.ms", "5"));
+  }
+
+  @Test
+  void readsAFileSavedOnWindows() throws IOException {
+    Path file = directory.resolve("a.toml");
+    Files.writeString(
+        file, ("\uFEFF" + SMALLEST + "[node]\nspill_directory = 'spill'\n").replace("\n", "\r\n"));
+    Config config = Config.load(file);
+    assertThat(config.name()).isEqualTo("orders");
+    assertThat(config.node().spillDirectory()).isEqualTo(directory.resolve("spill"));
+  }
+
+  @Test
+  void printsNoPassword() {
+    Config config = Config.parse(SMALLEST + "[kafka.properties]\n'ssl.key.password' = 'hunter2'");
+    assertThat(config + " " + config.sourceOptions()).contains("orders").doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          url =     | ulr =                            | unknown key source.ulr; did you mean url?
+          [kafka]   | [kafak]                          | unknown key kafak; did you mean kafka?
+          [kafka]   | password = 'hunter2';[kafka]     | unknown key source.password; the keys here are url,
+          url =     | # url =                          | source.url is required
+          postgresql | mysql                           | source.url must start with postgresql://
+          /orders"  | /orders                          | not valid TOML at line 3
+          "postgresql | hunter2                        | not valid TOML at line 3
+          hunter2   | ${NO_SUCH_VARIABLE}              | source.url needs the environment variable NO_SUCH_VARIABLE
+          hunter2   | ${hunter2                        | source.url has a ${ that is not ${NAME}
+          "orders"  | "a.b"                            | name must be 1 to 40
+          :9092     | ``                               | kafka.bootstrap must be host:port
+          [kafka]   | include = 'public.*';[kafka]     | source.include must be a list
+          [kafka]   | exclude = ['secrets'];[kafka]    | source.exclude needs a schema
+          [kafka]   | max_connections = 2;[kafka]      | source.max_connections must be a whole number from 6
+          [kafka]   | [output];format = 'jsno';[kafka] | output.format must be one of json, debezium, arrow; did you mean json?
+          [kafka]   | [tables.public.a];[kafka]        | tables.public must name one table with its schema
+          [kafka]   | [tables.'a.b'];partitions = 17;[kafka]       | tables."a.b".partitions must be a whole number from 1 to 16
+          [kafka]   | [tables.'a.b'];exclude_column = [];[kafka]   | unknown key tables."a.b".exclude_column; did you mean exclude_columns?
+          """)
+  void namesTheMistakeAndNoPassword(String right, String wrong, String message) {
+    assertThatThrownBy(() -> Config.parse(SMALLEST.replace(right, wrong.replace(';', '\n'))))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageStartingWith(message)
+        .hasMessageNotContaining("hunter2")
+        .hasMessageNotContaining("\n");
+  }
+}
