@@ -38,7 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LoadCommand.class,
       BrokerCommand.class,
       CompletionCommand.class,
- CommandLine.HelpCommand.class,
+      CommandLine.HelpCommand.class,
     })
 public final class Main {
   private Main() {}
