@@ -75,8 +75,15 @@ final class Judge {
     }
     Capture capture =
         new Capture(shape, table.placement(), config.settings(table.name()), chunkColumns);
+    boolean written = table.lanes().stream().anyMatch(lane -> lane.digest().rows() != 0);
+    if (written && !capture.settings().format().hasTruncate() && table.isSplitByGap()) {
+      return refuse(
+          table,
+          "a gap hid a schema change from some of its partitions, and the debezium format has no truncate; capture the table under a new name");
+    }
     Mark start =
-        new Mark.Start(capture, table.basis(), table.listing().bytes(), table.listing().rows());
+        new Mark.Start(
+            capture, table.basis(), written, table.listing().bytes(), table.listing().rows());
     audited.add(table.name());
     return new Ruling(table.placement(), start, restMillis(table));
   }

@@ -44,9 +44,11 @@ public sealed interface Mark {
    * Begins a generation: a copy, or a repair if rows have been emitted.
    *
    * @param basis the highest generation that the writer saw in any lane; zero for a new table
+   * @param written whether the writer saw rows in any lane. After a gap, lanes may not agree.
    * @param estimatedBytes for planning only, as is {@code estimatedRows}
    */
-  record Start(Capture capture, long basis, long estimatedBytes, long estimatedRows)
+  record Start(
+      Capture capture, long basis, boolean written, long estimatedBytes, long estimatedRows)
       implements ForTable {
     @Override
     public Placement placement() {

@@ -5,6 +5,7 @@ import dev.tidemark.journal.Entry;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.output.Change;
 import dev.tidemark.progress.TableState;
+import dev.tidemark.row.Digest;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Segment;
 import dev.tidemark.source.TableException;
@@ -103,10 +104,16 @@ final class Follower {
   }
 
   private static void emit(LaneState lane, Copy copy, Mark.High high) {
+    if (copy.repair() && !high.repair()) {
+      // After a gap, the lane that plans may have emitted nothing although this one has.
+      lane.freeze();
+      lane.written = !lane.ledger.save().digest().equals(Digest.EMPTY);
+      return;
+    }
     Staged staged = high.staged().get(lane.index);
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : lane.shard.staging.fetch(staged);
-    if (rows.isEmpty() || (copy.repair() && !high.repair() && !emptyForCopy(lane, copy))) {
+    if (rows.isEmpty()) {
       lane.freeze();
       lane.damage = LaneState.Damage.LOST;
       return;
@@ -131,14 +138,5 @@ final class Follower {
       lane.dropCopy();
       lane.state = TableState.LIVE;
     }
-  }
-
-  /** A lane that missed some log may hold rows although the lane that plans holds none. */
-  private static boolean emptyForCopy(LaneState lane, Copy copy) {
-    if (copy.terms.frozen().lastSeq() < lane.ledger.save().firstSeq()) {
-      return true;
-    }
-    lane.tryToEmpty();
-    return lane.canTruncate();
   }
 }

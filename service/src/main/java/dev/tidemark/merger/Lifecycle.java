@@ -125,7 +125,6 @@ final class Lifecycle {
       // Even an empty table needs the record, as only a truncate may move seq or pos like this.
       lane.written = true;
       lane.tryToEmpty();
-      lane.written |= lost && lane.placement.lanes() > 1;
     }
     lane.freeze();
     lane.generation = lane.shard.pos();
@@ -136,6 +135,7 @@ final class Lifecycle {
       return;
     }
     Capture next = start.capture();
+    lane.written |= start.written() && lane.isKnown() && lane.placement.lanes() > 1;
     if (lane.written) {
       Capture old = lane.capture();
       boolean sameRows = next.shape().continues(old.shape());

@@ -58,10 +58,13 @@ final class History {
     }
   }
 
-  /** What each shard's batches are to say about their history. */
+  /**
+   * What each shard's batches are to say about their history. Only what is sent again is vouched
+   * for.
+   */
   List<Batch.Lineage> lineages(Catalog.Binding binding, LogTail tail) {
     return heads.stream()
-        .map(head -> binding.epoch() == epoch() ? head : Head.NONE)
+        .map(head -> binding.epoch() == epoch() && head.pos() > tail.start() ? head : Head.NONE)
         .map(head -> new Batch.Lineage(binding.epoch(), tail.boot(), head.pos(), head.stamp()))
         .toList();
   }

@@ -55,7 +55,7 @@ final class Playback implements AutoCloseable {
     this.merger = merger;
     this.checkpoint = saved.at();
     this.committed = committed;
-    this.refill = new Refill(merger);
+    this.refill = new Refill();
     sequencer = saved.windowsFrom().sequencer();
     offset = saved.windowsFrom().offset();
     bookmarks.add(saved.windowsFrom());
@@ -192,13 +192,17 @@ final class Playback implements AutoCloseable {
     phase = Phase.EMIT;
     merger.setOutput(log.output(), false);
     bookmarks.clear();
+    bookmarks.add(here());
   }
 
   /** A gap or a restart ends every window, so none that is open can need what lies before one. */
-  private record Refill(Merger merger) implements Sequencer.Listener {
+  private final class Refill implements Sequencer.Listener {
+    /** Positions of an earlier epoch would pass for recent ones. */
     @Override
     public void accept(Entry entry) {
-      merger.restore(entry);
+      if (sequencer.epoch() == checkpoint.epoch()) {
+        merger.restore(entry);
+      }
     }
 
     @Override

@@ -94,7 +94,7 @@ class MergerTest {
         new Shape(
             PLACEMENT.table(), RELATION, LAYOUT, List.of(column, column), List.of(), List.of());
     Settings settings = new Settings(Format.JSON, false, false, false);
-    mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, 0, 0));
+    mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));
     mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));

@@ -22,8 +22,8 @@ import java.util.TreeMap;
 final class Oracle {
   record LaneId(TableName table, int lane) {}
 
-  /** A row of output. It takes {@code seqs} ids. */
-  record Sent(LaneId id, int lanes, boolean early, long seqs, Emission row, Ending ending) {}
+  /** A row of output. */
+  record Sent(LaneId id, int lanes, boolean early, Emission row, Ending ending) {}
 
   /** What a consumer of one lane has. */
   static final class Mirror {
@@ -83,7 +83,7 @@ final class Oracle {
       world.count("seq jump");
     }
     mirror.records.add(sent);
-    mirror.seq = row.seq() + sent.seqs() - 1;
+    mirror.seq = row.seq();
     mirror.pos = row.pos();
     mirror.closed = sent.ending() != Ending.MORE;
     if (truncate) {

@@ -104,7 +104,7 @@ record SimulatedPipeline(Broker broker, Host host)
     for (Oracle.Sent sent : all.subList(broker.expiredRecords.getOrDefault(id, 0), all.size())) {
       if (sent.row().seq() == seq + 1 && seq < lastSeq && sent.row().pos() <= lastPos) {
         sink.accept(sent.row());
-        seq += sent.seqs();
+        seq++;
       }
     }
     return seq;

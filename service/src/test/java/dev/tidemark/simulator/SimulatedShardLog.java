@@ -14,6 +14,7 @@ import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Capture;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -125,35 +126,40 @@ final class SimulatedShardLog implements ShardLog, Output {
   @Override
   public void rows(Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending end) {
     List<Map.Entry<Slice, Long>> entries = new ArrayList<>();
-    rows.forEach((image, count) -> entries.add(Map.entry(image, count)));
+    boolean counts = lane.capture().settings().format().hasCounts();
+    rows.forEach((image, count) ->
+        entries.addAll(
+            counts
+                ? List.of(Map.entry(image, count))
+                : Collections.nCopies(
+                    (int) Math.abs(count), Map.entry(image, (long) Long.signum(count)))));
     Change.Origin origin = repair ? Change.Origin.REPAIR : null;
-    long seq = firstSeq;
     for (int index = 0; index < entries.size(); index++) {
       Slice image = entries.get(index).getKey();
       long count = entries.get(index).getValue();
+      long seq = firstSeq + index;
       Emission row =
           count > 0
               ? new Emission(seq, pos, Op.READ, count, null, image, 0, 0, origin)
               : new Emission(seq, pos, Op.DELETE, -count, image, null, 0, 0, origin);
-      seq += send(lane, false, row, index == entries.size() - 1 ? end : Ending.MORE);
+      send(lane, false, row, index == entries.size() - 1 ? end : Ending.MORE);
     }
   }
 
   @Override
   public void schema(Lane lane, long seq, long pos) {}
 
-  private long send(Lane lane, boolean early, Emission row, Ending ending) {
+  private void send(Lane lane, boolean early, Emission row, Ending ending) {
     checkFence();
     Capture capture = lane.capture();
     if (row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
       throw new AssertionError("a truncate in a format that has none");
     }
-    long seqs = capture.settings().format().hasCounts() ? 1 : row.count();
+
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
-    Oracle.Sent sent = new Oracle.Sent(id, capture.placement().lanes(), early, seqs, row, ending);
+    Oracle.Sent sent = new Oracle.Sent(id, capture.placement().lanes(), early, row, ending);
     broker.oracle.sent(sent);
     transaction.add(sent);
-    return seqs;
   }
 
   private void checkFence() {
