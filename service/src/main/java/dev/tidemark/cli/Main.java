@@ -30,6 +30,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodeCommand.class,
       StatusCommand.class,
       TailCommand.class,
+      VerifyCommand.class,
       ResnapshotCommand.class,
       PauseCommand.class,
       ResumeCommand.class,

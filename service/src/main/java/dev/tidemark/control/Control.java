@@ -3,6 +3,7 @@ package dev.tidemark.control;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.node.Sources;
 import dev.tidemark.progress.LaneProgress;
@@ -63,12 +64,16 @@ public final class Control implements AutoCloseable {
     }
   }
 
+  public Pipeline pipeline() {
+    return reader.pipeline();
+  }
+
   StatusReader reader() {
     return reader;
   }
 
   /** Refuses a source other than the pipeline's, whose positions would mean nothing to it. */
-  Session connect() {
+  public Session connect() {
     Pipeline pipeline = reader.pipeline();
     Catalog.Binding binding =
         (pipeline.exists() ? pipeline.catalog().binding() : Optional.<Catalog.Binding>empty())
@@ -88,7 +93,7 @@ public final class Control implements AutoCloseable {
   }
 
   /** A position above every commit so far. */
-  static long present(Session session) {
+  public static long present(Session session) {
     return session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
   }
 

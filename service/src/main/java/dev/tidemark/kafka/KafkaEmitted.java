@@ -1,128 +1,138 @@
 package dev.tidemark.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.Decimal;
-import dev.tidemark.bytes.Slice;
-import dev.tidemark.output.Codec;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Emitted;
 import dev.tidemark.output.Lane;
-import dev.tidemark.output.Op;
+import dev.tidemark.output.LaneReplay;
+import dev.tidemark.output.TopicReader;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
-import java.util.Arrays;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads a lane's output back from its topic. */
 final class KafkaEmitted implements Emitted {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaEmitted.class);
-  private static final String TABLE = Headers.TABLE.text();
-  private static final String SEQ = Headers.SEQ.text();
-  private static final String LAST_SEQ = "last_seq";
+
+  /** Skipping this many records costs about as much as one step of a search. */
+  private static final long NEAR_RECORDS = 20_000;
 
   private record LaneId(TableName table, int index) {}
 
   /** No record of the lane with this seq or a higher one lies below this offset. */
   private record Bookmark(long seq, long offset) {}
 
-  private final Scans scans;
-  private final Topics topics;
+  private final KafkaTopicReader topics;
 
   /** Lets a read that goes on where the last one stopped skip what came before. */
   private final Map<LaneId, Bookmark> bookmarks = new ConcurrentHashMap<>();
 
-  KafkaEmitted(Scans scans, Topics topics) {
-    this.scans = scans;
+  KafkaEmitted(KafkaTopicReader topics) {
     this.topics = topics;
   }
 
   @Override
   public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<Emission> sink) {
-    Placement placement = lane.capture().placement();
-    if (lastSeq < firstSeq || !topics.exists(placement.topic())) {
-      return firstSeq - 1;
-    }
-    LaneId id = new LaneId(placement.table(), lane.index());
-    Bookmark bookmark = bookmarks.remove(id);
-    Reading reading = new Reading(lane, firstSeq, lastSeq, lastPos, sink);
-    try {
-      scans.committed(
-          new TopicPartition(placement.topic(), placement.partition(lane.index())),
-          bookmark != null && bookmark.seq() <= firstSeq ? bookmark.offset() : 0,
-          reading::visit);
-    } catch (DamagedDataException e) {
-      LOG.warn(
-          "the output of {} is unreadable after seq {}: {}",
-          id.table(),
-          reading.reached,
-          e.getMessage());
-    }
-    if (reading.reached >= firstSeq) {
-      bookmarks.put(id, new Bookmark(reading.reached + 1, reading.reachedOffset));
-    }
-    return reading.reached;
+    return lastSeq < firstSeq ? firstSeq - 1 : read(new Pass(lane, firstSeq, lastSeq, lastPos, sink)).reached;
   }
 
-  private static final class Reading {
-    private final byte[] table;
+  @Override
+  public boolean endsAt(Lane lane, long seq, long pos) {
+    Pass pass = read(new Pass(lane, seq + 1, Long.MAX_VALUE, pos, _ -> {}));
+    return pass.reached == seq && pass.replay.flaws().isEmpty();
+  }
+
+  private Pass read(Pass pass) {
+    Placement placement = pass.lane.capture().placement();
+    LaneId id = new LaneId(placement.table(), pass.lane.index());
+    Bookmark bookmark = bookmarks.remove(id);
+    Bookmark start = bookmark != null && bookmark.seq() <= pass.firstSeq ? bookmark : new Bookmark(1, 0);
+    long offset = pass.firstSeq - start.seq() > NEAR_RECORDS ? search(pass, start.offset()) : start.offset();
+    topics.read(placement, pass.lane.index(), offset, pass::visit);
+    if (!pass.replay.flaws().isEmpty()) {
+      LOG.warn("the output of {} is damaged: {}", id.table(), pass.replay.flaws().getFirst());
+    }
+    if (pass.reached >= pass.firstSeq) {
+      bookmarks.put(id, new Bookmark(pass.reached + 1, pass.reachedOffset));
+    }
+    return pass;
+  }
+
+  /** An offset at or below the lane's last record before the first that is wanted. */
+  private long search(Pass pass, long fromOffset) {
+    Placement placement = pass.lane.capture().placement();
+    long low = fromOffset;
+    long high = topics.endOffset(placement, pass.lane.index());
+    // Where a record holds many rows, few offsets are far already.
+    long nearOffsets = Math.clamp(high * NEAR_RECORDS / pass.firstSeq, 4, NEAR_RECORDS);
+    while (high - low > nearOffsets) {
+      long middle = (low + high) / 2;
+      boolean[] before = {false};
+      topics.read(
+          placement,
+          pass.lane.index(),
+          middle,
+          record -> {
+            boolean own = pass.replay.table().equals(record.table()) && record.lastSeq() >= 0;
+            before[0] = own && record.lastSeq() < pass.firstSeq;
+            return !own && record.offset() < middle + NEAR_RECORDS;
+          });
+      low = before[0] ? middle : low;
+      high = before[0] ? high : middle;
+    }
+    return low;
+  }
+
+  private static final class Pass {
+    private final Lane lane;
+    private final long firstSeq;
     private final long lastSeq;
     private final long lastPos;
     private final Consumer<Emission> sink;
-    private final Consumer<Slice> decoder;
+    private final LaneReplay replay;
     private long reached;
     private long reachedOffset;
     private long offset;
     private boolean stopped;
 
-    Reading(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<Emission> sink) {
+    Pass(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<Emission> sink) {
+      this.lane = lane;
+      this.firstSeq = firstSeq;
       this.lastSeq = lastSeq;
       this.lastPos = lastPos;
       this.sink = sink;
-      table = lane.capture().name().toString().getBytes(UTF_8);
       reached = firstSeq - 1;
-      decoder = Codec.of(lane.capture()).decoder(this::accept);
+      replay = new LaneReplay(lane.capture(), firstSeq, this::accept);
     }
 
-    boolean visit(ConsumerRecord<byte[], byte[]> record) {
-      Header name = record.headers().lastHeader(TABLE);
-      if (name != null && Arrays.equals(name.value(), table) && record.value() != null) {
-        Header last = record.headers().lastHeader(LAST_SEQ);
-        if (number(last != null ? last : record.headers().lastHeader(SEQ)) > reached) {
-          offset = record.offset();
-          decoder.accept(Slice.of(record.value()));
-        }
+    boolean visit(TopicReader.Stored record) {
+      // Only a truncate can void a stray record. A format that has none must live with it.
+      boolean strict = !lane.capture().placement().shared() && lane.capture().settings().format().hasTruncate();
+      if (strict || replay.table().equals(record.table())) {
+        offset = record.offset();
+        replay.accept(record);
       }
-      return !stopped && reached < lastSeq;
+      return !stopped && reached < lastSeq && !(reached >= firstSeq && damaged());
+    }
+
+    private boolean damaged() {
+      return replay.broken() || (lane.capture().settings().format().hasTruncate() && !replay.flaws().isEmpty());
     }
 
     private void accept(Emission emission) {
       if (stopped || emission.seq() <= reached) {
         return;
       }
-      boolean follows = emission.seq() == reached + 1 || emission.op() == Op.TRUNCATE;
-      stopped = !follows || emission.seq() > lastSeq || emission.pos() > lastPos;
+      stopped = damaged() || emission.seq() > lastSeq || emission.pos() > lastPos;
       if (!stopped) {
         sink.accept(emission);
         reached = emission.seq();
         reachedOffset = offset;
       }
-    }
-
-    private static long number(@Nullable Header header) {
-      if (header == null || header.value() == null) {
-        throw new DamagedDataException("a record has no seq");
-      }
-      return Decimal.parse(Slice.of(header.value()));
     }
   }
 }

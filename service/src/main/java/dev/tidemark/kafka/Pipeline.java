@@ -4,6 +4,8 @@ import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.output.Emitted;
+import dev.tidemark.output.TopicReader;
+import dev.tidemark.staging.Runs;
 import dev.tidemark.progress.ProgressView;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingWriter;
@@ -28,7 +30,9 @@ public final class Pipeline implements AutoCloseable {
   private final KafkaStaging staging;
   private final Catalog catalog;
   private final KafkaProgress progress;
+  private final KafkaTopicReader topicReader;
   private final Emitted emitted;
+  private final Runs runs;
 
   private Pipeline(KafkaOptions options) {
     this.options = options;
@@ -39,7 +43,9 @@ public final class Pipeline implements AutoCloseable {
     staging = new KafkaStaging(clients.links(), topics);
     catalog = new KafkaCatalog(clients.links(), names.partition(Topic.CATALOG, 0));
     progress = new KafkaProgress(clients, topics);
-    emitted = new KafkaEmitted(scans, topics);
+    topicReader = new KafkaTopicReader(scans, topics);
+    emitted = new KafkaEmitted(topicReader);
+    runs = new KafkaRuns(clients, topics);
   }
 
   public static Pipeline open(KafkaOptions options) {
@@ -123,6 +129,14 @@ public final class Pipeline implements AutoCloseable {
   String createInternal(String suffix, int partitions, Map<String, String> settings) {
     topics.create(names.internal(suffix), partitions, settings);
     return names.internal(suffix);
+  }
+
+  public Runs runs() {
+    return runs;
+  }
+
+  public TopicReader topicReader() {
+    return topicReader;
   }
 
   public Emitted emitted() {

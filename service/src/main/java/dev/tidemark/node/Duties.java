@@ -8,7 +8,6 @@ import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.config.Config;
-import dev.tidemark.kafka.KafkaRuns;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
@@ -49,7 +48,6 @@ final class Duties {
   private final Gate relayGate;
   private final Gate officeGate;
   private final Gate readerGate;
-  private final KafkaRuns runs;
   private final Reading reading;
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
@@ -72,14 +70,13 @@ final class Duties {
     relayGate = lifeline.newGate(1000);
     officeGate = lifeline.newGate(1000);
     readerGate = lifeline.newGate(5000);
-    runs = new KafkaRuns(pipeline);
     reading =
         new Reading(
             new Ports(
                 readerGate,
                 mailbox,
                 pipeline.stagingWriter(),
-                runs,
+                pipeline.runs(),
                 new LazyProgress(pipeline),
                 pipeline.emitted(),
                 new SecureRandom()),
@@ -247,9 +244,7 @@ final class Duties {
     readerGate.allow(0, 0);
     readerGate.abort();
     staff.employ(List.of());
-    try (runs) {
-      reading.close();
-    }
+    reading.close();
   }
 
   boolean stopped() {

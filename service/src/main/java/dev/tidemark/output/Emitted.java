@@ -12,4 +12,9 @@ public interface Emitted {
    * @return the last seq handed over, or {@code firstSeq - 1}
    */
   long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<Emission> sink);
+
+  /** Whether nothing follows the record with this seq, but for records above this position. */
+  default boolean endsAt(Lane lane, long seq, long pos) {
+    return read(lane, seq + 1, Long.MAX_VALUE, pos, _ -> {}) == seq;
+  }
 }

@@ -177,7 +177,7 @@ final class TablePlan {
     Digest digest = Digest.EMPTY;
     for (LaneProgress lane : lanes) {
       if (lane.frozen() != null) {
-        records.add(new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq()));
+        records.add(new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
         digest = digest.plus(lane.frozen().digest());
       }
     }

@@ -3,6 +3,7 @@ package dev.tidemark.reader;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Lz4;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Segment;
 import dev.tidemark.staging.Runs;
@@ -14,7 +15,7 @@ import java.util.function.ObjLongConsumer;
  * The blocks of a run, which is one piece of a scan in hash order. A run's address is its index's.
  *
  * <pre>
- * rows  = as in a segment
+ * rows  = varint plain length | rows as in a segment, as an LZ4 block
  * index = (varint stretch | varint partition | varint offset | hash: 8 bytes)*
  * </pre>
  */
@@ -34,8 +35,17 @@ final class RunFormat {
     return Envelope.seal(VERSION, block.slice());
   }
 
+  static byte[] sealRows(ByteWriter rows) {
+    ByteWriter block = new ByteWriter(0);
+    block.writeVarLong(rows.length());
+    Lz4.compress(rows.slice(), block);
+    return seal(block);
+  }
+
   static void readRows(byte[] block, ObjLongConsumer<Slice> imageAndCount) {
-    Segment.forEach(Envelope.open("a run's rows", VERSION, Slice.of(block)), imageAndCount);
+    ByteReader in = new ByteReader(Envelope.open("a run's rows", VERSION, Slice.of(block)));
+    long plainBytes = in.readVarLong();
+    Segment.forEach(Slice.of(Lz4.decompress(in.rest(), plainBytes)), imageAndCount);
   }
 
   /** The blocks that hold a stretch's rows. */

@@ -43,7 +43,7 @@ final class RunWriter {
 
   private void endBlock(int stretch) {
     if (block.length() > 0) {
-      batch.add(RunFormat.seal(block));
+      batch.add(RunFormat.sealRows(block));
       batchStretches.add(stretch);
       batchBytes += block.length();
       block.setLength(0);

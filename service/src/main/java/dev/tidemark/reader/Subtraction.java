@@ -29,7 +29,6 @@ final class Subtraction {
     this.bench = bench;
     this.tally = tally;
     left = new ArrayDeque<>(records);
-    left.removeIf(lane -> lane.firstSeq() > lane.lastSeq());
   }
 
   /** Returns {@code IDLE} once there is no more to find. */
@@ -50,7 +49,10 @@ final class Subtraction {
     if (reached < next.lastSeq()) {
       missing = retryMillis.isPresent() && reached < next.firstSeq();
       retryMillis = OptionalLong.of(nowMillis + PATIENCE_MILLIS);
-      left.addFirst(new Repair.Records(next.lane(), reached + 1, next.lastSeq()));
+      left.addFirst(new Repair.Records(next.lane(), reached + 1, next.lastSeq(), next.last()));
+    } else if (next.last() && bench.capture().settings().format().hasTruncate()) {
+      // Consumers have applied whatever else was put there, and only a truncate undoes that.
+      missing = !bench.ports().emitted().endsAt(lane, next.lastSeq(), bench.generation());
     }
     return Slot.Step.BUSY;
   }

@@ -1,0 +1,22 @@
+package dev.tidemark.output;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.table.Placement;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The committed records of output topics, as they are stored. Safe to share between threads. */
+public interface TopicReader {
+  /**
+   * One Kafka record. A header that is missing or no number gives null or -1.
+   *
+   * @param lastSeq of the last row in the record
+   */
+  record Stored(long offset, @Nullable Slice table, long lastSeq, long pos, @Nullable Slice value) {}
+
+  /**
+   * Visits records from this offset, or the oldest that is kept, until the visitor returns false or
+   * those written before the call are done. A topic that is gone has none.
+   */
+  void read(Placement table, int lane, long fromOffset, Predicate<Stored> visitor);
+}

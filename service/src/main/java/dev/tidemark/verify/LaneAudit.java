@@ -1,0 +1,59 @@
+package dev.tidemark.verify;
+
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.LaneReplay;
+import dev.tidemark.output.Op;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.source.Token;
+import dev.tidemark.table.Capture;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds up one lane's records as a consumer would. */
+final class LaneAudit {
+  private final LaneProgress start;
+  private final Balance.Part sum;
+  private final LaneReplay replay;
+  private @Nullable Token token;
+
+  LaneAudit(Capture capture, LaneProgress start, Balance balance) {
+    this.start = start;
+    sum = balance.new Part();
+    replay = new LaneReplay(capture, start.firstSeq(), this::add);
+  }
+
+  LaneProgress start() {
+    return start;
+  }
+
+  LaneReplay replay() {
+    return replay;
+  }
+
+  /** From now on, only the transactions that this token saw count. */
+  void limitTo(Token snapshot) {
+    token = snapshot;
+  }
+
+  /** {@code lastSeq} is one that the lane is known to have committed. Returns the flaws. */
+  List<String> finish(long lastSeq) {
+    sum.close();
+    replay.expect(lastSeq);
+    String lane = start.placement().lanes() > 1 ? "lane " + start.lane() + ": " : "";
+    return replay.flaws().stream().map(flaw -> lane + flaw).toList();
+  }
+
+  private void add(Emission emission) {
+    if (emission.op() == Op.TRUNCATE) {
+      replay.flaw("seq " + emission.seq() + " is a truncate that progress does not know of");
+    }
+    if (token == null || emission.txid() == 0 || token.sees(emission.txid())) {
+      if (emission.before() != null) {
+        sum.add(emission.before(), -emission.count());
+      }
+      if (emission.after() != null) {
+        sum.add(emission.after(), emission.count());
+      }
+    }
+  }
+}

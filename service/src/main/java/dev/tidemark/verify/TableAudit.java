@@ -1,0 +1,117 @@
+package dev.tidemark.verify;
+
+import dev.tidemark.chunk.Range;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Token;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One table's part in a round. */
+final class TableAudit implements AutoCloseable {
+  private final Capture capture;
+  private final Balance balance;
+  private final List<LaneAudit> lanes;
+  private final List<String> flaws = new ArrayList<>();
+  private long sourceRows;
+  private @Nullable Token token;
+  private @Nullable String obstacle;
+
+  TableAudit(Capture capture, List<LaneProgress> start, Balance balance) {
+    this.capture = capture;
+    this.balance = balance;
+    lanes = start.stream().map(lane -> new LaneAudit(capture, lane, balance)).toList();
+  }
+
+  Placement placement() {
+    return capture.placement();
+  }
+
+  List<LaneAudit> lanes() {
+    return lanes;
+  }
+
+  Balance balance() {
+    return balance;
+  }
+
+  long sourceRows() {
+    return sourceRows;
+  }
+
+  List<String> flaws() {
+    return flaws;
+  }
+
+  /** The snapshot lasts no longer than the scan. {@code pace} is told of the bytes read. */
+  void readSource(Session session, LongConsumer pace) {
+    try (Balance.Part sum = balance.new Part();
+        Snapshot snapshot = session.snapshot(capture.shape())) {
+      snapshot.read(
+          List.of(),
+          Range.ALL,
+          image -> {
+            sourceRows++;
+            sum.add(image, -1);
+            pace.accept(image.length());
+          });
+      token = snapshot.token();
+    }
+  }
+
+  /** Call once the settled records are in. */
+  void limitToSnapshot() {
+    Optional.ofNullable(token).ifPresent(seen -> lanes.forEach(lane -> lane.limitTo(seen)));
+  }
+
+  /** {@code reached} was committed before the topics' last reading began. */
+  void finish(List<LaneProgress> reached) {
+    if (!continuesIn(reached)) {
+      return;
+    }
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      flaws.addAll(lanes.get(lane).finish(reached.get(lane).seq()));
+    }
+  }
+
+  /** Whether the table is still in the copy and shape that the round began with. */
+  boolean continuesIn(List<LaneProgress> now) {
+    boolean same = now.size() == lanes.size();
+    for (int lane = 0; same && lane < lanes.size(); lane++) {
+      LaneProgress start = lanes.get(lane).start();
+      same = now.get(lane).generation() == start.generation() && now.get(lane).layout() == start.layout();
+    }
+    if (!same) {
+      obstruct("it was emptied, altered or copied again while it was being verified");
+    }
+    return same;
+  }
+
+  void obstruct(String reason) {
+    obstacle = reason;
+  }
+
+  /** Why this round says nothing of the table. */
+  Optional<String> obstacle() {
+    return Optional.ofNullable(obstacle);
+  }
+
+  boolean sawAllBelow(long txid) {
+    return token != null && token.seesAllBelow(txid);
+  }
+
+  boolean isExact() {
+    return flaws.isEmpty() && balance.unequalBuckets().isEmpty();
+  }
+
+  @Override
+  public void close() {
+    balance.close();
+  }
+}

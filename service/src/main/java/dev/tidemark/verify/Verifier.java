@@ -1,0 +1,207 @@
+package dev.tidemark.verify;
+
+import static java.util.Objects.requireNonNull;
+import dev.tidemark.control.Control;
+import dev.tidemark.output.TopicReader;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+import java.util.concurrent.locks.LockSupport;
+
+/** Verifies tables in rounds, until each has a finding. */
+public final class Verifier {
+  private static final int MAX_ROUNDS = 4;
+
+  /** With many buckets, naming a few wrong rows of a huge table takes little disk. */
+  private static final int ROWS_PER_BUCKET = 10_000;
+
+  private static final int MAX_BUCKETS = 1024;
+
+  /** Open transactions seldom matter, so only a round that follows a difference waits them out. */
+  private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
+
+  private static final int MAX_TALLIES = 64;
+  private static final Duration NAP = Duration.ofMillis(100);
+
+  /**
+   * All that verifying needs from outside.
+   *
+   * @param pace is told of the bytes read from the source, and may block
+   */
+  public record Access(
+      Control control, ProgressView progress, TopicReader topics, LongConsumer pace, Path spillDirectory) {}
+
+  /** A table that has no finding yet. */
+  private static final class Open {
+    final Placement placement;
+    final Set<Integer> suspects = new HashSet<>();
+    int buckets;
+    int rounds;
+
+    Open(Placement placement) {
+      this.placement = placement;
+    }
+  }
+
+  private final Access access;
+  private final Duration timeout;
+  private final long budgetBytes;
+  private final Map<TableName, Open> open = new LinkedHashMap<>();
+  private final Map<TableName, Finding> findings = new TreeMap<>();
+
+  /** {@code timeout} bounds each wait: for tables to go live, and for the output to catch up. */
+  public Verifier(Access access, Duration timeout, long budgetBytes) {
+    this.access = access;
+    this.timeout = timeout;
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** In order of name. */
+  public List<Finding> verify(List<Placement> tables) {
+    tables.forEach(table -> open.put(table.table(), new Open(table)));
+    while (!open.isEmpty()) {
+      awaitLive();
+      // Tables that keep rows share the budget, so they go in batches.
+      List<Open> batch = new ArrayList<>(open.values());
+      batch.removeIf(table -> !table.suspects.isEmpty());
+      if (batch.isEmpty()) {
+        open.values().stream().limit(MAX_TALLIES).forEach(batch::add);
+      }
+      if (!batch.isEmpty()) {
+        runRound(batch);
+      }
+    }
+    return List.copyOf(findings.values());
+  }
+
+  private void awaitLive() {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (Open table : List.copyOf(open.values())) {
+      List<LaneProgress> lanes = access.progress().lanes(table.placement);
+      while (!isLive(table, lanes) && !hasStopped(lanes) && System.nanoTime() < deadlineNanos) {
+        LockSupport.parkNanos(NAP.toNanos());
+        lanes = access.progress().lanes(table.placement);
+      }
+      if (!isLive(table, lanes)) {
+        conclude(new Finding.Unverified(table.placement.table(), whyNotLive(lanes)));
+      }
+    }
+  }
+
+  private void runRound(List<Open> batch) {
+    Map<TableName, Description> descriptions = describe(batch);
+    List<TableAudit> audits = new ArrayList<>();
+    try {
+      for (Open table : batch) {
+        table.rounds++;
+        audit(table, descriptions.get(table.placement.table()), budgetBytes / batch.size())
+            .ifPresentOrElse(audits::add, () -> retry(table, "the source does not have it as it was captured"));
+      }
+      if (audits.isEmpty()) {
+        // The next round must see what the nodes have made of the change.
+        access.control().apply(List.of(), timeout);
+        return;
+      }
+      boolean confirming = !batch.getFirst().suspects.isEmpty();
+      long barrier = new Round(access, timeout).run(audits, confirming ? timeout : FIRST_PATIENCE);
+      audits.forEach(audit -> judge(audit, barrier, confirming));
+    } finally {
+      audits.forEach(TableAudit::close);
+    }
+  }
+
+  private Map<TableName, Description> describe(List<Open> batch) {
+    Map<TableName, Description> descriptions = new HashMap<>();
+    try (Session session = access.control().connect()) {
+      for (Description found : session.capture(batch.stream().map(table -> table.placement.table()).toList())) {
+        if (found instanceof Description.Usable(Shape shape)) {
+          descriptions.put(shape.name(), found);
+        }
+      }
+    }
+    return descriptions;
+  }
+
+  private Optional<TableAudit> audit(Open table, @Nullable Description description, long shareBytes) {
+    List<LaneProgress> lanes = access.progress().lanes(table.placement);
+    if (!(description instanceof Description.Usable(Shape shape))
+        || !isLive(table, lanes)
+        || lanes.stream().anyMatch(lane -> lane.relation() != shape.relation() || lane.layout() != shape.layout())) {
+      return Optional.empty();
+    }
+    if (table.buckets == 0) {
+      long rows = lanes.stream().mapToLong(lane -> lane.digest().rows()).sum();
+      table.buckets = Math.clamp(rows / ROWS_PER_BUCKET, 1, MAX_BUCKETS);
+    }
+    Capture capture = new Capture(shape, table.placement, requireNonNull(lanes.getFirst().settings()), List.of());
+    Balance balance = new Balance(shape, table.buckets, Set.copyOf(table.suspects), shareBytes, access.spillDirectory());
+    return Optional.of(new TableAudit(capture, lanes, balance));
+  }
+
+  private void judge(TableAudit audit, long barrier, boolean waitedInFull) {
+    TableName name = audit.placement().table();
+    Open table = requireNonNull(open.get(name));
+    Set<Integer> unequal = audit.balance().unequalBuckets();
+    if (audit.obstacle().isPresent()) {
+      retry(table, audit.obstacle().get());
+    } else if (audit.isExact()) {
+      conclude(new Finding.Exact(name, audit.sourceRows()));
+    } else if (unequal.isEmpty()
+        || (audit.sawAllBelow(barrier) && (table.suspects.containsAll(unequal) || table.rounds >= MAX_ROUNDS))) {
+      conclude(audit.balance().differences(audit.flaws()));
+    } else if (waitedInFull && !audit.sawAllBelow(barrier)) {
+      conclude(new Finding.Unverified(name, "it seems to differ, but a transaction that is still open in the source may be why"));
+    } else {
+      table.suspects.addAll(unequal);
+    }
+  }
+
+  private void retry(Open table, String reason) {
+    if (table.rounds >= MAX_ROUNDS) {
+      conclude(new Finding.Unverified(table.placement.table(), reason));
+    }
+  }
+
+  private void conclude(Finding finding) {
+    open.remove(finding.table());
+    findings.put(finding.table(), finding);
+  }
+
+  private static boolean isLive(Open table, List<LaneProgress> lanes) {
+    return lanes.size() == table.placement.lanes()
+        && lanes.stream().allMatch(lane -> lane.state() == TableState.LIVE);
+  }
+
+  private static boolean hasStopped(List<LaneProgress> lanes) {
+    return lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED);
+  }
+
+  private static String whyNotLive(List<LaneProgress> lanes) {
+    return lanes.stream()
+        .filter(lane -> lane.state() != TableState.LIVE)
+        .findFirst()
+        .map(lane -> lane.error() != null ? "it has failed: " + lane.error() : "it is " + lane.state().name().toLowerCase(Locale.ROOT) + ", not live")
+        .orElse("it has not been started");
+  }
+}
