@@ -1,15 +1,14 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.control.Control;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.reader.RateCap;
+import dev.tidemark.status.Units;
 import dev.tidemark.verify.Finding;
 import dev.tidemark.verify.Verifier;
-import java.util.List;
-
-import dev.tidemark.status.Units;
-import dev.tidemark.control.Control;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +16,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 
-@Command(name = "verify", description = "Proves that the output equals the source, and names the rows that differ.")
+@Command(
+    name = "verify",
+    description = "Proves that the output equals the source, and names the rows that differ.")
 final class VerifyCommand implements Callable<Integer> {
   private static final long MAX_BUDGET_BYTES = 256 << 20;
 
@@ -35,9 +36,16 @@ final class VerifyCommand implements Callable<Integer> {
       Pipeline pipeline = control.pipeline();
       RateCap pace = new RateCap(config.source()::maxReadBytesPerSecond);
       Verifier.Access access =
-          new Verifier.Access(control, pipeline.progress(), pipeline.topicReader(), pace, config.node().spillDirectory());
+          new Verifier.Access(
+              control,
+              pipeline.progress(),
+              pipeline.topicReader(),
+              pace,
+              config.node().spillDirectory());
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
-      findings = new Verifier(access, request.timeout(), budgetBytes).verify(control.tables(request.tables()));
+      findings =
+          new Verifier(access, request.timeout(), budgetBytes)
+              .verify(control.tables(request.tables()));
     }
     PrintWriter out = spec.commandLine().getOut();
     long exact = 0;
@@ -49,16 +57,24 @@ final class VerifyCommand implements Callable<Integer> {
           rows += table.rows();
         }
         case Finding.Differs table -> print(table, out);
-        case Finding.Unverified table -> out.println(Units.printable(table.table() + " is not verified: " + table.reason()));
+        case Finding.Unverified table ->
+            out.println(Units.printable(table.table() + " is not verified: " + table.reason()));
       }
     }
     String share = exact == findings.size() ? "" : Units.count(exact) + " of ";
-    out.println("Exact: " + share + Units.count(findings.size(), "table") + ", " + Units.count(rows, "row") + ".");
+    out.println(
+        "Exact: "
+            + share
+            + Units.count(findings.size(), "table")
+            + ", "
+            + Units.count(rows, "row")
+            + ".");
     return exact == findings.size() ? 0 : 1;
   }
 
   private static void print(Finding.Differs table, PrintWriter out) {
-    String counts = Units.count(table.missing(), "row") + " missing, " + Units.count(table.extra()) + " extra";
+    String counts =
+        Units.count(table.missing(), "row") + " missing, " + Units.count(table.extra()) + " extra";
     out.println(Units.printable(table.table() + " differs: " + counts));
     table.flaws().forEach(flaw -> out.println("  " + Units.printable(flaw)));
     for (Finding.Row row : table.examples()) {

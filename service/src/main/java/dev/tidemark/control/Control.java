@@ -3,7 +3,6 @@ package dev.tidemark.control;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.node.Sources;
 import dev.tidemark.progress.LaneProgress;

@@ -8,11 +8,10 @@ import dev.tidemark.output.TopicReader;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads a lane's output back from its topic. */
 final class KafkaEmitted implements Emitted {
@@ -37,7 +36,9 @@ final class KafkaEmitted implements Emitted {
 
   @Override
   public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<Emission> sink) {
-    return lastSeq < firstSeq ? firstSeq - 1 : read(new Pass(lane, firstSeq, lastSeq, lastPos, sink)).reached;
+    return lastSeq < firstSeq
+        ? firstSeq - 1
+        : read(new Pass(lane, firstSeq, lastSeq, lastPos, sink)).reached;
   }
 
   @Override
@@ -50,8 +51,10 @@ final class KafkaEmitted implements Emitted {
     Placement placement = pass.lane.capture().placement();
     LaneId id = new LaneId(placement.table(), pass.lane.index());
     Bookmark bookmark = bookmarks.remove(id);
-    Bookmark start = bookmark != null && bookmark.seq() <= pass.firstSeq ? bookmark : new Bookmark(1, 0);
-    long offset = pass.firstSeq - start.seq() > NEAR_RECORDS ? search(pass, start.offset()) : start.offset();
+    Bookmark start =
+        bookmark != null && bookmark.seq() <= pass.firstSeq ? bookmark : new Bookmark(1, 0);
+    long offset =
+        pass.firstSeq - start.seq() > NEAR_RECORDS ? search(pass, start.offset()) : start.offset();
     topics.read(placement, pass.lane.index(), offset, pass::visit);
     if (!pass.replay.flaws().isEmpty()) {
       LOG.warn("the output of {} is damaged: {}", id.table(), pass.replay.flaws().getFirst());
@@ -111,7 +114,8 @@ final class KafkaEmitted implements Emitted {
 
     boolean visit(TopicReader.Stored record) {
       // Only a truncate can void a stray record. A format that has none must live with it.
-      boolean strict = !lane.capture().placement().shared() && lane.capture().settings().format().hasTruncate();
+      boolean strict =
+          !lane.capture().placement().shared() && lane.capture().settings().format().hasTruncate();
       if (strict || replay.table().equals(record.table())) {
         offset = record.offset();
         replay.accept(record);
@@ -120,7 +124,8 @@ final class KafkaEmitted implements Emitted {
     }
 
     private boolean damaged() {
-      return replay.broken() || (lane.capture().settings().format().hasTruncate() && !replay.flaws().isEmpty());
+      return replay.broken()
+          || (lane.capture().settings().format().hasTruncate() && !replay.flaws().isEmpty());
     }
 
     private void accept(Emission emission) {

@@ -1,6 +1,7 @@
 package dev.tidemark.kafka;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.staging.Runs;
@@ -10,14 +11,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
-/** Keeps scans' runs in the topic {@code _runs}, one block per batch so that each is fetched alone. */
+/**
+ * Keeps scans' runs in the topic {@code _runs}, one block per batch so that each is fetched alone.
+ */
 final class KafkaRuns implements Runs {
   private static final int PARTITIONS_PER_SHARD = 4;
 
@@ -49,14 +51,16 @@ final class KafkaRuns implements Runs {
       int end = Math.min(blocks.size(), first + PARTITIONS_PER_SHARD);
       Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
       for (int index = first; index < end; index++) {
-        batches.put(partition(shard, spread + index), EncodedBatch.of(Slice.of(blocks.get(index))).seal());
+        batches.put(
+            partition(shard, spread + index), EncodedBatch.of(Slice.of(blocks.get(index))).seal());
       }
       Map<TopicPartition, Long> offsets =
           clients.links().use(link -> new Appends(link, null, this::create).append(batches));
       for (int index = first; index < end; index++) {
         TopicPartition partition = partition(shard, spread + index);
         long hash = StagingCodec.hash(Slice.of(blocks.get(index)));
-        addresses.add(new Address(partition.partition(), requireNonNull(offsets.get(partition)), hash));
+        addresses.add(
+            new Address(partition.partition(), requireNonNull(offsets.get(partition)), hash));
       }
     }
     return addresses;
@@ -86,11 +90,12 @@ final class KafkaRuns implements Runs {
     for (int index = 0; index < PARTITIONS_PER_SHARD; index++) {
       ends.put(partition(shard, index), RecordsToDelete.beforeOffset(-1));
     }
-    Runnable delete = () -> {
-      if (topics.exists(topic)) {
-        Futures.await("clear " + topic, clients.admin().deleteRecords(ends).all());
-      }
-    };
+    Runnable delete =
+        () -> {
+          if (topics.exists(topic)) {
+            Futures.await("clear " + topic, clients.admin().deleteRecords(ends).all());
+          }
+        };
     return CompletableFuture.runAsync(delete, Thread::startVirtualThread).exceptionally(_ -> null);
   }
 

@@ -6,11 +6,10 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.table.Placement;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** Reads output topics, and picks out the headers that place each record. */
 final class KafkaTopicReader implements TopicReader {

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Decodes one lane's stored records from some seq on, and notes all that breaks the topic's rules. */
+/**
+ * Decodes one lane's stored records from some seq on, and notes all that breaks the topic's rules.
+ */
 public final class LaneReplay {
   private static final int MAX_FLAWS = 5;
 
@@ -63,7 +65,11 @@ public final class LaneReplay {
   /** Notes a hole if the records have not reached this seq. */
   public void expect(long lastSeq) {
     if (seq < lastSeq) {
-      flaw("seq " + (seq + 1) + (lastSeq > seq + 1 ? " to " + lastSeq + " are" : " is") + " missing");
+      flaw(
+          "seq "
+              + (seq + 1)
+              + (lastSeq > seq + 1 ? " to " + lastSeq + " are" : " is")
+              + " missing");
       broken = true;
     }
   }
@@ -80,7 +86,7 @@ public final class LaneReplay {
 
   private void emit(Emission emission) {
     // A record of many rows may begin before the first that is wanted.
-    if (emission.seq() < firstSeq && seq < firstSeq){
+    if (emission.seq() < firstSeq && seq < firstSeq) {
       return;
     }
     if (emission.op() != Op.TRUNCATE) {

@@ -12,7 +12,8 @@ public interface TopicReader {
    *
    * @param lastSeq of the last row in the record
    */
-  record Stored(long offset, @Nullable Slice table, long lastSeq, long pos, @Nullable Slice value) {}
+  record Stored(
+      long offset, @Nullable Slice table, long lastSeq, long pos, @Nullable Slice value) {}
 
   /**
    * Visits records from this offset, or the oldest that is kept, until the visitor returns false or

@@ -177,7 +177,8 @@ final class TablePlan {
     Digest digest = Digest.EMPTY;
     for (LaneProgress lane : lanes) {
       if (lane.frozen() != null) {
-        records.add(new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
+        records.add(
+            new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
         digest = digest.plus(lane.frozen().digest());
       }
     }

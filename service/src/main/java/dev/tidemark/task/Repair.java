@@ -10,13 +10,18 @@ import java.util.List;
  * @param retracting whether to take the source table as empty
  */
 public record Repair(List<Records> lanes, Digest digest, boolean retracting) {
-  /** A lane's records, with both ends included. No others may follow those that are {@code last}. */
+  /**
+   * A lane's records, with both ends included. No others may follow those that are {@code last}.
+   */
   public record Records(int lane, long firstSeq, long lastSeq, boolean last) {
     /** One of {@code parts} runs of seq that together make up these records. */
     public Records part(int part, int parts) {
       long count = lastSeq - firstSeq + 1;
       return new Records(
-          lane, firstSeq + count * part / parts, firstSeq + count * (part + 1) / parts - 1, last && part == parts - 1);
+          lane,
+          firstSeq + count * part / parts,
+          firstSeq + count * (part + 1) / parts - 1,
+          last && part == parts - 1);
     }
   }
 }

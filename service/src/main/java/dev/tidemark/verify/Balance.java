@@ -18,8 +18,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table's output minus its source rows. It is zero in every bucket exactly if the two are equal,
- * as far as a 128-bit hash can tell. Safe to share between threads.
+ * One table's output minus its source rows. It is zero in every bucket exactly if the two are
+ * equal, as far as a 128-bit hash can tell. Safe to share between threads.
  */
 final class Balance implements AutoCloseable {
   private static final int MAX_EXAMPLES = 10;
@@ -31,7 +31,8 @@ final class Balance implements AutoCloseable {
   private final Tally rows;
 
   /** Keeps the rows of the {@code suspects} too, which are buckets that differed before. */
-  Balance(Shape shape, int bucketCount, Set<Integer> suspects, long budgetBytes, Path spillDirectory) {
+  Balance(
+      Shape shape, int bucketCount, Set<Integer> suspects, long budgetBytes, Path spillDirectory) {
     this.shape = shape;
     this.suspects = suspects;
     buckets = new Digest[bucketCount];
@@ -60,7 +61,8 @@ final class Balance implements AutoCloseable {
     public void close() {
       synchronized (Balance.this) {
         for (int at = 0; at < buckets.length; at++) {
-          buckets[at] = buckets[at].plus(new Digest(sums[3 * at], sums[3 * at + 1], sums[3 * at + 2]));
+          buckets[at] =
+              buckets[at].plus(new Digest(sums[3 * at], sums[3 * at + 1], sums[3 * at + 2]));
         }
       }
     }

@@ -48,7 +48,8 @@ final class PartitionAudit {
             return false;
           }
           nextOffset = record.offset() + 1;
-          LaneReplay replay = owner != null || record.table() == null ? owner : lanes.get(record.table());
+          LaneReplay replay =
+              owner != null || record.table() == null ? owner : lanes.get(record.table());
           if (replay != null) {
             replay.accept(record);
           }

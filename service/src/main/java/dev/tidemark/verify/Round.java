@@ -13,14 +13,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Compares some live tables once: one scan of each, and one reading of each partition. */
 final class Round {
@@ -38,7 +37,8 @@ final class Round {
   /** Returns the barrier, after waiting at most {@code patience} for tokens to pass it. */
   long run(List<TableAudit> tables, Duration patience) {
     Collection<PartitionAudit> partitions = partitions(tables);
-    ExecutorService threads = Executors.newFixedThreadPool(THREADS, Thread.ofPlatform().daemon().factory());
+    ExecutorService threads =
+        Executors.newFixedThreadPool(THREADS, Thread.ofPlatform().daemon().factory());
     try {
       long barrier;
       CompletableFuture<Void> settled;
@@ -99,7 +99,9 @@ final class Round {
   }
 
   private static CompletableFuture<Void> each(
-      Collection<PartitionAudit> partitions, Consumer<PartitionAudit> action, ExecutorService threads) {
+      Collection<PartitionAudit> partitions,
+      Consumer<PartitionAudit> action,
+      ExecutorService threads) {
     return CompletableFuture.allOf(
         partitions.stream()
             .map(partition -> CompletableFuture.runAsync(() -> action.accept(partition), threads))

@@ -85,7 +85,9 @@ final class TableAudit implements AutoCloseable {
     boolean same = now.size() == lanes.size();
     for (int lane = 0; same && lane < lanes.size(); lane++) {
       LaneProgress start = lanes.get(lane).start();
-      same = now.get(lane).generation() == start.generation() && now.get(lane).layout() == start.layout();
+      same =
+          now.get(lane).generation() == start.generation()
+              && now.get(lane).layout() == start.layout();
     }
     if (!same) {
       obstruct("it was emptied, altered or copied again while it was being verified");

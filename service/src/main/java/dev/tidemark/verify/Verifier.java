@@ -1,6 +1,7 @@
 package dev.tidemark.verify;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.control.Control;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.progress.LaneProgress;
@@ -24,10 +25,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-
-import java.util.concurrent.locks.LockSupport;
 
 /** Verifies tables in rounds, until each has a finding. */
 public final class Verifier {
@@ -50,7 +50,11 @@ public final class Verifier {
    * @param pace is told of the bytes read from the source, and may block
    */
   public record Access(
-      Control control, ProgressView progress, TopicReader topics, LongConsumer pace, Path spillDirectory) {}
+      Control control,
+      ProgressView progress,
+      TopicReader topics,
+      LongConsumer pace,
+      Path spillDirectory) {}
 
   /** A table that has no finding yet. */
   private static final class Open {
@@ -116,7 +120,8 @@ public final class Verifier {
       for (Open table : batch) {
         table.rounds++;
         audit(table, descriptions.get(table.placement.table()), budgetBytes / batch.size())
-            .ifPresentOrElse(audits::add, () -> retry(table, "the source does not have it as it was captured"));
+            .ifPresentOrElse(
+                audits::add, () -> retry(table, "the source does not have it as it was captured"));
       }
       if (audits.isEmpty()) {
         // The next round must see what the nodes have made of the change.
@@ -134,7 +139,8 @@ public final class Verifier {
   private Map<TableName, Description> describe(List<Open> batch) {
     Map<TableName, Description> descriptions = new HashMap<>();
     try (Session session = access.control().connect()) {
-      for (Description found : session.capture(batch.stream().map(table -> table.placement.table()).toList())) {
+      for (Description found :
+          session.capture(batch.stream().map(table -> table.placement.table()).toList())) {
         if (found instanceof Description.Usable(Shape shape)) {
           descriptions.put(shape.name(), found);
         }
@@ -143,19 +149,25 @@ public final class Verifier {
     return descriptions;
   }
 
-  private Optional<TableAudit> audit(Open table, @Nullable Description description, long shareBytes) {
+  private Optional<TableAudit> audit(
+      Open table, @Nullable Description description, long shareBytes) {
     List<LaneProgress> lanes = access.progress().lanes(table.placement);
     if (!(description instanceof Description.Usable(Shape shape))
         || !isLive(table, lanes)
-        || lanes.stream().anyMatch(lane -> lane.relation() != shape.relation() || lane.layout() != shape.layout())) {
+        || lanes.stream()
+            .anyMatch(
+                lane -> lane.relation() != shape.relation() || lane.layout() != shape.layout())) {
       return Optional.empty();
     }
     if (table.buckets == 0) {
       long rows = lanes.stream().mapToLong(lane -> lane.digest().rows()).sum();
       table.buckets = Math.clamp(rows / ROWS_PER_BUCKET, 1, MAX_BUCKETS);
     }
-    Capture capture = new Capture(shape, table.placement, requireNonNull(lanes.getFirst().settings()), List.of());
-    Balance balance = new Balance(shape, table.buckets, Set.copyOf(table.suspects), shareBytes, access.spillDirectory());
+    Capture capture =
+        new Capture(shape, table.placement, requireNonNull(lanes.getFirst().settings()), List.of());
+    Balance balance =
+        new Balance(
+            shape, table.buckets, Set.copyOf(table.suspects), shareBytes, access.spillDirectory());
     return Optional.of(new TableAudit(capture, lanes, balance));
   }
 
@@ -168,10 +180,14 @@ public final class Verifier {
     } else if (audit.isExact()) {
       conclude(new Finding.Exact(name, audit.sourceRows()));
     } else if (unequal.isEmpty()
-        || (audit.sawAllBelow(barrier) && (table.suspects.containsAll(unequal) || table.rounds >= MAX_ROUNDS))) {
+        || (audit.sawAllBelow(barrier)
+            && (table.suspects.containsAll(unequal) || table.rounds >= MAX_ROUNDS))) {
       conclude(audit.balance().differences(audit.flaws()));
     } else if (waitedInFull && !audit.sawAllBelow(barrier)) {
-      conclude(new Finding.Unverified(name, "it seems to differ, but a transaction that is still open in the source may be why"));
+      conclude(
+          new Finding.Unverified(
+              name,
+              "it seems to differ, but a transaction that is still open in the source may be why"));
     } else {
       table.suspects.addAll(unequal);
     }
@@ -194,14 +210,18 @@ public final class Verifier {
   }
 
   private static boolean hasStopped(List<LaneProgress> lanes) {
-    return lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED);
+    return lanes.stream()
+        .anyMatch(lane -> lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED);
   }
 
   private static String whyNotLive(List<LaneProgress> lanes) {
     return lanes.stream()
         .filter(lane -> lane.state() != TableState.LIVE)
         .findFirst()
-        .map(lane -> lane.error() != null ? "it has failed: " + lane.error() : "it is " + lane.state().name().toLowerCase(Locale.ROOT) + ", not live")
+        .map(lane ->
+            lane.error() != null
+                ? "it has failed: " + lane.error()
+                : "it is " + lane.state().name().toLowerCase(Locale.ROOT) + ", not live")
         .orElse("it has not been started");
   }
 }

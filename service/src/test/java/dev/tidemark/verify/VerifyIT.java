@@ -2,8 +2,6 @@ package dev.tidemark.verify;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
@@ -12,12 +10,14 @@ import dev.tidemark.load.Tidewater;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestSource.Kind;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
 
 class VerifyIT {
   private static final Table FORGED = quiet("forged");
@@ -41,28 +41,39 @@ class VerifyIT {
       assertThat(rig.run("verify").succeeded().out()).startsWith("Exact: 14 tables, ");
 
       Map<String, Object> kafka = Map.of("bootstrap.servers", rig.bootstrap());
-      try (var producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer());
+      try (var producer =
+              new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer());
           Admin admin = Admin.create(kafka)) {
-        String row = "{\"seq\":101,\"pos\":1,\"op\":\"read\",\"count\":3,\"before\":null,\"after\":{\"id\":-77},\"last\":true,\"exact\":true}";
+        String row =
+            "{\"seq\":101,\"pos\":1,\"op\":\"read\",\"count\":3,\"before\":null,\"after\":{\"id\":-77},\"last\":true,\"exact\":true}";
         ProducerRecord<String, String> forged = new ProducerRecord<>("rig.public.forged", row);
         Map.of("table", "public.forged", "seq", "101", "pos", "1")
             .forEach((name, value) -> forged.headers().add(name, value.getBytes(UTF_8)));
         producer.send(forged).get();
         producer.send(new ProducerRecord<>("rig.public.garbled", "junk")).get();
-        admin.deleteRecords(Map.of(new TopicPartition("rig.public.cut", 0), RecordsToDelete.beforeOffset(2))).all().get();
+        admin
+            .deleteRecords(
+                Map.of(new TopicPartition("rig.public.cut", 0), RecordsToDelete.beforeOffset(2)))
+            .all()
+            .get();
       }
       CommandResult wrong = rig.run("verify");
       assertThat(wrong.code()).isEqualTo(1);
       assertThat(wrong.out())
           .contains("public.forged differs: 0 rows missing, 3 extra", "extra   3 x {\"id\":\"-77\"")
           .contains("public.garbled differs: 0 rows missing, 0 extra", "cannot be decoded")
-          .contains("public.cut differs: 2 rows missing, 0 extra", "seq 1 to 2 are missing", "missing 1 x {")
+          .contains(
+              "public.cut differs: 2 rows missing, 0 extra",
+              "seq 1 to 2 are missing",
+              "missing 1 x {")
           .contains("Exact: 11 of 14 tables");
 
       long seq = rig.watch().lanes(LARGE).getFirst().seq();
       rig.run("resnapshot", "--all").succeeded();
       assertThat(rig.run("verify").succeeded().out()).startsWith("Exact: 14 tables, ");
-      assertThat(rig.watch().lanes(LARGE).getFirst().seq()).as("a right table gets no rows").isEqualTo(seq);
+      assertThat(rig.watch().lanes(LARGE).getFirst().seq())
+          .as("a right table gets no rows")
+          .isEqualTo(seq);
     }
   }
 
@@ -71,6 +82,7 @@ class VerifyIT {
     Table laned = new Table("laned", RowShape.SCAN, Layout.REPEATING_HEAP, 30_000, 1);
     try (Rig rig =
         Rig.on(Kind.STORE)
+            .storeOptions("--visibility-delay-millis", "30")
             .tables(Tidewater.tables(30, 20_000))
             .tables(laned)
             .set("output.topics", "shared")
@@ -84,7 +96,8 @@ class VerifyIT {
       rig.assertExact();
       assertThat(rig.run("verify").succeeded().out()).startsWith("Exact: 31 tables, ");
       rig.run("resnapshot", "--all").succeeded();
-      assertThat(rig.run("verify", "public.laned").succeeded().out()).startsWith("Exact: 1 table, ");
+      assertThat(rig.run("verify", "public.laned").succeeded().out())
+          .startsWith("Exact: 1 table, ");
       rig.assertExact();
     }
   }
