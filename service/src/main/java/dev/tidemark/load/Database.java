@@ -1,5 +1,6 @@
 package dev.tidemark.load;
 
+
 /** A source as an application sees it. */
 public interface Database {
   /** The database at a URL such as {@code source.url} holds. */

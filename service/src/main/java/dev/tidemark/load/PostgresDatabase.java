@@ -1,11 +1,14 @@
 package dev.tidemark.load;
 
+import dev.tidemark.source.postgres.PostgresUrl;
+
+
 /** A PostgreSQL database. */
 final class PostgresDatabase implements Database {
-  private final String url;
+  private final PostgresUrl url;
 
   PostgresDatabase(String url) {
-    this.url = url;
+    this.url = new PostgresUrl(url);
   }
 
   @Override

@@ -4,7 +4,7 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
-import java.net.URI;
+import dev.tidemark.source.postgres.PostgresUrl;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -52,28 +52,19 @@ final class PostgresWriter implements Client {
     void run() throws SQLException;
   }
 
-  PostgresWriter(String url) {
-    URI uri = URI.create(url);
-    Properties properties = new Properties();
-    if (uri.getUserInfo() != null) {
-      String[] parts = uri.getUserInfo().split(":", 2);
-      properties.setProperty("user", parts[0]);
-      properties.setProperty("password", parts.length > 1 ? parts[1] : "");
-    }
+  PostgresWriter(PostgresUrl url) {
+    Properties properties = url.properties();
     properties.setProperty("preferQueryMode", "simple");
     properties.setProperty("ApplicationName", "tidewater-load");
     properties.setProperty("logServerErrorDetail", "false");
-    String address =
-        uri.getHost() + (uri.getPort() < 0 ? "" : ":" + uri.getPort()) + uri.getRawPath();
     try {
-      String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
-      connection = DriverManager.getConnection("jdbc:postgresql://" + address + query, properties);
+      connection = DriverManager.getConnection(url.jdbcUrl(), properties);
       statement = connection.createStatement();
       statement.setEscapeProcessing(false);
       statement.execute(SETTINGS);
     } catch (SQLException failure) {
       throw new LoadException(
-          "cannot connect to " + address + ": " + failure.getMessage(), failure);
+          "cannot connect to " + url.address() + ": " + failure.getMessage(), failure);
     }
   }
 
@@ -139,18 +130,13 @@ final class PostgresWriter implements Client {
 
   @Override
   public void rename(List<Table> from, List<Table> to) {
-    String script =
-        IntStream.range(0, from.size())
-            .mapToObj(index -> PostgresSql.rename(from.get(index), to.get(index)))
-            .collect(Collectors.joining());
+    String script = IntStream.range(0, from.size()).mapToObj(index -> PostgresSql.rename(from.get(index), to.get(index))).collect(Collectors.joining());
     attempt("rename tables", () -> statement.execute(script));
   }
 
   @Override
   public void drop(Table table) {
-    attempt(
-        "drop " + table.name(),
-        () -> statement.execute("DROP TABLE IF EXISTS " + PostgresSql.name(table)));
+    attempt("drop " + table.name(), () -> statement.execute("DROP TABLE IF EXISTS " + PostgresSql.name(table)));
   }
 
   @Override

@@ -1,0 +1,216 @@
+package dev.tidemark.bench;
+
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.JavaProcess;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+import dev.tidemark.checker.Verdict;
+import dev.tidemark.load.Load;
+import dev.tidemark.load.Percentiles;
+import dev.tidemark.load.Report;
+import dev.tidemark.load.Traffic;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+
+/** The timed part of a run, from starting the nodes to stopping the writers. */
+final class Measurement implements AutoCloseable {
+  private static final Duration WARM_UP = Duration.ofSeconds(5);
+
+  private final Scenario scenario;
+  private final Data data;
+  private final LocalCluster cluster;
+  private final Watch watch;
+  private final Runnable startNodes;
+  private final Supplier<Cpu> cpu;
+  private @Nullable Traffic traffic;
+  private @Nullable LagProbe probe;
+  private long startUpNanos;
+
+  /** Running counts at one moment. */
+  private record Moment(long nanos, Cpu cpu, long writes) {}
+
+  /** What was measured; see {@link Result}. */
+  record Figures(
+      double seconds,
+      double startUpSeconds,
+      Cpu cpu,
+      long rows,
+      long bytes,
+      long changes,
+      @Nullable Report load,
+      @Nullable Percentiles lag) {}
+
+  Measurement(Scenario scenario, Data data, LocalCluster cluster, Watch watch, Runnable startNodes, Supplier<Cpu> cpu) {
+    this.scenario = scenario;
+    this.data = data;
+    this.cluster = cluster;
+    this.watch = watch;
+    this.startNodes = startNodes;
+    this.cpu = cpu;
+  }
+
+  Figures run() {
+    return switch (scenario.measure()) {
+      case COPY -> copy();
+      case START -> start();
+      case DRAIN -> drain();
+      case LAG -> lag();
+    };
+  }
+
+  @Override
+  public void close() {
+    if (probe != null) {
+      probe.close();
+    }
+    if (traffic != null) {
+      traffic.close();
+    }
+  }
+
+  private Figures copy() {
+    startUp(this::startIdle);
+    if (scenario.probes()) {
+      warmUp();
+    }
+    startUp(
+        () -> {
+          data.reveal();
+          write();
+          watch.await("the copy to begin", () -> watch.startedLanes() > data.tidewater().tables().size());
+        });
+    Moment begin = begin();
+    awaitAllLive();
+    return end(begin, data.big(), 0);
+  }
+
+  private Figures start() {
+    write();
+    startUpUntil("the first copy to begin", () -> watch.startedLanes() > 0);
+    Moment begin = begin();
+    awaitAllLive();
+    return end(begin, data.tidewater(), 0);
+  }
+
+  private Figures drain() {
+    data.reveal();
+    startIdle();
+    awaitAllLive();
+    Set<Long> stopped = cluster.nodes().stream().map(JavaProcess::pid).collect(Collectors.toSet());
+    JavaProcess.stopAll(cluster.nodes());
+    Traffic backlog = data.write(Load.UNLIMITED);
+    try (backlog) {
+      Watch.poll("the backlog", () -> backlog.writes() >= scenario.number("changes"), () -> {});
+    }
+    long writtenMillis = System.currentTimeMillis();
+    startUpUntil("a relay", () -> watch.hasRelayBesides(stopped));
+    Moment begin = begin();
+    watch.await("the backlog to drain", () -> watch.passed(writtenMillis));
+    return end(begin, null, backlog.writes());
+  }
+
+  private Figures lag() {
+    data.reveal();
+    startUp(this::startIdle);
+    awaitAllLive();
+    warmUp();
+    Moment begin = begin();
+    pause(Duration.ofSeconds(scenario.number("seconds")));
+    return end(begin, null, 0);
+  }
+
+  /** Returns once every shard follows the source, and Tidewater's tables are live. */
+  private void startIdle() {
+    startNodes.run();
+    long startedMillis = System.currentTimeMillis();
+    watch.await(
+        "the nodes to settle",
+        () -> watch.passed(startedMillis) && watch.liveLanes() >= data.tidewater().tables().size());
+  }
+
+  /** The nodes may begin work before all of them have been heard, so they are started aside. */
+  private void startUpUntil(String what, BooleanSupplier condition) {
+    CompletableFuture<Void> starting = CompletableFuture.runAsync(startNodes, Thread.ofPlatform().daemon()::start);
+    startUp(
+        () ->
+            Watch.poll(
+                what,
+                condition,
+                () -> {
+                  if (starting.isDone()) {
+                    starting.join();
+                    watch.requireHealth();
+                  }
+                }));
+  }
+
+  private void startUp(Runnable step) {
+    long before = System.nanoTime();
+    step.run();
+    startUpNanos += System.nanoTime() - before;
+  }
+
+  private void awaitAllLive() {
+    long lanes = data.tidewater().tables().size() + (long) data.bigTables().size() * scenario.number("partitions");
+    watch.await("every table to be live", () -> watch.liveLanes() >= lanes);
+  }
+
+  private void warmUp() {
+    probe = new LagProbe(watch.pipeline());
+    write();
+    pause(WARM_UP);
+  }
+
+  private void write() {
+    if (traffic == null && scenario.number("rate") > 0) {
+      traffic = data.write(scenario.number("rate"));
+    }
+  }
+
+  private void pause(Duration duration) {
+    long deadline = System.nanoTime() + duration.toNanos();
+    while (System.nanoTime() - deadline < 0) {
+      watch.requireHealth();
+      LockSupport.parkNanos(Math.min(deadline - System.nanoTime(), 1_000_000_000));
+    }
+  }
+
+  private Moment begin() {
+    if (probe != null) {
+      probe.begin();
+    }
+    return now();
+  }
+
+  private Figures end(Moment begin, @Nullable Load copied, long drained) {
+    Moment end = now();
+    if (probe != null) {
+      probe.end();
+    }
+    if (traffic != null) {
+      traffic.close();
+    }
+    long stoppedMillis = System.currentTimeMillis();
+    watch.await("the output to catch up", () -> watch.passed(stoppedMillis));
+    watch.requireHealth();
+    return new Figures(
+        (end.nanos - begin.nanos) / 1e9,
+        startUpNanos / 1e9,
+        end.cpu.minus(begin.cpu),
+        copied == null ? 0 : copied.filledRows(),
+        copied == null ? 0 : copied.filledBytes(),
+        drained + end.writes - begin.writes,
+        traffic == null ? null : traffic.report(),
+        probe == null ? null : probe.finish());
+  }
+
+  private Moment now() {
+    long writes = traffic == null ? 0 : traffic.writes();
+    return new Moment(System.nanoTime(), cpu.get(), writes);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tidemark.bench;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.checker.Verdict;
+import dev.tidemark.load.Percentiles;
+import dev.tidemark.load.Report;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The figures of one run. Rates and CPU times cover {@code seconds}.
+ *
+ * @param secondsWithStartUp adds the time to start the nodes and for them to take up the work
+ * @param rows that the copied tables held at the start; zero if no copy was timed
+ * @param changes written, or drained, during the measurement
+ * @param nodeCpuSecondsPerMillion for each million of rows and changes together
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Result(
+    String scenario,
+    String source,
+    int cores,
+    long seed,
+    Map<String, String> settings,
+    Verdict verdict,
+    @Nullable Report load,
+    @Nullable Percentiles lag,
+    double secondsWithStartUp,
+    double seconds,
+    Cpu cpuSeconds,
+    double nodeCpuSecondsPerMillion,
+    long rows,
+    long changes,
+    long sourceBytesPerSecond,
+    long rowsPerSecond,
+    long changesPerSecond,
+    boolean exact) {
+  static Result of(Scenario scenario, String source, long seed, Measurement.Figures figures, Verdict verdict) {
+    double seconds = figures.seconds();
+    return new Result(
+        scenario.name(),
+        source,
+        Runtime.getRuntime().availableProcessors(),
+        seed,
+        scenario.settings(),
+        verdict,
+        figures.load(),
+        figures.lag(),
+        rounded(seconds + figures.startUpSeconds()),
+        rounded(seconds),
+        figures.cpu(),
+        rounded(figures.cpu().nodes() * 1e6 / Math.max(1, figures.rows() + figures.changes())),
+        figures.rows(),
+        figures.changes(),
+        Math.round(figures.bytes() / seconds),
+        Math.round(figures.rows() / seconds),
+        Math.round(figures.changes() / seconds),
+        verdict.exact());
+  }
+
+  public String json() {
+    return JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build().writeValueAsString(this);
+  }
+
+  static double rounded(double value) {
+    return Math.round(value * 100) / 100.0;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.tidemark.bench;
+
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.kafka.ClusterWatch;
+import dev.tidemark.config.Config;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.progress.TableState;
+import java.time.Duration;
+import java.util.Set;
+
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Waits for a pipeline's committed progress to reach a point, looking often and cheaply. */
+final class Watch implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final long POLL_NANOS = 10_000_000;
+  private static final int POLLS_PER_HEALTH_CHECK = 50;
+
+  private final Pipeline pipeline;
+  private final ClusterWatch nodes;
+  private final LocalCluster cluster;
+  private final ProgressView progress;
+  private final int shards;
+
+  Watch(Config config, LocalCluster cluster) {
+    this.cluster = cluster;
+    pipeline = Pipeline.open(config);
+    pipeline.create();
+    nodes = ClusterWatch.open(pipeline);
+    progress = pipeline.progress();
+    shards = pipeline.shards();
+  }
+
+  Pipeline pipeline() {
+    return pipeline;
+  }
+
+  /** The lanes that are being copied or are live. */
+  long startedLanes() {
+    return lanes().filter(lane -> lane.state() == TableState.COPYING || lane.state() == TableState.LIVE).count();
+  }
+
+  long liveLanes() {
+    return lanes().filter(lane -> lane.state() == TableState.LIVE).count();
+  }
+
+  /** Whether every shard has emitted all that was committed up to this time of day. */
+  boolean passed(long epochMillis) {
+    return IntStream.range(0, shards)
+        .allMatch(shard -> progress.shard(shard).map(ShardProgress::commitMicros).orElse(0L) > epochMillis * 1000);
+  }
+
+  /** Whether a node other than these has been made the relay. */
+  boolean hasRelayBesides(Set<Long> pids) {
+    return nodes.view().nodes().stream().anyMatch(node -> node.roles().contains("relay") && !pids.contains(node.pid()));
+  }
+
+  /** Fails if a table fails or a node dies meanwhile, as the figures would then mean nothing. */
+  void await(String what, BooleanSupplier condition) {
+    poll(what, condition, this::requireHealth);
+  }
+
+  static void poll(String what, BooleanSupplier condition, Runnable healthCheck) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    for (int polls = 1; !condition.getAsBoolean(); polls++) {
+      if (polls % POLLS_PER_HEALTH_CHECK == 0) {
+        healthCheck.run();
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new IllegalStateException("waited " + PATIENCE.toMinutes() + " minutes for " + what);
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+  }
+
+  void requireHealth() {
+    lanes()
+        .filter(lane -> lane.state() == TableState.FAILED)
+        .findAny()
+        .ifPresent(
+            lane -> {
+              throw new IllegalStateException(lane.placement().table() + " failed: " + lane.error());
+            });
+    // Counted first, because nodes may be starting.
+    int started = cluster.size();
+    if (cluster.nodes().size() < started) {
+      throw new IllegalStateException("a node has died");
+    }
+  }
+
+  @Override
+  public void close() {
+    try (pipeline) {
+      nodes.close();
+    }
+  }
+
+  private Stream<LaneProgress> lanes() {
+    return IntStream.range(0, shards).boxed().flatMap(shard -> progress.shard(shard).stream()).flatMap(report -> report.lanes().stream());
+  }
+}
