@@ -1,8 +1,12 @@
 package dev.tidemark.bench;
 
+import dev.tidemark.checker.Checker;
+import dev.tidemark.checker.Verdict;
+import dev.tidemark.config.Config;
+import dev.tidemark.load.Database;
+import dev.tidemark.load.Table;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.node.Sources;
-import dev.tidemark.config.Config;
 import dev.tidemark.testbed.SourceServer;
 import dev.tidemark.testbed.Testbed;
 import java.nio.file.Path;
@@ -10,12 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-
-import dev.tidemark.checker.Checker;
-import dev.tidemark.checker.Verdict;
-import dev.tidemark.load.Database;
-import dev.tidemark.load.Table;
-import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -25,7 +23,11 @@ import tools.jackson.databind.json.JsonMapper;
  * @param jvmOptions added to each node's
  * @param log is told each step as it begins
  */
-public record Bench(Path parent, Function<Path, SourceServer> source, List<String> jvmOptions, Consumer<String> log) {
+public record Bench(
+    Path parent,
+    Function<Path, SourceServer> source,
+    List<String> jvmOptions,
+    Consumer<String> log) {
   private static final Duration CHECK_TIMEOUT = Duration.ofMinutes(10);
 
   public Result run(Scenario scenario, long seed) {
@@ -33,7 +35,8 @@ public record Bench(Path parent, Function<Path, SourceServer> source, List<Strin
       log.accept("setting up in " + testbed.directory());
       SourceServer server = testbed.start(source);
       Data data = new Data(Database.at(server.url()), scenario, seed);
-      Config config = testbed.configure(data.prefix() + "bench", toml(scenario, server.url(), data));
+      Config config =
+          testbed.configure(data.prefix() + "bench", toml(scenario, server.url(), data));
       if (server.process().isEmpty()) {
         testbed.undo(data::drop);
         testbed.undo(() -> Sources.open(config).destroy(true));
@@ -46,23 +49,38 @@ public record Bench(Path parent, Function<Path, SourceServer> source, List<Strin
       Measurement.Figures figures = measure(scenario, testbed, config, server, data);
       log.accept("checking the output");
       Verdict verdict;
-      try (Checker checker = Checker.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
+      try (Checker checker =
+          Checker.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
         verdict = checker.check(CHECK_TIMEOUT);
       }
       log.accept(verdict.summary());
       if (verdict.exact()) {
         testbed.succeed();
       }
-      return Result.of(scenario, server.url().substring(0, server.url().indexOf(':')), seed, figures, verdict);
+      return Result.of(
+          scenario, server.url().substring(0, server.url().indexOf(':')), seed, figures, verdict);
     }
   }
 
-  private Measurement.Figures measure(Scenario scenario, Testbed testbed, Config config, SourceServer server, Data data) {
+  private Measurement.Figures measure(
+      Scenario scenario, Testbed testbed, Config config, SourceServer server, Data data) {
     LocalCluster cluster = testbed.cluster();
-    Runnable startNodes = () -> cluster.up(testbed.configFile(), scenario.number("nodes"), scenario.number("heap_mb"), jvmOptions);
+    Runnable startNodes =
+        () ->
+            cluster.up(
+                testbed.configFile(),
+                scenario.number("nodes"),
+                scenario.number("heap_mb"),
+                jvmOptions);
     try (Watch watch = new Watch(config, cluster);
         Measurement measurement =
-            new Measurement(scenario, data, cluster, watch, startNodes, () -> Cpu.used(cluster, server.process()))) {
+            new Measurement(
+                scenario,
+                data,
+                cluster,
+                watch,
+                startNodes,
+                () -> Cpu.used(cluster, server.process()))) {
       return measurement.run();
     }
   }
@@ -86,7 +104,9 @@ public record Bench(Path parent, Function<Path, SourceServer> source, List<Strin
                     scenario.text("format"),
                     scenario.text("topics")));
     for (Table table : data.bigTables()) {
-      toml.append("[tables.\"%s\"]\npartitions = %s\n".formatted(table.tableName(), scenario.number("partitions")));
+      toml.append(
+          "[tables.\"%s\"]\npartitions = %s\n"
+              .formatted(table.tableName(), scenario.number("partitions")));
     }
     if (scenario.text("flush").equals("off")) {
       toml.append("[kafka.properties]\n\"topic.flush.messages\" = \"" + Long.MAX_VALUE + "\"\n");

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +37,11 @@ public record Cpu(double nodes, double source, double broker, double bench) {
   }
 
   private static double seconds(Stream<ProcessHandle> processes) {
-    return processes.mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis()).sum() / 1e3;
+    return processes
+            .mapToLong(
+                process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis())
+            .sum()
+        / 1e3;
   }
 
   /** PostgreSQL has a process for each connection. Only Linux tells what the ended ones used. */
@@ -47,7 +50,10 @@ public record Cpu(double nodes, double source, double broker, double bench) {
     try {
       String stat = Files.readString(Path.of("/proc/" + parent.pid() + "/stat"));
       String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-      return living + (Long.parseLong(fields[CHILD_TICKS_FIELD]) + Long.parseLong(fields[CHILD_TICKS_FIELD + 1])) / TICKS_PER_SECOND;
+      return living
+          + (Long.parseLong(fields[CHILD_TICKS_FIELD])
+                  + Long.parseLong(fields[CHILD_TICKS_FIELD + 1]))
+              / TICKS_PER_SECOND;
     } catch (IOException notLinux) {
       return living;
     }

@@ -1,14 +1,13 @@
 package dev.tidemark.bench;
 
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Random;
-
 import dev.tidemark.load.Client;
 import dev.tidemark.load.Database;
 import dev.tidemark.load.Load;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Traffic;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 
 /**
@@ -81,7 +80,9 @@ final class Data {
 
   void drop() {
     try (Client client = database.connect()) {
-      Stream.of(big, hidden.tables(), tidewater.tables()).flatMap(List::stream).forEach(client::drop);
+      Stream.of(big, hidden.tables(), tidewater.tables())
+          .flatMap(List::stream)
+          .forEach(client::drop);
     }
   }
 }

@@ -1,9 +1,13 @@
 package dev.tidemark.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.load.Percentiles;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,10 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-
-import dev.tidemark.load.Percentiles;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -28,7 +28,8 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * arrival. Every change committed while the probe is open counts, however late it comes.
  */
 final class LagProbe implements AutoCloseable {
-  private static final int CONSUMERS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+  private static final int CONSUMERS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
   private static final byte[] COMMIT_TIME = ",\"ts\":".getBytes(UTF_8);
 
   /** The field follows the rows, among others that take less room than this. */
@@ -46,7 +47,8 @@ final class LagProbe implements AutoCloseable {
     Set<TopicPartition> distinct = new LinkedHashSet<>();
     for (Catalog.Route route : pipeline.catalog().routes()) {
       for (int lane = 0; lane < route.placement().lanes(); lane++) {
-        distinct.add(new TopicPartition(route.placement().topic(), route.placement().partition(lane)));
+        distinct.add(
+            new TopicPartition(route.placement().topic(), route.placement().partition(lane)));
       }
     }
     List<TopicPartition> all = List.copyOf(distinct);
@@ -55,11 +57,14 @@ final class LagProbe implements AutoCloseable {
     properties.put("max.poll.records", 10_000);
     int count = Math.min(CONSUMERS, all.size());
     for (int index = 0; index < count; index++) {
-      List<TopicPartition> own = all.subList(all.size() * index / count, all.size() * (index + 1) / count);
-      var consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      List<TopicPartition> own =
+          all.subList(all.size() * index / count, all.size() * (index + 1) / count);
+      var consumer =
+          new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
       consumer.assign(own);
       consumer.endOffsets(own).forEach(consumer::seek);
-      consumers.add(CompletableFuture.runAsync(() -> consume(consumer), Thread.ofPlatform().daemon()::start));
+      consumers.add(
+          CompletableFuture.runAsync(() -> consume(consumer), Thread.ofPlatform().daemon()::start));
     }
   }
 
@@ -88,7 +93,8 @@ final class LagProbe implements AutoCloseable {
       while (!finishing && !closed) {
         poll(consumer);
       }
-      Map<TopicPartition, Long> ends = new HashMap<>(closed ? Map.of() : consumer.endOffsets(consumer.assignment()));
+      Map<TopicPartition, Long> ends =
+          new HashMap<>(closed ? Map.of() : consumer.endOffsets(consumer.assignment()));
       while (!ends.isEmpty() && !closed) {
         poll(consumer);
         ends.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
@@ -109,8 +115,12 @@ final class LagProbe implements AutoCloseable {
 
   /** Zero for a record that is no change in the source. No table of the load has such a column. */
   static long commitMicros(byte[] json) {
-    for (int end = json.length; end >= Math.max(COMMIT_TIME.length, json.length - TAIL_BYTES); end--) {
-      if (json[end - 1] == ':' && Arrays.equals(json, end - COMMIT_TIME.length, end, COMMIT_TIME, 0, COMMIT_TIME.length)) {
+    for (int end = json.length;
+        end >= Math.max(COMMIT_TIME.length, json.length - TAIL_BYTES);
+        end--) {
+      if (json[end - 1] == ':'
+          && Arrays.equals(
+              json, end - COMMIT_TIME.length, end, COMMIT_TIME, 0, COMMIT_TIME.length)) {
         long micros = 0;
         for (int index = end; Character.isDigit(json[index]); index++) {
           micros = micros * 10 + json[index] - '0';

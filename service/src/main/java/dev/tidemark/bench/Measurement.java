@@ -1,21 +1,19 @@
 package dev.tidemark.bench;
 
-import dev.tidemark.local.LocalCluster;
-import dev.tidemark.local.JavaProcess;
-import java.time.Duration;
-import java.util.Set;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-
-import dev.tidemark.checker.Verdict;
 import dev.tidemark.load.Load;
 import dev.tidemark.load.Percentiles;
 import dev.tidemark.load.Report;
 import dev.tidemark.load.Traffic;
+import dev.tidemark.local.JavaProcess;
+import dev.tidemark.local.LocalCluster;
+import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The timed part of a run, from starting the nodes to stopping the writers. */
 final class Measurement implements AutoCloseable {
@@ -45,7 +43,13 @@ final class Measurement implements AutoCloseable {
       @Nullable Report load,
       @Nullable Percentiles lag) {}
 
-  Measurement(Scenario scenario, Data data, LocalCluster cluster, Watch watch, Runnable startNodes, Supplier<Cpu> cpu) {
+  Measurement(
+      Scenario scenario,
+      Data data,
+      LocalCluster cluster,
+      Watch watch,
+      Runnable startNodes,
+      Supplier<Cpu> cpu) {
     this.scenario = scenario;
     this.data = data;
     this.cluster = cluster;
@@ -78,12 +82,12 @@ final class Measurement implements AutoCloseable {
     if (scenario.probes()) {
       warmUp();
     }
-    startUp(
-        () -> {
-          data.reveal();
-          write();
-          watch.await("the copy to begin", () -> watch.startedLanes() > data.tidewater().tables().size());
-        });
+    startUp(() -> {
+      data.reveal();
+      write();
+      watch.await(
+          "the copy to begin", () -> watch.startedLanes() > data.tidewater().tables().size());
+    });
     Moment begin = begin();
     awaitAllLive();
     return end(begin, data.big(), 0);
@@ -135,18 +139,18 @@ final class Measurement implements AutoCloseable {
 
   /** The nodes may begin work before all of them have been heard, so they are started aside. */
   private void startUpUntil(String what, BooleanSupplier condition) {
-    CompletableFuture<Void> starting = CompletableFuture.runAsync(startNodes, Thread.ofPlatform().daemon()::start);
-    startUp(
-        () ->
-            Watch.poll(
-                what,
-                condition,
-                () -> {
-                  if (starting.isDone()) {
-                    starting.join();
-                    watch.requireHealth();
-                  }
-                }));
+    CompletableFuture<Void> starting =
+        CompletableFuture.runAsync(startNodes, Thread.ofPlatform().daemon()::start);
+    startUp(() ->
+        Watch.poll(
+            what,
+            condition,
+            () -> {
+              if (starting.isDone()) {
+                starting.join();
+                watch.requireHealth();
+              }
+            }));
   }
 
   private void startUp(Runnable step) {
@@ -156,7 +160,9 @@ final class Measurement implements AutoCloseable {
   }
 
   private void awaitAllLive() {
-    long lanes = data.tidewater().tables().size() + (long) data.bigTables().size() * scenario.number("partitions");
+    long lanes =
+        data.tidewater().tables().size()
+            + (long) data.bigTables().size() * scenario.number("partitions");
     watch.await("every table to be live", () -> watch.liveLanes() >= lanes);
   }
 

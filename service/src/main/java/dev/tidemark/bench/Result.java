@@ -1,12 +1,11 @@
 package dev.tidemark.bench;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.checker.Verdict;
 import dev.tidemark.load.Percentiles;
 import dev.tidemark.load.Report;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -38,7 +37,8 @@ public record Result(
     long rowsPerSecond,
     long changesPerSecond,
     boolean exact) {
-  static Result of(Scenario scenario, String source, long seed, Measurement.Figures figures, Verdict verdict) {
+  static Result of(
+      Scenario scenario, String source, long seed, Measurement.Figures figures, Verdict verdict) {
     double seconds = figures.seconds();
     return new Result(
         scenario.name(),
@@ -62,7 +62,10 @@ public record Result(
   }
 
   public String json() {
-    return JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build().writeValueAsString(this);
+    return JsonMapper.builder()
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .build()
+        .writeValueAsString(this);
   }
 
   static double rounded(double value) {

@@ -1,8 +1,13 @@
 package dev.tidemark.bench;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.config.Spelling;
+import dev.tidemark.load.Layout;
+import dev.tidemark.load.RowShape;
+import dev.tidemark.load.Table;
+import dev.tidemark.load.Tidewater;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,11 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-
-import dev.tidemark.load.Layout;
-import dev.tidemark.load.RowShape;
-import dev.tidemark.load.Table;
-import dev.tidemark.load.Tidewater;
 import java.util.stream.IntStream;
 
 /**
@@ -64,7 +64,8 @@ public record Scenario(String name, Map<String, String> settings) {
     NAMED.put("lag-during-copy", "tables=1 rows=10000000 rate=60000 topics=shared " + TIDEWATER);
     NAMED.put("lag-120k", "measure=lag rate=120000 topics=shared " + TIDEWATER);
     NAMED.put("small-tables", "measure=start " + TIDEWATER);
-    NAMED.put("small-heap", "measure=lag rate=60000 topics=shared nodes=1 heap_mb=512 " + TIDEWATER);
+    NAMED.put(
+        "small-heap", "measure=lag rate=60000 topics=shared nodes=1 heap_mb=512 " + TIDEWATER);
   }
 
   /** One line for each scenario, and one for the defaults. */
@@ -83,7 +84,8 @@ public record Scenario(String name, Map<String, String> settings) {
   public static Scenario of(String name, List<String> overrides) {
     String own = NAMED.get(name);
     if (own == null) {
-      throw new ConfigException("there is no scenario " + name + Spelling.suggestion(name, NAMED.keySet()));
+      throw new ConfigException(
+          "there is no scenario " + name + Spelling.suggestion(name, NAMED.keySet()));
     }
     List<String> pairs = new ArrayList<>(List.of(DEFAULTS.split(" ")));
     int defaults = pairs.size();
@@ -93,7 +95,10 @@ public record Scenario(String name, Map<String, String> settings) {
     for (String pair : pairs) {
       String[] parts = pair.split("=", 2);
       if (settings.put(parts[0], parts[1]) == null && settings.size() > defaults) {
-        throw new ConfigException("there is no setting " + parts[0] + Spelling.suggestion(parts[0], firstKeys(settings, defaults)));
+        throw new ConfigException(
+            "there is no setting "
+                + parts[0]
+                + Spelling.suggestion(parts[0], firstKeys(settings, defaults)));
       }
       if (!parts[1].matches("[a-z0-9_-]+")) {
         throw new ConfigException(parts[0] + " must be a word or a whole number");
@@ -123,7 +128,13 @@ public record Scenario(String name, Map<String, String> settings) {
   List<Table> bigTables(String prefix) {
     int count = number("tables");
     return IntStream.range(0, count)
-        .mapToObj(index -> new Table(prefix + "big_" + index, choice("shape", RowShape.class), choice("layout", Layout.class), number("rows") / count, 1))
+        .mapToObj(index ->
+            new Table(
+                prefix + "big_" + index,
+                choice("shape", RowShape.class),
+                choice("layout", Layout.class),
+                number("rows") / count,
+                1))
         .toList();
   }
 
@@ -135,12 +146,14 @@ public record Scenario(String name, Map<String, String> settings) {
 
   /** Whether the run measures lag. */
   boolean probes() {
-    return measure() == Measure.LAG || (measure() == Measure.COPY && number("rate") > 0 && number("tidewater_tables") > 0);
+    return measure() == Measure.LAG
+        || (measure() == Measure.COPY && number("rate") > 0 && number("tidewater_tables") > 0);
   }
 
   private void validate() {
     List.of("rate", "heap_mb", "partitions", "connections").forEach(this::number);
-    List.of("nodes", "changes", "seconds").forEach(key -> require(number(key) > 0, key + " must be above 0"));
+    List.of("nodes", "changes", "seconds")
+        .forEach(key -> require(number(key) > 0, key + " must be above 0"));
     require(text("flush").matches("on|off"), "flush must be on or off");
     int big = bigTables("").size();
     int small = tidewaterTables("").size();
@@ -162,7 +175,10 @@ public record Scenario(String name, Map<String, String> settings) {
     try {
       return Enum.valueOf(type, text(key).toUpperCase(Locale.ROOT));
     } catch (IllegalArgumentException unknown) {
-      throw new ConfigException(key + " must be one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT));
+      throw new ConfigException(
+          key
+              + " must be one of "
+              + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT));
     }
   }
 

@@ -1,16 +1,15 @@
 package dev.tidemark.bench;
 
-import dev.tidemark.local.LocalCluster;
-import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.config.Config;
+import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.local.LocalCluster;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ProgressView;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.progress.TableState;
 import java.time.Duration;
 import java.util.Set;
-
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -43,7 +42,9 @@ final class Watch implements AutoCloseable {
 
   /** The lanes that are being copied or are live. */
   long startedLanes() {
-    return lanes().filter(lane -> lane.state() == TableState.COPYING || lane.state() == TableState.LIVE).count();
+    return lanes()
+        .filter(lane -> lane.state() == TableState.COPYING || lane.state() == TableState.LIVE)
+        .count();
   }
 
   long liveLanes() {
@@ -53,12 +54,14 @@ final class Watch implements AutoCloseable {
   /** Whether every shard has emitted all that was committed up to this time of day. */
   boolean passed(long epochMillis) {
     return IntStream.range(0, shards)
-        .allMatch(shard -> progress.shard(shard).map(ShardProgress::commitMicros).orElse(0L) > epochMillis * 1000);
+        .allMatch(shard ->
+            progress.shard(shard).map(ShardProgress::commitMicros).orElse(0L) > epochMillis * 1000);
   }
 
   /** Whether a node other than these has been made the relay. */
   boolean hasRelayBesides(Set<Long> pids) {
-    return nodes.view().nodes().stream().anyMatch(node -> node.roles().contains("relay") && !pids.contains(node.pid()));
+    return nodes.view().nodes().stream()
+        .anyMatch(node -> node.roles().contains("relay") && !pids.contains(node.pid()));
   }
 
   /** Fails if a table fails or a node dies meanwhile, as the figures would then mean nothing. */
@@ -83,10 +86,9 @@ final class Watch implements AutoCloseable {
     lanes()
         .filter(lane -> lane.state() == TableState.FAILED)
         .findAny()
-        .ifPresent(
-            lane -> {
-              throw new IllegalStateException(lane.placement().table() + " failed: " + lane.error());
-            });
+        .ifPresent(lane -> {
+          throw new IllegalStateException(lane.placement().table() + " failed: " + lane.error());
+        });
     // Counted first, because nodes may be starting.
     int started = cluster.size();
     if (cluster.nodes().size() < started) {
@@ -102,6 +104,9 @@ final class Watch implements AutoCloseable {
   }
 
   private Stream<LaneProgress> lanes() {
-    return IntStream.range(0, shards).boxed().flatMap(shard -> progress.shard(shard).stream()).flatMap(report -> report.lanes().stream());
+    return IntStream.range(0, shards)
+        .boxed()
+        .flatMap(shard -> progress.shard(shard).stream())
+        .flatMap(report -> report.lanes().stream());
   }
 }

@@ -7,17 +7,16 @@ import dev.tidemark.config.ConfigException;
 import dev.tidemark.testbed.PostgresProcess;
 import dev.tidemark.testbed.SourceServer;
 import dev.tidemark.testbed.StoreProcess;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-
-import java.io.PrintWriter;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -26,7 +25,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "bench",
-    description = "Measures copy rate, changes/s and lag, checks the output, and prints a line of JSON for each scenario.")
+    description =
+        "Measures copy rate, changes/s and lag, checks the output, and prints a line of JSON for each scenario.")
 final class BenchCommand implements Callable<Integer> {
   private static final List<String> USUAL = List.of("copy", "drain", "lag-shared");
 
@@ -34,25 +34,36 @@ final class BenchCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "SCENARIO|KEY=VALUE",
-      description = "Scenarios to run, or all, and settings to change in each. Default: copy drain lag-shared.")
+      description =
+          "Scenarios to run, or all, and settings to change in each. Default: copy drain lag-shared.")
   private List<String> words = new ArrayList<>();
 
   @Option(names = "--list", description = "Prints the scenarios and their settings.")
   private boolean list;
 
-  @Option(names = "--postgres-bin", paramLabel = "DIR", description = "Starts PostgreSQL from these programs, instead of the store.")
+  @Option(
+      names = "--postgres-bin",
+      paramLabel = "DIR",
+      description = "Starts PostgreSQL from these programs, instead of the store.")
   private @Nullable Path postgres;
 
-  @Option(names = "--url", description = "Uses this database. The run's tables are added to it, and dropped afterwards.")
+  @Option(
+      names = "--url",
+      description = "Uses this database. The run's tables are added to it, and dropped afterwards.")
   private @Nullable String url;
 
-  @Option(names = "--dir", description = "Where to make each run's folder. Default: the temporary folder.")
+  @Option(
+      names = "--dir",
+      description = "Where to make each run's folder. Default: the temporary folder.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(names = "--seed", description = "Repeats a run's data. Default: new data each time.")
   private @Nullable Long seed;
 
-  @Option(names = "--jvm-option", paramLabel = "OPTION", description = "For each node, such as a profiler's.")
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "For each node, such as a profiler's.")
   private List<String> jvmOptions = new ArrayList<>();
 
   @Override
@@ -71,8 +82,15 @@ final class BenchCommand implements Callable<Integer> {
     for (Scenario scenario : scenarios) {
       long startNanos = System.nanoTime();
       Consumer<String> log =
-          step -> spec.commandLine().getErr().printf("%s %5.1f s: %s%n", scenario.name(), (System.nanoTime() - startNanos) / 1e9, step);
-      Result result = new Bench(directory, source(), jvmOptions, log).run(scenario, seed != null ? seed : new Random().nextInt(Integer.MAX_VALUE));
+          step ->
+              spec.commandLine()
+                  .getErr()
+                  .printf(
+                      "%s %5.1f s: %s%n",
+                      scenario.name(), (System.nanoTime() - startNanos) / 1e9, step);
+      Result result =
+          new Bench(directory, source(), jvmOptions, log)
+              .run(scenario, seed != null ? seed : new Random().nextInt(Integer.MAX_VALUE));
       out.println(result.json());
       exact &= result.exact();
     }

@@ -1,11 +1,20 @@
 package dev.tidemark.demo;
 
+import dev.tidemark.checker.Checker;
+import dev.tidemark.checker.Verdict;
+import dev.tidemark.config.Config;
+import dev.tidemark.load.Database;
+import dev.tidemark.load.Layout;
+import dev.tidemark.load.Load;
+import dev.tidemark.load.Outcome;
+import dev.tidemark.load.Table;
+import dev.tidemark.load.Tidewater;
+import dev.tidemark.load.Traffic;
+import dev.tidemark.local.JavaProcess;
 import dev.tidemark.status.Status;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.status.StatusText;
 import dev.tidemark.status.Units;
-import dev.tidemark.config.Config;
-import dev.tidemark.local.JavaProcess;
 import dev.tidemark.testbed.SourceServer;
 import dev.tidemark.testbed.StoreProcess;
 import dev.tidemark.testbed.Testbed;
@@ -14,19 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-
-import dev.tidemark.checker.Checker;
-import dev.tidemark.checker.Verdict;
-import dev.tidemark.load.Database;
-import dev.tidemark.load.Layout;
-import dev.tidemark.load.Load;
-import dev.tidemark.load.Outcome;
-import dev.tidemark.load.Table;
-import dev.tidemark.load.Tidewater;
-import dev.tidemark.load.Traffic;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 
 /** The demo's steps, in order. */
 public final class Demo {
@@ -62,9 +60,12 @@ public final class Demo {
       describe(seed);
       testbed.startBrokerDuring(config, load::fill);
       Verdict verdict;
-      try (Checker checker = Checker.start(config, testbed.directory().resolve("checker"), Checker.Mode.EVERY_POSITION)) {
+      try (Checker checker =
+          Checker.start(
+              config, testbed.directory().resolve("checker"), Checker.Mode.EVERY_POSITION)) {
         capture(testbed, config, load, checker);
-        screen.say("Replaying the store's own log, and comparing the output with it at every position");
+        screen.say(
+            "Replaying the store's own log, and comparing the output with it at every position");
         verdict = checker.check(PATIENCE);
       }
       verdict.findings().forEach(finding -> screen.say("%s", finding));
@@ -91,7 +92,9 @@ public final class Demo {
 
   private void capture(Testbed testbed, Config config, Load load, Checker checker) {
     long rate = Math.max(500, Math.round(10_000 * scale));
-    screen.say("Writing %,d rows a second, and starting %d nodes with %d MB of heap each", rate, NODES, HEAP_MEGABYTES);
+    screen.say(
+        "Writing %,d rows a second, and starting %d nodes with %d MB of heap each",
+        rate, NODES, HEAP_MEGABYTES);
     Traffic traffic =
         load.start(
             (double) rate,
@@ -100,21 +103,39 @@ public final class Demo {
                 checker.acknowledged(acknowledged.txid());
               }
             });
-    try (traffic; StatusReader reader = new StatusReader(config)) {
+    try (traffic;
+        StatusReader reader = new StatusReader(config)) {
       testbed.cluster().up(testbed.configFile(), NODES, HEAP_MEGABYTES);
-      Status copying = watch(reader, "the copy to begin", status -> status.copiedRows() > load.filledRows() / 20 && relay(status).isPresent());
+      Status copying =
+          watch(
+              reader,
+              "the copy to begin",
+              status -> status.copiedRows() > load.filledRows() / 20 && relay(status).isPresent());
       Status.Node victim = relay(copying).orElseThrow();
-      testbed.cluster().nodes().stream().filter(node -> node.pid() == victim.pid()).forEach(JavaProcess::kill);
+      testbed.cluster().nodes().stream()
+          .filter(node -> node.pid() == victim.pid())
+          .forEach(JavaProcess::kill);
       long killedMillis = System.currentTimeMillis();
-      screen.say("Killed %s (%s) with SIGKILL, %,d rows into the copy", victim.id(), String.join(", ", victim.roles()), copying.copiedRows());
+      screen.say(
+          "Killed %s (%s) with SIGKILL, %,d rows into the copy",
+          victim.id(), String.join(", ", victim.roles()), copying.copiedRows());
       watch(reader, "the other nodes to take over", status -> reached(status) > killedMillis);
-      screen.say("The other nodes have taken over; output was moving again after %s", Units.time(System.currentTimeMillis() - killedMillis));
-      watch(reader, "every table to be live", status -> status.count("live") == tables.size() && reached(status) > status.timeMillis() - CAUGHT_UP_MILLIS);
+      screen.say(
+          "The other nodes have taken over; output was moving again after %s",
+          Units.time(System.currentTimeMillis() - killedMillis));
+      watch(
+          reader,
+          "every table to be live",
+          status ->
+              status.count("live") == tables.size()
+                  && reached(status) > status.timeMillis() - CAUGHT_UP_MILLIS);
       screen.say("Every table is live; following for %d s", FOLLOWING.toSeconds());
       long untilMillis = System.currentTimeMillis() + FOLLOWING.toMillis();
       watch(reader, "the output to keep up", status -> reached(status) > untilMillis);
     }
-    screen.say("Stopped after %,d writes in %,d transactions", traffic.writes(), traffic.report().transactions());
+    screen.say(
+        "Stopped after %,d writes in %,d transactions",
+        traffic.writes(), traffic.report().transactions());
   }
 
   private Status watch(StatusReader reader, String what, Predicate<Status> condition) {

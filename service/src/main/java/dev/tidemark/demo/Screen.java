@@ -1,9 +1,8 @@
 package dev.tidemark.demo;
 
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
-
-import java.io.PrintWriter;
 
 /** The demo's story, with a panel of progress below it. Only a terminal has the panel redrawn. */
 public final class Screen {
@@ -25,7 +24,9 @@ public final class Screen {
 
   void say(String format, Object... arguments) {
     erase();
-    out.println(String.format(Locale.ROOT, "[%3d s] ", (System.nanoTime() - startNanos) / 1_000_000_000) + String.format(Locale.ROOT, format, arguments));
+    out.println(
+        String.format(Locale.ROOT, "[%3d s] ", (System.nanoTime() - startNanos) / 1_000_000_000)
+            + String.format(Locale.ROOT, format, arguments));
   }
 
   void show(List<String> panel) {
@@ -35,7 +36,9 @@ public final class Screen {
       panelLines = panel.size() + 1;
     } else if (System.nanoTime() - frameNanos >= PLAIN_FRAME_NANOS) {
       frameNanos = System.nanoTime();
-      panel.stream().takeWhile(line -> !line.isEmpty()).forEach(line -> out.println("        " + line));
+      panel.stream()
+          .takeWhile(line -> !line.isEmpty())
+          .forEach(line -> out.println("        " + line));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.load;
 
-
 /** A source as an application sees it. */
 public interface Database {
   /** The database at a URL such as {@code source.url} holds. */

@@ -110,11 +110,15 @@ public final class Load {
 
   private void fill(Client client, Table table, long from, long to) {
     Rows rows = new Rows(seed);
-    client.fill(table, from, to, number -> {
-      Slice image = rows.initial(table, number);
-      filledBytes.add(image.length());
-      return image;
-    });
+    client.fill(
+        table,
+        from,
+        to,
+        number -> {
+          Slice image = rows.initial(table, number);
+          filledBytes.add(image.length());
+          return image;
+        });
     filledRows.add(to - from);
   }
 

@@ -2,7 +2,6 @@ package dev.tidemark.load;
 
 import dev.tidemark.source.postgres.PostgresUrl;
 
-
 /** A PostgreSQL database. */
 final class PostgresDatabase implements Database {
   private final PostgresUrl url;

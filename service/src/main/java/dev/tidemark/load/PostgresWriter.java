@@ -130,13 +130,18 @@ final class PostgresWriter implements Client {
 
   @Override
   public void rename(List<Table> from, List<Table> to) {
-    String script = IntStream.range(0, from.size()).mapToObj(index -> PostgresSql.rename(from.get(index), to.get(index))).collect(Collectors.joining());
+    String script =
+        IntStream.range(0, from.size())
+            .mapToObj(index -> PostgresSql.rename(from.get(index), to.get(index)))
+            .collect(Collectors.joining());
     attempt("rename tables", () -> statement.execute(script));
   }
 
   @Override
   public void drop(Table table) {
-    attempt("drop " + table.name(), () -> statement.execute("DROP TABLE IF EXISTS " + PostgresSql.name(table)));
+    attempt(
+        "drop " + table.name(),
+        () -> statement.execute("DROP TABLE IF EXISTS " + PostgresSql.name(table)));
   }
 
   @Override

@@ -1,10 +1,9 @@
 package dev.tidemark.load;
 
+import dev.tidemark.store.client.StoreClient;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-
-import dev.tidemark.store.client.StoreClient;
 
 /** A store, and the ids of its tables, which are listed once for all connections. */
 final class StoreDatabase implements Database {

@@ -14,7 +14,6 @@ import dev.tidemark.store.protocol.TableSpec;
 import dev.tidemark.store.protocol.Transaction;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -71,7 +70,8 @@ final class StoreWriter implements Client {
   public void rename(List<Table> from, List<Table> to) {
     transaction.clear();
     for (int index = 0; index < from.size(); index++) {
-      transaction.define(new Operation.Rename(relation(from.get(index)), "public", to.get(index).name()));
+      transaction.define(
+          new Operation.Rename(relation(from.get(index)), "public", to.get(index).name()));
     }
     attempt("rename tables", () -> store.commit(transaction));
     database.forget();
@@ -81,7 +81,9 @@ final class StoreWriter implements Client {
   public void drop(Table table) {
     Long relation = find(table);
     if (relation != null) {
-      attempt("drop " + table.name(), () -> store.commit(new Transaction().define(new Operation.Drop(relation))));
+      attempt(
+          "drop " + table.name(),
+          () -> store.commit(new Transaction().define(new Operation.Drop(relation))));
     }
   }
 

@@ -1,18 +1,18 @@
 package dev.tidemark.testbed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidemark.local.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-
-import java.lang.management.ManagementFactory;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 
 /** A new PostgreSQL server with the settings of a production machine, fsync included. */
 public final class PostgresProcess implements SourceServer {
@@ -31,7 +31,8 @@ public final class PostgresProcess implements SourceServer {
     this.programs = programs.toAbsolutePath();
     home = directory.resolve("postgres");
     long memoryBytes =
-        ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class).getTotalMemorySize();
+        ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
+            .getTotalMemorySize();
     try {
       Files.createDirectories(home);
       if (ROOT) {
@@ -68,7 +69,8 @@ public final class PostgresProcess implements SourceServer {
   @Override
   public Optional<ProcessHandle> process() {
     try {
-      return ProcessHandle.of(Long.parseLong(Files.readAllLines(home.resolve("data/postmaster.pid")).getFirst()));
+      return ProcessHandle.of(
+          Long.parseLong(Files.readAllLines(home.resolve("data/postmaster.pid")).getFirst()));
     } catch (IOException stopped) {
       return Optional.empty();
     }
@@ -84,12 +86,15 @@ public final class PostgresProcess implements SourceServer {
   private void run(String program, String... arguments) {
     List<String> command = new ArrayList<>();
     if (ROOT) {
-      command.addAll(List.of("setpriv", "--reuid=" + NOBODY, "--regid=" + NOBODY, "--clear-groups"));
+      command.addAll(
+          List.of("setpriv", "--reuid=" + NOBODY, "--regid=" + NOBODY, "--clear-groups"));
     }
-    command.addAll(List.of(programs.resolve(program).toString(), "-D", home.resolve("data").toString()));
+    command.addAll(
+        List.of(programs.resolve(program).toString(), "-D", home.resolve("data").toString()));
     command.addAll(List.of(arguments));
     try {
-      Process child = new ProcessBuilder(command).directory(home.toFile()).redirectErrorStream(true).start();
+      Process child =
+          new ProcessBuilder(command).directory(home.toFile()).redirectErrorStream(true).start();
       String output = new String(child.getInputStream().readAllBytes(), UTF_8);
       if (child.onExit().join().exitValue() != 0) {
         throw new IllegalStateException(program + " failed: " + output);

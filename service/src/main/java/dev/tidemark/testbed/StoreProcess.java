@@ -1,14 +1,13 @@
 package dev.tidemark.testbed;
 
+import dev.tidemark.load.Database;
+import dev.tidemark.load.LoadException;
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.Ports;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-
-import dev.tidemark.load.Database;
-import dev.tidemark.load.LoadException;
 import java.util.concurrent.locks.LockSupport;
 
 /** The store, in a child process. */

@@ -1,21 +1,20 @@
 package dev.tidemark.testbed;
 
-import dev.tidemark.local.LocalCluster;
 import dev.tidemark.config.Config;
 import dev.tidemark.local.JavaProcess;
+import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Deque;
-import java.util.function.Function;
-
-import java.nio.file.NoSuchFileException;
-import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A new folder and the processes that work in it. */
 public final class Testbed implements AutoCloseable {
@@ -29,7 +28,9 @@ public final class Testbed implements AutoCloseable {
   /** Makes its folder inside {@code parent}. */
   public Testbed(Path parent, String purpose) {
     try {
-      directory = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-" + purpose + "-").toAbsolutePath();
+      directory =
+          Files.createTempDirectory(Files.createDirectories(parent), "tidemark-" + purpose + "-")
+              .toAbsolutePath();
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot make a folder in " + parent + ": " + failure, failure);
     }
@@ -45,7 +46,9 @@ public final class Testbed implements AutoCloseable {
     return cluster;
   }
 
-  /** Runs a step when the testbed closes, once the nodes are dead. The last one added goes first. */
+  /**
+   * Runs a step when the testbed closes, once the nodes are dead. The last one added goes first.
+   */
   public void undo(Runnable step) {
     undoing.push(step);
   }
@@ -59,7 +62,10 @@ public final class Testbed implements AutoCloseable {
   /** Writes the configuration, whose other sections follow that of an embedded broker. */
   public Config configure(String name, String sections) {
     try {
-      Files.writeString(configFile(), "name = \"%s\"\n[kafka]\nbootstrap = \"%s\"\nembedded = true\n%s".formatted(name, bootstrap, sections));
+      Files.writeString(
+          configFile(),
+          "name = \"%s\"\n[kafka]\nbootstrap = \"%s\"\nembedded = true\n%s"
+              .formatted(name, bootstrap, sections));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -116,7 +122,8 @@ public final class Testbed implements AutoCloseable {
   }
 
   private void killChildren() {
-    ProcessHandle.current().children()
+    ProcessHandle.current()
+        .children()
         .filter(child -> child.info().commandLine().orElse("").contains("-Dtidemark.process="))
         .forEach(ProcessHandle::destroyForcibly);
   }

@@ -1,12 +1,12 @@
 package dev.tidemark.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.local.JavaProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
 import org.junit.jupiter.api.io.TempDir;
 
 class DemoIT {
@@ -35,13 +35,16 @@ class DemoIT {
   }
 
   private JavaProcess start() {
-    return JavaProcess.tidemark(logs.resolve("demo.log"), List.of(), "demo", "--scale", "0.05", "--dir", work.toString());
+    return JavaProcess.tidemark(
+        logs.resolve("demo.log"), List.of(), "demo", "--scale", "0.05", "--dir", work.toString());
   }
 
   private void awaitKill(JavaProcess demo) {
     demo.awaitOutput("Killed", Duration.ofMinutes(3));
     children = ProcessHandle.of(demo.pid()).orElseThrow().children().toList();
-    assertThat(leftovers()).as("the broker, the store and two nodes").hasSizeGreaterThanOrEqualTo(4);
+    assertThat(leftovers())
+        .as("the broker, the store and two nodes")
+        .hasSizeGreaterThanOrEqualTo(4);
   }
 
   private void assertNothingIsLeft() {

@@ -9,11 +9,6 @@ import dev.tidemark.testing.PostgresServer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.nio.file.Path;
-import java.time.Duration;
-import dev.tidemark.local.JavaProcess;
-import dev.tidemark.local.Ports;
-import org.junit.jupiter.api.io.TempDir;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -42,7 +37,15 @@ class LoadIT {
     Runnable restart =
         () -> {
           stores.forEach(JavaProcess::kill);
-          stores.add(JavaProcess.tidemark(directory.resolve("log"), List.of(), "store", "--dir", directory.resolve("data").toString(), "--listen", address));
+          stores.add(
+              JavaProcess.tidemark(
+                  directory.resolve("log"),
+                  List.of(),
+                  "store",
+                  "--dir",
+                  directory.resolve("data").toString(),
+                  "--listen",
+                  address));
           stores.getLast().awaitOutput("ready", Duration.ofMinutes(1));
         };
     try {
