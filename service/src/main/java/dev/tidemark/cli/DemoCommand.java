@@ -3,7 +3,6 @@ package dev.tidemark.cli;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.demo.Demo;
 import dev.tidemark.demo.Screen;
-import java.io.Console;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -40,9 +39,7 @@ final class DemoCommand implements Callable<Integer> {
     if (!(scale >= 0.001 && scale <= 10)) {
       throw new ConfigException("--scale must be from 0.001 to 10");
     }
-    Console console = System.console();
-    Screen screen =
-        new Screen(spec.commandLine().getOut(), console != null && console.isTerminal());
+    Screen screen = new Screen(spec.commandLine().getOut(), Main.onTerminal());
     return new Demo(screen, scale).run(directory, seed) ? 0 : 1;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.config.Spelling;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -70,6 +71,12 @@ public final class Main {
       return ExitCode.USAGE;
     }
     return line.execute(arguments);
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // From Java 25 it is null again without a terminal.
+  static boolean onTerminal() {
+    Console console = System.console();
+    return console != null && console.isTerminal();
   }
 
   private static int badUsage(ParameterException problem) {

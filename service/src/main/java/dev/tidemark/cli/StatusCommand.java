@@ -6,7 +6,6 @@ import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.LiveWait;
 import dev.tidemark.status.Status;
 import dev.tidemark.status.StatusText;
-import java.io.Console;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Optional;
@@ -79,14 +78,12 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  @SuppressWarnings("SystemConsoleNull") // From Java 25 it is null again without a terminal.
   private void print(StatusText text, Status status) {
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(status.json());
     } else {
-      Console console = System.console();
-      String separator = console != null && console.isTerminal() ? "\033[H\033[J" : "\n";
+      String separator = Main.onTerminal() ? "\033[H\033[J" : "\n";
       out.println((watch ? separator : "") + String.join("\n", text.lines(status)));
     }
     Main.stopIfClosed(out);

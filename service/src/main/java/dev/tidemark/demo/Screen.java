@@ -8,9 +8,6 @@ import java.util.Locale;
 public final class Screen {
   private static final long PLAIN_FRAME_NANOS = 2_000_000_000;
 
-  /** Turns wrapping off for a frame, so that each of its lines takes one row. */
-  private static final String FRAME = "\033[?7l%s\033[?7h";
-
   private final PrintWriter out;
   private final boolean terminal;
   private final long startNanos = System.nanoTime();
@@ -22,6 +19,7 @@ public final class Screen {
     this.terminal = terminal;
   }
 
+  @SuppressWarnings("AnnotateFormatMethod")
   void say(String format, Object... arguments) {
     erase();
     out.println(
@@ -32,7 +30,8 @@ public final class Screen {
   void show(List<String> panel) {
     if (terminal) {
       erase();
-      out.println(FRAME.formatted("\n" + String.join("\n", panel)));
+      // Wrapping is off meanwhile, so that each line takes one row.
+      out.println("\033[?7l\n" + String.join("\n", panel) + "\033[?7h");
       panelLines = panel.size() + 1;
     } else if (System.nanoTime() - frameNanos >= PLAIN_FRAME_NANOS) {
       frameNanos = System.nanoTime();
