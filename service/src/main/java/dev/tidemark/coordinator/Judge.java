@@ -42,7 +42,7 @@ final class Judge {
     return audited.contains(table);
   }
 
-  Ruling rule(Case table, Description description) {
+  Ruling rule(Case table, Description description, int epoch) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {
       return refuse(
@@ -51,13 +51,13 @@ final class Judge {
               .formatted(table.name(), table.placement().lanes(), partitions));
     }
     return switch (description) {
-      case Description.Usable usable -> accept(table, usable.shape());
+      case Description.Usable usable -> accept(table, usable.shape(), epoch);
       case Description.Refused refused -> refuse(table, refused.reason());
       case Description.Dropped _ -> new Ruling(table.placement(), null, 0);
     };
   }
 
-  private Ruling accept(Case table, Shape shape) {
+  private Ruling accept(Case table, Shape shape, int epoch) {
     if (table.need() == Need.AUDIT
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
       audited.add(table.name());
@@ -83,7 +83,12 @@ final class Judge {
     }
     Mark start =
         new Mark.Start(
-            capture, table.basis(), written, table.listing().bytes(), table.listing().rows());
+            capture,
+            epoch,
+            table.basis(),
+            written,
+            table.listing().bytes(),
+            table.listing().rows());
     audited.add(table.name());
     return new Ruling(table.placement(), start, restMillis(table));
   }

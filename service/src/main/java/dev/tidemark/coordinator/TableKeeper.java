@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -41,6 +42,7 @@ public final class TableKeeper implements AutoCloseable {
   private final Config config;
   private final ProgressView progress;
   private final Topics topics;
+  private final Catalog catalog;
   private final Placements placements;
   private final Holds holds;
   private final Judge judge;
@@ -62,6 +64,7 @@ public final class TableKeeper implements AutoCloseable {
     this.config = config;
     this.progress = progress;
     this.topics = topics;
+    this.catalog = catalog;
     placements = new Placements(catalog, topics, shards);
     holds = new Holds(progress);
     judge = new Judge(config);
@@ -132,9 +135,17 @@ public final class TableKeeper implements AutoCloseable {
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */
   private void hear(List<Case> cases, long nowMillis) {
+    // Until a relay has bound the source, nothing reads its log.
+    Optional<Catalog.Binding> binding = cases.isEmpty() ? Optional.empty() : catalog.binding();
+    if (binding.isEmpty()) {
+      return;
+    }
     Deque<Docket> dockets = new ArrayDeque<>();
     for (int from = 0; from < cases.size(); from += BATCH_TABLES) {
-      dockets.add(rule(cases.subList(from, Math.min(cases.size(), from + BATCH_TABLES))));
+      dockets.add(
+          rule(
+              cases.subList(from, Math.min(cases.size(), from + BATCH_TABLES)),
+              binding.get().epoch()));
       while (!dockets.isEmpty() && dockets.getFirst().topicsCreated().isDone()) {
         conclude(dockets.removeFirst(), nowMillis);
       }
@@ -142,7 +153,7 @@ public final class TableKeeper implements AutoCloseable {
     dockets.forEach(docket -> conclude(docket, nowMillis));
   }
 
-  private Docket rule(List<Case> batch) {
+  private Docket rule(List<Case> batch, int epoch) {
     Map<TableName, Description> descriptions = new HashMap<>();
     for (Description description : session.capture(batch.stream().map(Case::name).toList())) {
       switch (description) {
@@ -155,7 +166,8 @@ public final class TableKeeper implements AutoCloseable {
     List<Catalog.Route> routes = new ArrayList<>();
     for (Case table : batch) {
       Ruling ruling =
-          judge.rule(table, descriptions.getOrDefault(table.name(), new Description.Dropped()));
+          judge.rule(
+              table, descriptions.getOrDefault(table.name(), new Description.Dropped()), epoch);
       rulings.add(ruling);
       if (ruling.mark() instanceof Mark.Start start) {
         routes.add(new Catalog.Route(start.capture().shape().relation(), start.placement()));

@@ -10,7 +10,7 @@ public final class Sequencer {
     void gap(long from, long to);
 
     /** The source has another history, which goes on from this position. */
-    void restart(long pos);
+    void restart(int epoch, long pos);
   }
 
   private int epoch;
@@ -68,7 +68,7 @@ public final class Sequencer {
   private boolean skipTo(Batch batch, Listener listener) {
     Cursor resume = Cursor.after(batch.from().pos());
     if (batch.lineage().epoch() > epoch) {
-      listener.restart(resume.pos());
+      listener.restart(batch.lineage().epoch(), resume.pos());
     } else if (Cursor.after(batch.floor()).compareTo(cursor) > 0) {
       listener.gap(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1, resume.pos());
     } else {

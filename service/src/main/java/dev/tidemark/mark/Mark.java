@@ -43,12 +43,19 @@ public sealed interface Mark {
   /**
    * Begins a generation: a copy, or a repair if rows have been emitted.
    *
+   * @param epoch the source's, as the writer knew it. A restored log may hold starts of earlier
+   *     ones.
    * @param basis the highest generation that the writer saw in any lane; zero for a new table
    * @param written whether the writer saw rows in any lane. After a gap, lanes may not agree.
    * @param estimatedBytes for planning only, as is {@code estimatedRows}
    */
   record Start(
-      Capture capture, long basis, boolean written, long estimatedBytes, long estimatedRows)
+      Capture capture,
+      int epoch,
+      long basis,
+      boolean written,
+      long estimatedBytes,
+      long estimatedRows)
       implements ForTable {
     @Override
     public Placement placement() {

@@ -131,7 +131,7 @@ final class Lifecycle {
   }
 
   private static void start(LaneState lane, Mark.Start start) {
-    if (!heeds(lane, start.basis())) {
+    if (start.epoch() != lane.shard.epoch || !heeds(lane, start.basis())) {
       return;
     }
     Capture next = start.capture();

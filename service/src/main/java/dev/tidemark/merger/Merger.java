@@ -41,6 +41,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard = new Shard(index, staging, new Spills(budgetBytes, spillDirectory), output, wallMillis);
     shard.transaction = state.transaction();
     shard.emitted = state.emitted();
+    shard.epoch = state.epoch();
     shard.paused = state.paused();
     lanes = new Lanes(shard, state.lanes());
     changes = state.changes();
@@ -89,12 +90,15 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   }
 
   @Override
-  public void restart(long pos) {
+  public void restart(int epoch, long pos) {
+    shard.epoch = epoch;
     interrupt(pos, LaneState.Damage.RESTORED);
   }
 
   /** Journal that was, or may have been, merged before is gone. */
-  public void journalLost() {
+  public void journalLost(int epoch) {
+    shard.epoch = epoch;
+    orphaned = true;
     interrupt(shard.pos(), LaneState.Damage.LOST);
   }
 
@@ -107,10 +111,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     reshaped = false;
     List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
     return new MergerState(
-        shard.transaction, changes, shard.emitted, shard.paused, orphaned, saved);
+        shard.epoch, shard.transaction, changes, shard.emitted, shard.paused, orphaned, saved);
   }
 
-  public ShardProgress report(int epoch, long pos, boolean full) {
+  public ShardProgress report(long pos, boolean full) {
     eventful = false;
     List<LaneProgress> reported = new ArrayList<>();
     for (LaneState lane : lanes.all()) {
@@ -120,7 +124,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       }
     }
     long commitMicros = shard.transaction.commitMicros();
-    return new ShardProgress(shard.index, epoch, pos, commitMicros, changes, full, reported);
+    return new ShardProgress(shard.index, shard.epoch, pos, commitMicros, changes, full, reported);
   }
 
   /** Whether something has happened since the last report that others are waiting to hear. */

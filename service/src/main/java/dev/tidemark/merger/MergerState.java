@@ -7,9 +7,11 @@ import java.util.List;
  * A merger between two transactions, less its windows' changes, which are read from the journal
  * again.
  *
- * @param orphaned whether earlier state was lost, so that a new table's topic may hold records
+ * @param orphaned whether state or journal was once lost, so that a new table's topic may hold
+ *     records
  */
 public record MergerState(
+    int epoch,
     Entry.Begin transaction,
     long changes,
     long emitted,
@@ -18,5 +20,5 @@ public record MergerState(
     List<LaneState.Saved> lanes) {
 
   public static final MergerState EMPTY =
-      new MergerState(new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
+      new MergerState(0, new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
 }

@@ -17,6 +17,7 @@ final class Shard {
   final LongSupplier wallMillis;
   Output output;
   Entry.Begin transaction = new Entry.Begin(0, 0, 0);
+  int epoch;
   boolean paused;
 
   /** Counts the seqs handed out, so that a replay can be checked against the first run. */

@@ -178,7 +178,7 @@ final class Playback implements AutoCloseable {
 
   /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
   private void giveUpHistory() {
-    merger.journalLost();
+
     Bookmark last = committed.at();
     boolean behind =
         sequencer.epoch() != last.epoch()
@@ -189,6 +189,7 @@ final class Playback implements AutoCloseable {
             ? last.sequencer()
             : new Sequencer(
                 sequencer.epoch(), sequencer.boot(), Cursor.after(sequencer.cursor().pos()));
+    merger.journalLost(sequencer.epoch());
     phase = Phase.EMIT;
     merger.setOutput(log.output(), false);
     bookmarks.clear();
@@ -209,6 +210,6 @@ final class Playback implements AutoCloseable {
     public void gap(long from, long to) {}
 
     @Override
-    public void restart(long pos) {}
+    public void restart(int epoch, long pos) {}
   }
 }

@@ -122,7 +122,7 @@ public final class ShardRunner implements AutoCloseable {
     log.commit(
         new Checkpoint.Place(here, merger.emitted()).encode(),
         checkpoint == null ? null : checkpoint.encode(),
-        report ? merger.report(here.epoch(), here.cursor().pos(), full) : null);
+        report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();
     committedMillis = nowMillis;
     if (report) {

@@ -205,7 +205,7 @@ final class FakeWorld implements Session, Catalog, ProgressView, Topics {
 
   @Override
   public Optional<Binding> binding() {
-    return Optional.empty();
+    return Optional.of(new Binding("source", "identity", 1));
   }
 
   @Override

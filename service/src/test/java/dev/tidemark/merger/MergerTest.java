@@ -94,7 +94,7 @@ class MergerTest {
         new Shape(
             PLACEMENT.table(), RELATION, LAYOUT, List.of(column, column), List.of(), List.of());
     Settings settings = new Settings(Format.JSON, false, false, false);
-    mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, false, 0, 0));
+    mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, 0, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));
     mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
@@ -156,8 +156,7 @@ class MergerTest {
     high(token, Chunk.of(Range.ALL), Map.of(row(2, 0), 1L));
 
     assertThat(mirror.counts).isEmpty();
-    assertThat(merger.report(1, txid, true).lanes().getFirst().state())
-        .isEqualTo(TableState.FAILED);
+    assertThat(merger.report(txid, true).lanes().getFirst().state()).isEqualTo(TableState.FAILED);
   }
 
   private void high(Token token, Chunk chunk, Map<Slice, Long> rows) {
