@@ -29,6 +29,10 @@ final class Progress {
   synchronized void add(byte[] json) {
     JsonNode report = JsonMapper.shared().readTree(json);
     int shard = report.required("shard").asInt();
+    if (!shards.containsKey(shard) && !report.required("full").asBoolean()) {
+      // A trimmed topic may begin with reports that mean nothing without the full one before them.
+      return;
+    }
     Place place = new Place(report.required("epoch").asInt(), report.required("pos").asLong());
     Place previous = shards.put(shard, place);
     long previousPos = previous != null && previous.epoch() == place.epoch() ? previous.pos() : 0;

@@ -63,6 +63,7 @@ public final class Demo {
       try (Checker checker =
           Checker.start(
               config, testbed.directory().resolve("checker"), Checker.Mode.EVERY_POSITION)) {
+        checker.followOutput();
         capture(testbed, config, load, checker);
         screen.say(
             "Replaying the store's own log, and comparing the output with it at every position");

@@ -84,7 +84,7 @@ final class Story {
         words.size() > 6 ? ",'gap':{'from':" + words.get(6) + ",'to':" + words.get(7) + "}" : "";
     progress.add(
         json(
-            "{'shard':%d,'epoch':0,'pos':%s,'lanes':[{'table':'public.t','lane':%1$d,'shards':%s,'state':'%s','generation':%s,'seq':%s,'early_seq':0,'rows':%s%s}]}"
+            "{'shard':%d,'epoch':0,'pos':%s,'full':true,'lanes':[{'table':'public.t','lane':%1$d,'shards':%s,'state':'%s','generation':%s,'seq':%s,'early_seq':0,'rows':%s%s}]}"
                 .formatted(
                     lane,
                     words.get(1),
