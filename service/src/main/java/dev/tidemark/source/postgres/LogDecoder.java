@@ -20,6 +20,7 @@ final class LogDecoder implements AutoCloseable {
   private final Wire wire;
   private final Messages messages;
   private final SourceOptions options;
+  private final Rollbacks rollbacks;
   private final RowDecoder rows;
   private final TransactionBuffer whole;
 
@@ -30,7 +31,9 @@ final class LogDecoder implements AutoCloseable {
   private long txid;
 
   /** {@code recentTxid} is any full id within 2³¹ of those in the log. */
-  LogDecoder(Wire wire, Messages messages, SourceOptions options, long recentTxid) {
+  LogDecoder(
+      Wire wire, Messages messages, SourceOptions options, Rollbacks rollbacks, long recentTxid) {
+    this.rollbacks = rollbacks;
     this.wire = wire;
     this.messages = messages;
     this.options = options;
@@ -70,6 +73,7 @@ final class LogDecoder implements AutoCloseable {
         int xid = wire.readInt();
         txid = widen(xid, txid);
         try (TransactionBuffer buffer = requireNonNull(streamed.remove(xid))) {
+          rollbacks.among(txid, buffer.standingParts()).forEach(buffer::abort);
           return commit(buffer, listener);
         }
       }

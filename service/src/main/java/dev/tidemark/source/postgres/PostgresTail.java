@@ -27,6 +27,7 @@ final class PostgresTail implements LogTail {
   private final String identity;
   private final long start;
   private final long end;
+  private final long boot;
   private final Wire wire;
   private final LogDecoder decoder;
   private final Thread pinger;
@@ -34,13 +35,15 @@ final class PostgresTail implements LogTail {
   private long confirmed;
   private long silentMillis;
 
-  PostgresTail(Database database, Installation installation, SourceOptions options) {
+  PostgresTail(
+      Database database, Installation installation, SourceOptions options, Rollbacks rollbacks) {
     this.database = database;
     Names names = installation.names();
     identity = database.identity();
     String guard = installation.ensure(database);
     start = takeSlot(names, guard);
     confirmed = start;
+    boot = database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
     Messages messages =
         new Messages(
@@ -63,7 +66,7 @@ final class PostgresTail implements LogTail {
         throw wire.readError();
       }
     }
-    decoder = new LogDecoder(wire, messages, options, recentTxid);
+    decoder = new LogDecoder(wire, messages, options, rollbacks, recentTxid);
     pinger = Thread.ofVirtual().name("postgres-ping").start(this::ping);
   }
 
@@ -80,6 +83,11 @@ final class PostgresTail implements LogTail {
   @Override
   public long end() {
     return end;
+  }
+
+  @Override
+  public long boot() {
+    return boot;
   }
 
   @Override

@@ -31,7 +31,7 @@ final class TransactionBuffer implements AutoCloseable {
 
   private final SourceOptions options;
   private final SpillFile spill;
-  private final BitSet aborted = new BitSet();
+  private final BitSet standing = new BitSet();
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
 
@@ -65,7 +65,12 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   void abort(int part) {
-    aborted.set(part);
+    standing.clear(part);
+  }
+
+  /** The subtransactions that have events and are not known to have been rolled back. */
+  int[] standingParts() {
+    return standing.stream().filter(part -> part > 0).toArray();
   }
 
   /** Gives up its memory, since any number of large transactions may be open at once. */
@@ -80,6 +85,7 @@ final class TransactionBuffer implements AutoCloseable {
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);
     events.setLength(0);
+    standing.clear();
     if (begun) {
       listener.commit();
     }
@@ -95,6 +101,7 @@ final class TransactionBuffer implements AutoCloseable {
       int kind, int part, int relation, int layout, @Nullable Slice first, @Nullable Slice second) {
     events.reserve(
         32 + (first == null ? 0 : first.length()) + (second == null ? 0 : second.length()));
+    standing.set(part);
     events.writeByte(kind);
     events.writeInt(part);
     events.writeInt(relation);
@@ -118,7 +125,7 @@ final class TransactionBuffer implements AutoCloseable {
       int layout = in.readInt();
       Slice first = in.readSized();
       Slice second = in.readSized();
-      if (aborted.get(part)) {
+      if (!standing.get(part)) {
         continue;
       }
       if (!begun) {

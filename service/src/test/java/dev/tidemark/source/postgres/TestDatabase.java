@@ -80,6 +80,10 @@ final class TestDatabase implements AutoCloseable {
     return log;
   }
 
+  void forgetLog() {
+    log = null;
+  }
+
   /** Forgets every connection, as after a restart of either side. */
   void disconnect() {
     while (!open.isEmpty()) {

@@ -1,0 +1,51 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+
+/** Gives a test server a self-signed certificate, made with the JDK's keytool. */
+final class TestCertificate {
+  private TestCertificate() {}
+
+  /** Admits the role only over TLS with SCRAM, and returns the certificate's file. */
+  static Path requireTlsAndScram(PostgresServer server, String role) throws Exception {
+    Path data = server.dataDirectory();
+    Path store = data.resolve("store.p12");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-alias", "server", "-keyalg", "RSA"));
+    command.addAll(List.of("-dname", "CN=test", "-ext", "san=ip:127.0.0.1"));
+    command.addAll(List.of("-storepass", "throwaway", "-keystore", store.toString()));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    char[] password = "throwaway".toCharArray();
+    KeyStore keys = KeyStore.getInstance(store.toFile(), password);
+    write(server, "server.key", "PRIVATE KEY", keys.getKey("server", password).getEncoded());
+    write(server, "server.crt", "CERTIFICATE", keys.getCertificate("server").getEncoded());
+    Files.write(
+        data.resolve("pg_hba.conf"),
+        List.of(
+            "hostssl all " + role + " 127.0.0.1/32 scram-sha-256",
+            "hostnossl all postgres 127.0.0.1/32 trust"));
+    server.configure("ssl = on", "password_encryption = 'scram-sha-256'");
+    server.restart();
+    return data.resolve("server.crt");
+  }
+
+  private static void write(PostgresServer server, String name, String kind, byte[] content)
+      throws IOException {
+    String text = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
+    Path file = server.dataDirectory().resolve(name);
+    Files.writeString(file, "-----BEGIN %s-----\n%s\n-----END %1$s-----\n".formatted(kind, text));
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    server.giveToServer(file);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Image;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.TableException;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import dev.tidemark.testing.PostgresServer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row has the same bytes from a read and from the log, on a server with awkward defaults. */
+class ValuesIT {
+  @AutoClose
+  private static final PostgresServer SERVER =
+      PostgresServer.start(
+          "timezone = 'Asia/Kathmandu'",
+          "datestyle = 'SQL, DMY'",
+          "intervalstyle = sql_standard",
+          "extra_float_digits = -5",
+          "bytea_output = escape",
+          "quote_all_identifiers = on",
+          "default_transaction_isolation = serializable");
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void randomRowsOfEveryType(long seed) {
+    RandomValues values = new RandomValues(seed);
+    List<String> types = values.types();
+    database.execute(
+        RandomValues.TYPES,
+        IntStream.range(0, types.size())
+            .mapToObj(index -> "c%d %s, a%1$d %2$s[]".formatted(index, types.get(index)))
+            .collect(Collectors.joining(", ", "CREATE TABLE t (id serial, ", ")")));
+    Shape shape = database.capture("t");
+
+    for (int row = 0; row < 200; row++) {
+      database.execute(
+          types.stream()
+              .map(type -> values.value(type) + ", " + values.array(type))
+              .collect(Collectors.joining(", ", "INSERT INTO t VALUES (DEFAULT, ", ")")));
+    }
+    database.execute("UPDATE t SET id = -id WHERE id % 3 = 0", "DELETE FROM t WHERE id % 10 = 1");
+
+    int columns = shape.columns().size();
+    assertThat(LogRecorder.readable(database.replay(shape), columns))
+        .hasSizeGreaterThan(150)
+        .isEqualTo(LogRecorder.readable(database.read(shape), columns));
+  }
+
+  @Test
+  void valuesPrintOneWayWhateverTheRoleSets() {
+    database.execute(
+        "CREATE TABLE t (a timestamptz, b interval, c float8, d bytea, e regclass, f text, g bool)",
+        "ALTER DATABASE " + database.name + " SET search_path = public",
+        "ALTER DATABASE " + database.name + " SET standard_conforming_strings = off");
+    Shape shape = database.capture("t");
+    database.execute(
+        "INSERT INTO t VALUES ('2024-03-04 05:06:07+02', '1 day 2 hours', 0.1::float8 + 0.2,"
+            + " 'a', 't', E'\\\\N', true)");
+
+    Slice expected =
+        Image.of(
+            List.of(
+                "2024-03-04 03:06:07+00",
+                "1 day 02:00:00",
+                "0.30000000000000004",
+                "\\x61",
+                "public.t",
+                "\\N",
+                "t"));
+    assertThat(database.replay(shape)).isEqualTo(database.read(shape)).containsOnlyKeys(expected);
+    assertThat(shape.columns().getLast().kind()).isEqualTo(Column.Kind.BOOLEAN);
+  }
+
+  @Test
+  void anUntouchedOutOfLineValueIsTakenFromTheOldRow() {
+    database.excludedColumns.put("t", Set.of("hidden"));
+    database.execute(
+        "CREATE TABLE t (id int, hidden text, big text, gap int, bigger text, last int)",
+        "ALTER TABLE t ALTER big SET STORAGE EXTERNAL, ALTER hidden SET STORAGE EXTERNAL");
+    Shape shape = database.capture("t");
+    database.execute(
+        "INSERT INTO t VALUES (1, repeat('h', 99999), repeat(E'a\\t', 300000), NULL,"
+            + " repeat(md5('b'), 99999))",
+        "UPDATE t SET id = 22222",
+        "UPDATE t SET last = 3, big = big || 'c'");
+    assertThat(database.replay(shape)).hasSize(1).isEqualTo(database.read(shape));
+  }
+
+  @ParameterizedTest(name = "{0} columns")
+  @ValueSource(ints = {0, 1, 1600})
+  void tablesOfAnyWidth(int width) {
+    database.execute(
+        IntStream.range(0, width)
+            .mapToObj(index -> "c" + index + " text DEFAULT " + (index % 7 == 0 ? "''" : "NULL"))
+            .collect(Collectors.joining(", ", "CREATE TABLE t (", ")")));
+    Shape shape = database.capture("t");
+    database.execute("INSERT INTO t DEFAULT VALUES", "INSERT INTO t DEFAULT VALUES");
+    assertThat(database.replay(shape)).containsValue(2L).isEqualTo(database.read(shape));
+  }
+
+  @Test
+  void aRowAtTheLimitArrivesAndOnePastItFailsItsTableAlone() {
+    database.execute("CREATE TABLE t (big text, id int)", "CREATE TABLE other (id int)");
+    Shape shape = database.capture("t");
+    Shape other = database.capture("other");
+    int longest = Image.MAX_BYTES - 6;
+    database.execute(
+        "INSERT INTO t VALUES (repeat(E'\\\\', " + longest + "), 1)", "UPDATE t SET id = 2");
+    Map<Slice, Long> rows = database.read(shape);
+    assertThat(database.replay(shape)).isEqualTo(rows);
+    assertThat(rows.keySet()).extracting(Slice::length).containsExactly(Image.MAX_BYTES);
+
+    database.execute("UPDATE t SET id = 22; INSERT INTO other VALUES (1)");
+
+    List<LogRecorder.Event> events = database.events();
+    assertThat(((Description.Refused) ((Altered) events.getFirst()).now()).reason())
+        .contains("public.t", "32 MiB");
+    assertThat(events.getLast()).isInstanceOf(LogRecorder.Changed.class);
+    assertThatThrownBy(() -> database.read(shape))
+        .isInstanceOf(TableException.class)
+        .hasMessageContainingAll("public.t", "32 MiB");
+    assertThat(database.read(other)).hasSize(1);
+  }
+
+  @Test
+  void anExcludedColumnMayBeOfAnySize() {
+    database.excludedColumns.put("t", Set.of("big"));
+    database.execute("CREATE TABLE t (big text, id int)");
+    Shape shape = database.capture("t");
+    database.execute("INSERT INTO t VALUES (repeat('x', 80000000), 1)");
+    assertThat(database.replay(shape)).hasSize(1).isEqualTo(database.read(shape));
+  }
+
+  @Test
+  void otherEncodingsArriveAsUtf8() {
+    try (TestDatabase western = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING WIN1252")) {
+      western.execute("CREATE TABLE t (\"prix€\" text)");
+      Shape shape = western.capture("t");
+      western.execute("INSERT INTO t VALUES ('€é')");
+      assertThat(western.events())
+          .containsExactly(
+              new LogRecorder.Changed(
+                  shape.relation(), shape.layout(), null, Image.of(List.of("€é"))));
+      assertThat(western.read(shape)).containsOnlyKeys(Image.of(List.of("€é")));
+      assertThat(shape.columns().getFirst().order()).isEqualTo(Column.Order.NONE);
+    }
+  }
+}

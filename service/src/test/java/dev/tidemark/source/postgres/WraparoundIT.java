@@ -1,0 +1,93 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogRecorder.Commit;
+import dev.tidemark.source.Token;
+import dev.tidemark.table.Shape;
+import dev.tidemark.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+/** Transaction ids in the log stay comparable with tokens when their 32 bits wrap. */
+class WraparoundIT {
+  private static final long WRAP = 3L << 32;
+
+  @Test
+  void idsRiseThroughTheWrap() throws IOException {
+    try (PostgresServer server = PostgresServer.start("autovacuum = off");
+        TestDatabase database = new TestDatabase(server)) {
+      database.execute("VACUUM FREEZE");
+      database.disconnect();
+      // Only a recovery takes the ids from the log rather than from the control file.
+      server.restart();
+      server.crash();
+      setNextId(server, WRAP - 100);
+      server.resume();
+      database.execute("CREATE TABLE t (id int)");
+      Shape shape = database.capture("t");
+      TestDatabase.Client spanning = database.client().execute("BEGIN", "INSERT INTO t VALUES (0)");
+      List<Long> ids = new ArrayList<>();
+      for (int row = 0; row < 200; row++) {
+        ids.add(
+            Long.valueOf(
+                database.query("INSERT INTO t VALUES (1) RETURNING pg_current_xact_id()")));
+      }
+      Token token = database.session().token();
+      ids.add(Long.valueOf(spanning.query("SELECT pg_current_xact_id()")));
+      String many = "INSERT INTO t SELECT 2 FROM generate_series(1, 150000)";
+      spanning.execute("SAVEPOINT a", many, "ROLLBACK TO a", "INSERT INTO t VALUES (3)", "COMMIT");
+      database.disconnect();
+
+      List<Commit> commits =
+          database.log().drain(database.session()).stream()
+              .filter(commit -> commit.events().getFirst() instanceof LogRecorder.Changed)
+              .toList();
+
+      assertThat(ids.getFirst()).isLessThan(WRAP);
+      assertThat(ids.get(199)).isGreaterThan(WRAP);
+      assertThat(commits.stream().map(Commit::txid)).containsExactlyElementsOf(ids);
+      assertThat(ids).filteredOn(id -> !token.sees(id)).containsExactly(ids.getLast());
+      assertThat(commits.getLast().events().size()).isEqualTo(2);
+      assertThat(database.read(shape)).hasSize(3);
+    }
+  }
+
+  /**
+   * Does what {@code pg_resetwal} would, which the bundled server lacks: edits the next and oldest
+   * ids in the shutdown checkpoint's record, and gives them a file in the commit log.
+   */
+  private static void setNextId(PostgresServer server, long id) throws IOException {
+    Path data = server.dataDirectory();
+    long checkpoint = numbers(Files.readAllBytes(data.resolve("global/pg_control"))).getLong(32);
+    Path segment = data.resolve("pg_wal/%08X%016X".formatted(1, checkpoint >> 24));
+    byte[] content = Files.readAllBytes(segment);
+ByteBuffer log = numbers(content);
+    int start = (int) (checkpoint & 0xFFFFFF);
+    int length = log.getInt(start);
+    byte[] bytes = new byte[length];
+    // The record may cross into the next page, whose header takes 24 bytes.
+    int head = Math.min(length, 8192 - start % 8192);
+    log.get(start, bytes, 0, head).get(start + head + 24, bytes, head, length - head);
+    ByteBuffer record = numbers(bytes);
+    record.putLong(26 + 24, id).putInt(26 + 44, (int) id);
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 24, length - 24);
+    crc.update(bytes, 0, 20);
+    record.putInt(20, (int) crc.getValue());
+    log.put(start, bytes, 0, head).put(start + head + 24, bytes, head, length - head);
+    Files.write(segment, content);
+    server.giveToServer(Files.write(data.resolve("pg_xact/0FFF"), new byte[32 * 8192]));
+  }
+
+  private static ByteBuffer numbers(byte[] bytes) { return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}
