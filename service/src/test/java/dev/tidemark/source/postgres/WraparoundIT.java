@@ -70,7 +70,7 @@ class WraparoundIT {
     long checkpoint = numbers(Files.readAllBytes(data.resolve("global/pg_control"))).getLong(32);
     Path segment = data.resolve("pg_wal/%08X%016X".formatted(1, checkpoint >> 24));
     byte[] content = Files.readAllBytes(segment);
-ByteBuffer log = numbers(content);
+    ByteBuffer log = numbers(content);
     int start = (int) (checkpoint & 0xFFFFFF);
     int length = log.getInt(start);
     byte[] bytes = new byte[length];
@@ -88,6 +88,7 @@ ByteBuffer log = numbers(content);
     server.giveToServer(Files.write(data.resolve("pg_xact/0FFF"), new byte[32 * 8192]));
   }
 
-  private static ByteBuffer numbers(byte[] bytes) { return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  private static ByteBuffer numbers(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 }
