@@ -8,7 +8,6 @@ import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.config.Config;
-import dev.tidemark.kafka.GroupRoles;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
@@ -54,7 +53,6 @@ final class Duties {
   private volatile boolean prepared;
   private @Nullable Assignment assignment;
   private @Nullable Office office;
-  private @Nullable GroupRoles group;
   private boolean mayProbe;
   private Map<Integer, Integer> shardLoads = Map.of();
   private int relayLoad;
@@ -86,10 +84,6 @@ final class Duties {
                 config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()));
   }
 
-  void follow(GroupRoles roles) {
-    group = roles;
-  }
-
   Reading reading() {
     return reading;
   }
@@ -98,8 +92,7 @@ final class Duties {
    * @param bulletin present while this node is the coordinator
    */
   void obey(Decree decree, Optional<Bulletin> bulletin, long newLeaseEndsMillis, long nowMillis) {
-    Assignment next =
-        group == null ? decree.assignment() : group.overrule(decree.assignment(), self);
+    Assignment next = decree.assignment();
     int slots = next.readers().getOrDefault(self, 0);
     leaseEndsMillis = newLeaseEndsMillis;
     prepared = decree.prepared();
@@ -248,9 +241,6 @@ final class Duties {
 
   /** Begins to stop every role. */
   void stop() {
-    if (group != null) {
-      group.close();
-    }
     readerGate.allow(0, 0);
     readerGate.abort();
     staff.employ(List.of());

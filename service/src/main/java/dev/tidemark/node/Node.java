@@ -13,7 +13,6 @@ import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.ControlTopics;
-import dev.tidemark.kafka.GroupRoles;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.reader.Reading;
 import dev.tidemark.source.Source;
@@ -79,10 +78,6 @@ public final class Node implements AutoCloseable {
     identity = new Identity(id, hostName(), ProcessHandle.current().pid(), http);
     control = new ControlTopics(pipeline, id);
     duties = new Duties(config, pipeline, source, inbox, this::fail);
-    String protocol = System.getProperty("tidemark.group.protocol");
-    if (protocol != null) {
-      duties.follow(new GroupRoles(pipeline, protocol, control::wake));
-    }
     Quotas quotas =
         new Quotas(
             pipeline.shards(),
