@@ -134,7 +134,13 @@ final class Balancer {
             && sourceIsUp
             && fit.getFirst().reach() != Reach.LOST;
     if (holder == null || cutOff) {
-      relay = lightest(fit);
+      // Together they would make one death cost an election before the relay could move.
+      relay =
+          lightest(
+              preferring(
+                  fit,
+                  node -> !node.id().equals(coordinator) && node.reach() != Reach.LOST,
+                  node -> true));
       addUp();
     }
   }

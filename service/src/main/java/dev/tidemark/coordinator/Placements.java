@@ -67,6 +67,11 @@ final class Placements {
     }
   }
 
+  /** Throws if Kafka does not answer, which tells an outage from a refusal. */
+  void requireKafka() {
+    remember(catalog.routes());
+  }
+
   private void remember(List<Route> known) {
     routes.addAll(known);
     known.forEach(route -> placed.put(route.placement().table(), route.placement()));

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.config.Config;
 import dev.tidemark.coordinator.Judge.Ruling;
 import dev.tidemark.journal.Catalog;
@@ -182,12 +184,33 @@ public final class TableKeeper implements AutoCloseable {
   }
 
   private void conclude(Docket docket, long nowMillis) {
-    try {
-      docket.topicsCreated().join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    List<Ruling> rulings = docket.rulings();
+    if (failure(docket.topicsCreated()).isPresent()) {
+      rulings = rulings.stream().map(this::refuseWithoutTopic).toList();
     }
-    publish(docket.rulings(), nowMillis);
+    publish(rulings, nowMillis);
+  }
+
+  /** A topic that Kafka will not create fails its own table, and not the rest of its batch. */
+  private Ruling refuseWithoutTopic(Ruling ruling) {
+    if (ruling.mark() instanceof Mark.Start start) {
+      Optional<String> reason = failure(topics.create(List.of(start.placement())));
+      if (reason.isPresent()) {
+        placements.requireKafka();
+        Mark refusal = new Mark.Refuse(start.placement(), start.basis(), reason.get(), true);
+        return new Ruling(start.placement(), refusal, ruling.restMillis());
+      }
+    }
+    return ruling;
+  }
+
+  private static Optional<String> failure(CompletableFuture<Void> creation) {
+    try {
+      creation.join();
+      return Optional.empty();
+    } catch (CompletionException e) {
+      return Optional.of(String.valueOf(requireNonNull(e.getCause()).getMessage()));
+    }
   }
 
   private void publish(List<Ruling> rulings, long nowMillis) {

@@ -9,6 +9,7 @@ import dev.tidemark.cluster.Vitals;
 import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
 import dev.tidemark.node.Worker.Trouble;
@@ -236,7 +237,8 @@ final class Duties {
         .filter(_ -> office != null && !office.opened())
         .map(Worker::trouble)
         .filter(trouble -> trouble.failures() >= FAILURES_UNTIL_STUCK)
-        .map(Trouble::cause);
+        .map(Trouble::cause)
+        .filter(cause -> !(cause instanceof PipelineException));
   }
 
   /** Begins to stop every role. */

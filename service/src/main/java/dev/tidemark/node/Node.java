@@ -34,7 +34,7 @@ public final class Node implements AutoCloseable {
   private static final long HANDOVER_MILLIS = 700;
   private static final long WIND_DOWN_MILLIS = 1000;
 
-  /** A node this young that cannot set the source up was started wrongly. An older one waits. */
+  /** A first coordinator this young that cannot set the source up was started wrongly. */
   private static final long START_UP_MILLIS = 10_000;
 
   private final Identity identity;
@@ -46,6 +46,8 @@ public final class Node implements AutoCloseable {
   private volatile Optional<Assignment> assignment = Optional.empty();
   private volatile @Nullable String error;
   private volatile long leaseEndsMillis;
+  private boolean joined;
+  private boolean followed;
   private volatile boolean leaving;
   private volatile @Nullable Throwable bug;
 
@@ -99,10 +101,11 @@ public final class Node implements AutoCloseable {
   /** Works until {@link #leave} is called and the roles are handed over, or until a bug shows. */
   public void run() {
     control.join(inbox);
+    joined = true;
     LOG.info("node {} is running", identity.id());
     while (!leaving) {
       turn();
-      if (Clock.nowMillis() - startedMillis < START_UP_MILLIS) {
+      if (!followed && Clock.nowMillis() - startedMillis < START_UP_MILLIS) {
         duties.setUpFailure().ifPresent(Node::refuseToStart);
       }
     }
@@ -208,6 +211,10 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void hear(Signal message) {
+      followed |=
+          joined
+              && message instanceof Decree decree
+              && !decree.assignment().coordinator().equals(self());
       membership.hear(message, Clock.nowMillis());
     }
 

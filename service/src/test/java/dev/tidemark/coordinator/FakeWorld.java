@@ -40,6 +40,7 @@ final class FakeWorld implements Session, Catalog, ProgressView, Topics {
   final Map<TableName, String> refusals = new HashMap<>();
   final List<TableName> released = new ArrayList<>();
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
+  final Set<String> forbiddenTopics = new HashSet<>();
   int layout = 1;
 
   private final List<Route> routes = new ArrayList<>();
@@ -189,6 +190,9 @@ final class FakeWorld implements Session, Catalog, ProgressView, Topics {
 
   @Override
   public CompletableFuture<Void> create(List<Placement> placements) {
+    if (placements.stream().anyMatch(placement -> forbiddenTopics.contains(placement.topic()))) {
+      return CompletableFuture.failedFuture(new IllegalStateException("not allowed"));
+    }
     placements.forEach(placement -> topics.add(placement.topic()));
     return CompletableFuture.completedFuture(null);
   }

@@ -164,6 +164,16 @@ class TableKeeperTest {
   }
 
   @Test
+  void aTopicThatKafkaRefusesFailsOnlyItsTable() {
+    world.create("good", 1);
+    world.forbiddenTopics.add(world.topicFor(world.create("bad", 2)));
+    step();
+    assertThat(world.merge()).hasExactlyElementsOfTypes(Mark.Start.class, Mark.Refuse.class);
+    world.forbiddenTopics.clear();
+    assertThat(only(Mark.Start.class).placement().table().table()).isEqualTo("bad");
+  }
+
+  @Test
   void partitionsCannotChange() {
     world.create("t", 1);
     settle();

@@ -1,0 +1,147 @@
+package dev.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.load.Tidewater;
+import dev.tidemark.local.Broker;
+import dev.tidemark.local.JavaProcess;
+import dev.tidemark.local.Ports;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeIT {
+  @TempDir Path directory;
+
+  private JavaProcess node(String toml, String... jvmOptions) throws IOException {
+    Path config = Files.writeString(Files.createTempFile(directory, "node", ".toml"), toml);
+    Path log = Files.createTempFile(directory, "node", ".log");
+    return JavaProcess.tidemark(log, List.of(jvmOptions), "node", "--config", config.toString());
+  }
+
+  private String toml(String name, String url, String bootstrap) {
+    return "name = '%s'\nsource.url = '%s'\nkafka.bootstrap = '%s'\nnode.spill_directory = '%s'\n"
+        .formatted(name, url, bootstrap, directory);
+  }
+
+  private void assertRefuses(String toml, int code, String cause) throws IOException {
+    try (JavaProcess node = node(toml, "-Xmx128m")) {
+      assertThat(node.awaitExit(Programs.PATIENCE)).as(node.output()).isEqualTo(code);
+      assertThat(node.output().lines().filter(line -> line.startsWith("tidemark: ")))
+          .singleElement()
+          .asString()
+          .contains(cause);
+      assertThat(node.output()).doesNotContain("\tat ", "hunter2");
+    }
+  }
+
+  @Test
+  void aMistakeAtStartUpGetsOneLineThatNamesIt() throws IOException {
+    try (Broker broker = Broker.start(directory.resolve("broker"));
+        PostgresServer server = PostgresServer.start()) {
+      String kafka = broker.bootstrap();
+      String nowhere = Ports.freeAddress();
+      assertRefuses(toml("a", "postgresql://u:hunter2@" + nowhere + "/d", kafka), 1, nowhere);
+      assertRefuses(toml("b", server.url("absent"), kafka), 1, "\"absent\" does not exist");
+      assertRefuses(
+          toml("c", server.url(), kafka) + "shards = 2\n[tables.'public.t']\npartitions = 3",
+          2,
+          "partitions");
+    }
+  }
+
+  @Test
+  void theClusterKeepsToItsConnectionsWhileNodesComeAndGo() {
+    int limit = 8;
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .tables(Tidewater.tables(8, 400_000))
+            .set("source.max_connections", limit)
+            .set("source.max_read_mb_s", 2)
+            .set("copy.chunk_mb", 0.1)
+            .nodes(5)
+            .build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      AtomicBoolean done = new AtomicBoolean();
+      CompletableFuture<Integer> most =
+          CompletableFuture.supplyAsync(
+              () -> mostConnections(server, done), task -> Thread.ofPlatform().start(task));
+      rig.startLoad(500);
+      rig.startNodes();
+      rig.watch().awaitCaughtUp();
+      rig.watch().nodeWith("coordinator").stop();
+      rig.watch().awaitCaughtUp();
+      rig.watch().nodeWith("reader").freeze();
+      rig.watch().awaitCaughtUp();
+      rig.watch().nodeWith("coordinator").freeze();
+      rig.watch().awaitCaughtUp();
+      rig.assertExact();
+      done.set(true);
+      assertThat(most.join()).isBetween(limit - 2, limit);
+    }
+  }
+
+  /** A backend lingers for a moment after its client has gone, so a count must be seen twice. */
+  private static int mostConnections(PostgresServer server, AtomicBoolean done) {
+    int most = 0;
+    int previous = 0;
+    while (!done.get()) {
+      int count =
+          Integer.parseInt(
+              server.query(
+                  "SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'tidemark%'"));
+      most = Math.max(most, Math.min(previous, count));
+      previous = count;
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    }
+    return most;
+  }
+
+  @Test
+  void oneSmallNodeHoldsEveryRoleAndAnIdleOneNeedsAlmostNothing() throws IOException {
+    assumeTrue(Files.isDirectory(Path.of("/proc/self/task")), "threads are counted in /proc");
+    try (Rig rig =
+        Rig.on(Kind.STORE)
+            .tables(Tidewater.tables(40, 300_000))
+            .set("shards", 16)
+            .nodes(1)
+            .build()) {
+      rig.startLoad(2000);
+      rig.startNodes();
+      rig.assertExact();
+
+      String other = toml("idle", rig.source().url(), rig.bootstrap()) + "shards = 1\n";
+      other += "source.max_connections = 6\nsource.include = ['none.*']\n";
+      String[] small = {
+        "-Xmx32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"
+      };
+      try (JavaProcess busy = node(other, "-Xmx128m");
+          JavaProcess second = after(busy, "has roles", other, "-Xmx128m");
+          JavaProcess idle = after(second, "has roles", other, small)) {
+        idle.awaitOutput("has no role", Programs.PATIENCE);
+        assertThat(Path.of("/proc/" + idle.pid() + "/task").toFile().list()).hasSizeLessThan(25);
+        idle.stop();
+        assertThat(idle.output()).doesNotContain("WARN", "ERROR");
+      }
+    }
+  }
+
+  private JavaProcess after(JavaProcess earlier, String text, String toml, String... jvmOptions)
+      throws IOException {
+    earlier.awaitOutput(text, Programs.PATIENCE);
+    return node(toml, jvmOptions);
+  }
+}
