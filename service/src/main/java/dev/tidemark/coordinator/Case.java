@@ -23,6 +23,10 @@ record Case(Listing listing, Placement placement, List<LaneProgress> lanes, Need
     return basis(lanes);
   }
 
+  static boolean written(List<LaneProgress> lanes) {
+    return lanes.stream().anyMatch(lane -> lane.digest().rows() != 0);
+  }
+
   static long basis(List<LaneProgress> lanes) {
     return lanes.stream().mapToLong(LaneProgress::generation).max().orElse(0);
   }

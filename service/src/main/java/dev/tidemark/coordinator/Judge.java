@@ -75,7 +75,7 @@ final class Judge {
     }
     Capture capture =
         new Capture(shape, table.placement(), config.settings(table.name()), chunkColumns);
-    boolean written = table.lanes().stream().anyMatch(lane -> lane.digest().rows() != 0);
+    boolean written = Case.written(table.lanes());
     if (written && !capture.settings().format().hasTruncate() && table.isSplitByGap()) {
       return refuse(
           table,
@@ -110,9 +110,7 @@ final class Judge {
           table.name(), FIRST_RETRY_MILLIS, (last, _) -> Math.min(2 * last, LONGEST_RETRY_MILLIS));
     }
     retryMillis.remove(table.name());
-    // A lane that is emptying its output ignores starts until it has finished.
-    boolean busy = table.lanes().stream().anyMatch(lane -> lane.state() == TableState.REPAIRING);
-    return busy ? FIRST_RETRY_MILLIS : 0;
+    return 0;
   }
 
   private static Ruling refuse(Case table, String reason) {

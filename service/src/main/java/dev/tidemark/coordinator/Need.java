@@ -27,6 +27,9 @@ enum Need {
       // Only an operator's resnapshot ends such a failure.
       return NOTHING;
     }
+    if (isRetracting(lanes)) {
+      return NOTHING;
+    }
     if (listing == null) {
       return lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED) ? NOTHING : RETIRE;
     }
@@ -52,5 +55,15 @@ enum Need {
       }
     }
     return need;
+  }
+
+  /** Whether all lanes are together deleting what they emitted, after which they turn pending. */
+  private static boolean isRetracting(List<LaneProgress> lanes) {
+    return !lanes.isEmpty()
+        && lanes.stream()
+            .allMatch(lane ->
+                lane.state() == TableState.REPAIRING
+                    && lane.relation() == 0
+                    && lane.generation() == lanes.getFirst().generation());
   }
 }

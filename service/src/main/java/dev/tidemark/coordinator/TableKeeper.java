@@ -120,7 +120,7 @@ public final class TableKeeper implements AutoCloseable {
         List<LaneProgress> lanes = progress.lanes(placement);
         if (Need.of(null, lanes, config.settings(name)) == Need.RETIRE) {
           boolean dropped = config.includes(name);
-          Mark mark = new Mark.Retire(placement, Case.basis(lanes), dropped);
+          Mark mark = new Mark.Retire(placement, Case.basis(lanes), Case.written(lanes), dropped);
           rulings.add(new Ruling(placement, mark, LIST_MILLIS));
           if (!dropped) {
             released.add(name);

@@ -68,7 +68,8 @@ public sealed interface Mark {
       implements ForTable {}
 
   /** The table is no longer captured. If it was dropped, its output is emptied. */
-  record Retire(Placement placement, long basis, boolean dropped) implements ForTable {}
+  record Retire(Placement placement, long basis, boolean written, boolean dropped)
+      implements ForTable {}
 
   /** An operator wants the table read again. Also clears a failure. */
   record Resnapshot(Placement placement) implements ForTable {}

@@ -142,7 +142,7 @@ final class LaneState {
         placement,
         index,
         state,
-        isKnown() ? capture().shape().relation() : 0,
+        isKnown() && (copy == null || !copy.retracting()) ? capture().shape().relation() : 0,
         isKnown() ? capture().shape().layout() : 0,
         isKnown() ? capture().settings() : null,
         generation,
@@ -190,6 +190,11 @@ final class LaneState {
     if (copy != null) {
       setCopy(copy.save(), copy.windows);
     }
+  }
+
+  /** A gap can hide from one lane the chunk that another has emitted. */
+  void agreeOnWritten(boolean byAnyLane) {
+    written |= byAnyLane && isKnown() && placement.lanes() > 1;
   }
 
   /** Ends the generation. What was emitted stays as it is. */

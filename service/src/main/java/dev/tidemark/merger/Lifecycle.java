@@ -135,7 +135,7 @@ final class Lifecycle {
       return;
     }
     Capture next = start.capture();
-    lane.written |= start.written() && lane.isKnown() && lane.placement.lanes() > 1;
+    lane.agreeOnWritten(start.written());
     if (lane.written) {
       Capture old = lane.capture();
       boolean sameRows = next.shape().continues(old.shape());
@@ -159,7 +159,11 @@ final class Lifecycle {
   }
 
   private static void retire(LaneState lane, Mark.Retire retire) {
-    if (heeds(lane, retire.basis()) && (!retire.dropped() || empty(lane))) {
+    if (!heeds(lane, retire.basis())) {
+      return;
+    }
+    lane.agreeOnWritten(retire.written());
+    if (!retire.dropped() || empty(lane)) {
       lane.enter(TableState.RETIRED);
       lane.following = false;
     }
@@ -230,9 +234,7 @@ final class Lifecycle {
   }
 
   private static boolean heeds(LaneState lane, long basis) {
-    return lane.generation <= basis
-        && !lane.awaitsOperator()
-        && (lane.copy == null || !lane.copy.retracting());
+    return lane.generation <= basis && !lane.awaitsOperator();
   }
 
   private static boolean isCurrent(LaneState lane, long generation) {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One lane's committed output.
  *
- * @param relation zero until the table has been started, as is {@code layout}
+ * @param relation zero until the table has been started, as is {@code layout}; also zero while a
+ *     repair only deletes what was emitted
  * @param settings null until the table has been started
  * @param generation the position of the latest start, or of a later event that ended its copy
  * @param seq of the last record; the first is 1
