@@ -57,7 +57,7 @@ public final class Publisher {
     return durablePos;
   }
 
-  /** Returns once all rows that were written before the call are on disk. */
+  /** Returns once all rows that were written before the call are on disk and in the view. */
   public void awaitCheckpoint() throws InterruptedException {
     CompletableFuture<Long> done = new CompletableFuture<>();
     requests.add(done);
@@ -116,6 +116,8 @@ public final class Publisher {
       for (var request = requests.poll(); request != null; request = requests.poll()) {
         flushing.add(request);
       }
+      // A transaction that has rewritten a table goes on to search its new rows in the view.
+      show(List.of());
       try (Sighting now = transactions.sighting()) {
         flushingPos = now.view().replayPos();
         rows.startFlush(Checkpoint.of(now.visibility(), flushingPos, now.view().tables()));

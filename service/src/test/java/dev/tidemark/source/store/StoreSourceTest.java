@@ -1,0 +1,119 @@
+package dev.tidemark.source.store;
+
+import static dev.tidemark.store.TestStore.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.chunk.Range;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Source;
+import dev.tidemark.store.TestStore;
+import dev.tidemark.store.protocol.Operation;
+import dev.tidemark.store.protocol.Transaction;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the conformance suite leaves out. */
+@Timeout(60)
+class StoreSourceTest {
+  private static final TableName ORDERS = new TableName("public", "orders");
+
+  @TempDir private Path directory;
+
+  @Test
+  void anExcludedColumnIsInNoShapeReadOrChange() {
+    try (StoreFixture database = new StoreFixture(directory, 0)) {
+      long table = database.store().create(TestStore.keyedSpec("orders"));
+      Source source = database.source("orders", Set.of("id"));
+      try (Session session = source.connect("node");
+          LogRecorder log = new LogRecorder(source.tail("node"))) {
+        Shape shape = shape(session);
+        assertThat(shape.columns()).extracting(Column::name).containsExactly("depot", "note");
+        assertThat(shape.key()).isEmpty();
+        assertThat(shape.indexes()).containsExactly(List.of(0));
+
+        database.store().commit(new Transaction().insert(table, row(1)).insert(table, row(2, 7)));
+        assertThat(log.events(session))
+            .containsExactly(
+                new LogRecorder.Changed(table, shape.layout(), null, row()),
+                new LogRecorder.Changed(table, shape.layout(), null, row(7)));
+        try (Snapshot snapshot = session.snapshot(shape)) {
+          Range range = new Range(List.of("5"), List.of());
+          assertThat(TestStore.count(images -> snapshot.read(List.of(0), range, images)))
+              .containsOnlyKeys(row(7));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aTableThatLosesAnExcludedColumnIsRefusedAndGivesNoRows() {
+    try (StoreFixture database = new StoreFixture(directory, 0)) {
+      long table = database.store().create(TestStore.keyedSpec("orders"));
+      Source source = database.source("orders", Set.of("note"));
+      try (Session session = source.connect("node");
+          LogRecorder log = new LogRecorder(source.tail("node"))) {
+        database.define(new Operation.DropColumn(table, 2));
+        database.store().commit(new Transaction().insert(table, row(1)));
+
+        Description refused = session.capture(List.of(ORDERS)).getFirst();
+        assertThat(refused).isInstanceOf(Description.Refused.class);
+        assertThat(log.events(session)).containsOnly(new LogRecorder.Altered(table, refused, true));
+        assertThat(source.check()).extracting(Source.Problem::fatal).containsExactly(false);
+      }
+    }
+  }
+
+  @Test
+  void pipelinesHaveTheirOwnMarksAndCursors() {
+    try (StoreFixture database = new StoreFixture(directory, 0)) {
+      Source source = database.source();
+      Source other = database.source("billing", Set.of());
+      try (Session session = source.connect("node");
+          Session stranger = other.connect("node");
+          LogRecorder log = new LogRecorder(source.tail("node"))) {
+        long headroom = session.headroomBytes().orElseThrow();
+        stranger.mark(List.of(new byte[100]));
+        stranger.disconnect("node");
+        assertThat(log.drain(session)).isEmpty();
+        assertThat(session.headroomBytes().orElseThrow()).isLessThan(headroom - 100);
+      }
+      assertThat(other.destroy(true)).isEmpty();
+      assertThat(source.destroy(false)).containsExactly("cursor orders");
+      assertThat(source.destroy(true)).containsExactly("cursor orders");
+      assertThat(source.destroy(false)).isEmpty();
+    }
+  }
+
+  @Test
+  void readsGoToAReplicaThatIsUpOrElseToThePrimary() {
+    try (StoreFixture database = new StoreFixture(directory, 2)) {
+      database.store().create(TestStore.keyedSpec("orders"));
+      Source source = database.source();
+      try (Session session = source.connect("node")) {
+        database.replicas().getFirst().close();
+        try (Snapshot snapshot = session.snapshot(shape(session))) {
+          assertThat(snapshot.share()).startsWith(database.replicas().getLast().url().address());
+        }
+        database.replicas().getLast().close();
+        try (Snapshot snapshot = session.snapshot(shape(session))) {
+          assertThat(snapshot.share()).startsWith("/");
+        }
+      }
+      assertThat(source.check()).extracting(Source.Problem::fatal).containsExactly(false, false);
+    }
+  }
+
+  private static Shape shape(Session session) {
+    return ((Description.Usable) session.capture(List.of(ORDERS)).getFirst()).shape();
+  }
+}
