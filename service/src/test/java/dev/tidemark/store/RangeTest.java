@@ -106,7 +106,7 @@ class RangeTest {
         List<List<String>> sample = snapshot.sample(table, BY_ID, 4);
         assertThat(sample).hasSize(4);
         for (int part = 0; part < 4; part++) {
-          double rank = Math.sqrt(Long.parseLong(sample.get(part).getFirst()));
+          double rank = Math.sqrt(Double.parseDouble(sample.get(part).getFirst()));
           assertThat(Math.abs(rank - 10_000 * (part + 1))).isLessThan(4_000);
         }
         assertThat(byPieces(snapshot, table, 5)).hasSize(40_000).doesNotContainValue(2L);

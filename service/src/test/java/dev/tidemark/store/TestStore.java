@@ -17,7 +17,6 @@ import dev.tidemark.store.protocol.TableSpec;
 import dev.tidemark.store.protocol.Transaction;
 import dev.tidemark.store.server.StoreOptions;
 import dev.tidemark.store.server.StoreServer;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -80,8 +79,7 @@ public final class TestStore implements AutoCloseable {
 
   public void start() {
     server = StoreServer.start(options);
-    options =
-        options.withListen(StoreUrl.socketAddress(server.address()), options.secret());
+    options = options.withListen(StoreUrl.socketAddress(server.address()), options.secret());
     client = connect();
   }
 
