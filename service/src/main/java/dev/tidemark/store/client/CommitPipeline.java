@@ -35,7 +35,7 @@ public final class CommitPipeline implements AutoCloseable {
   public CompletableFuture<Commit> submit(Transaction transaction) {
     room.acquireUninterruptibly();
     try {
-      connection.send(Wire.Kind.COMMIT, transaction.bytes());
+      connection.send(Wire.Kind.SUBMIT, transaction.bytes());
     } catch (StoreException e) {
       room.release();
       throw e;

@@ -20,7 +20,7 @@ public final class Transactions implements AutoCloseable {
   private final Set<Long> running = new LinkedHashSet<>();
   private long nextId;
   private long reservedEnd;
-  private View view;
+  private volatile View view;
 
   /**
    * Starts with no transaction running.
@@ -39,7 +39,7 @@ public final class Transactions implements AutoCloseable {
     return view.retain();
   }
 
-  public synchronized Tables tables() {
+  public Tables tables() {
     return view.tables();
   }
 

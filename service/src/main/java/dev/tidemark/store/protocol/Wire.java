@@ -50,7 +50,9 @@ public final class Wire {
     /** A {@link Transaction} to run and leave open. */
     BEGIN,
     /** Log bytes, or one of a run of frames with rows, which a JSON frame ends. */
-    DATA
+    DATA,
+    /** As {@code COMMIT}, from a client that does not wait for the answer. */
+    SUBMIT
   }
 
   /** A frame that passed its checksum. */

@@ -26,6 +26,7 @@ import org.rocksdb.WriteOptions;
  */
 public final class RowStore implements AutoCloseable {
   private static final long MEMTABLE_BYTES = 64 << 20;
+  private static final long MEMTABLE_FILTER_BYTES = 1 << 20;
   private static final long NEVER_FULL_BYTES = 64L << 30;
   private static final long CACHE_BYTES = 512 << 20;
 
@@ -55,6 +56,10 @@ public final class RowStore implements AutoCloseable {
     options
         .setCreateIfMissing(true)
         .setWriteBufferSize(durable ? NEVER_FULL_BYTES : MEMTABLE_BYTES)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(
+            (double) MEMTABLE_FILTER_BYTES / (durable ? NEVER_FULL_BYTES : MEMTABLE_BYTES))
+        .setEnableWriteThreadAdaptiveYield(false)
         .setArenaBlockSize(1 << 20)
         .setMaxWriteBufferNumber(6)
         .setAvoidFlushDuringShutdown(true)

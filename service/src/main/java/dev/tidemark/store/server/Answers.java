@@ -18,8 +18,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection's answers, in the order of its requests. Those to commits are sent by a thread of
- * their own once the commit is visible, so that the next transaction can run meanwhile.
+ * A connection's answers, in the order of its requests. Those to pipelined commits are sent by a
+ * thread of their own once the commit is visible, so that the next transaction can run meanwhile.
  */
 final class Answers implements AutoCloseable {
   private static final int MAX_WAITING = 4_096;

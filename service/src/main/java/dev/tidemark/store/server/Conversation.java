@@ -124,6 +124,7 @@ final class Conversation {
         try {
           switch (frame.kind()) {
             case COMMIT -> onPrimary(session).commit(frame.body());
+            case SUBMIT -> onPrimary(session).submit(frame.body());
             case BEGIN -> onPrimary(session).begin(frame.body());
             case JSON ->
                 handle(Fields.json(frame.body(), Request.class), answers, snapshot, session);

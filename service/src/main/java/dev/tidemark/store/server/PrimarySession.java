@@ -48,6 +48,12 @@ final class PrimarySession implements AutoCloseable {
   }
 
   void commit(Slice transaction) throws InterruptedException {
+    PendingCommit commit = run(transaction);
+    engine.commit(commit);
+    answers.send(Wire.Kind.COMMIT, commit.visible().join().encode());
+  }
+
+  void submit(Slice transaction) throws InterruptedException {
     try {
       PendingCommit commit = run(transaction);
       engine.commit(commit);
