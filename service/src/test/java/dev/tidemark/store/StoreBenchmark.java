@@ -55,6 +55,7 @@ public final class StoreBenchmark {
     measure("bulk insert", CONNECTIONS, this::fill);
     long start = client.status().logEnd();
     measure("mixed writes", CONNECTIONS, this::write);
+    measure("log backlog, cold", 1, (reader, _) -> readLog(reader, start));
     measure("log backlog", 1, (reader, _) -> readLog(reader, start));
     measure("stored reads", CONNECTIONS, this::readStored);
     TableSpec spec = new GeneratedRows(1, 1L << 37).table("public", "generated", Access.KEYED);
@@ -90,7 +91,7 @@ public final class StoreBenchmark {
         for (int id = 1; id <= ROWS_PER_TABLE; id++) {
           transaction.insert(tables.get(table), generator.row(id));
         }
-        pipeline.submit(transaction).exceptionally(StoreBenchmark::exit);
+        pipeline.submit(transaction).thenRun(() -> {}).exceptionally(StoreBenchmark::exit);
       }
     }
     return (long) TABLES / CONNECTIONS * ROWS_PER_TABLE;
@@ -196,7 +197,7 @@ public final class StoreBenchmark {
   }
 
   @SuppressWarnings("SystemExitOutsideMain")
-  private static <T> T exit(Throwable failure) {
+  private static Void exit(Throwable failure) {
     System.err.println(failure);
     System.exit(1);
     return null;

@@ -31,7 +31,12 @@ public record Engine(
 
   /** Returns at once. The commit's futures tell how far it has come. */
   public void commit(PendingCommit commit) {
-    writer.submit(commit);
+    try {
+      writer.submit(commit);
+    } catch (OutOfMemoryError e) {
+      abort(commit);
+      throw e;
+    }
   }
 
   public void abort(PendingCommit commit) {

@@ -28,7 +28,10 @@ import java.nio.file.Path;
  */
 record LogFile(Path path, long start) {
   static final String SUFFIX = ".log";
-  static final int READ_BYTES = 1 << 20;
+
+  /** Small enough to stay in a core's cache, and to be an ordinary object in a small heap. */
+  static final int READ_BYTES = 256 << 10;
+
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 21;
 

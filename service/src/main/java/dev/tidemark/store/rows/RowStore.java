@@ -1,5 +1,7 @@
 package dev.tidemark.store.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.store.protocol.Fields;
@@ -14,6 +16,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -36,10 +39,6 @@ public final class RowStore implements AutoCloseable {
   static final KeyRange ALL_ROWS =
       new KeyRange(KeyRange.ofStorage(0).to(), new byte[] {(byte) 0xFF});
 
-  static {
-    RocksDB.loadLibrary();
-  }
-
   /** A call into RocksDB. */
   interface Call<T> {
     T run() throws RocksDBException;
@@ -51,8 +50,18 @@ public final class RowStore implements AutoCloseable {
   private final Options options = new Options();
   private final RocksDB database;
 
-  /** A store that is not durable starts empty. */
-  public RowStore(Path directory, boolean durable) {
+  /**
+   * A store that is not durable starts empty. The native library is unpacked beside the folder, as
+   * every crash would leave another copy in the temporary one.
+   */
+  public static RowStore open(Path directory, boolean durable) throws IOException {
+    NativeLibraryLoader.getInstance()
+        .loadLibrary(requireNonNull(directory.toAbsolutePath().getParent()).toString());
+    RocksDB.loadLibrary();
+    return new RowStore(directory, durable);
+  }
+
+  private RowStore(Path directory, boolean durable) {
     options
         .setCreateIfMissing(true)
         .setWriteBufferSize(durable ? NEVER_FULL_BYTES : MEMTABLE_BYTES)

@@ -63,7 +63,7 @@ final class Primary implements Role {
     RowStore rows = null;
     try {
       cursors = new Cursors(options.directory().resolve("cursors"), log);
-      rows = new RowStore(options.directory().resolve("rows"), true);
+      rows = RowStore.open(options.directory().resolve("rows"), true);
       engine =
           recover(
               rows,

@@ -152,8 +152,8 @@ final class PrimarySession implements AutoCloseable {
     }
     commit.hold(step == Request.Step.LOG);
     if (!openIsLogged) {
-      openIsLogged = true;
       engine.commit(commit);
+      openIsLogged = true;
     }
     open = step == Request.Step.LOG ? commit : null;
     return (step == Request.Step.LOG ? commit.logged() : commit.visible()).join();

@@ -10,6 +10,7 @@ import dev.tidemark.store.rows.Checkpoint;
 import dev.tidemark.store.rows.Replay;
 import dev.tidemark.store.rows.RowStore;
 import dev.tidemark.store.rows.Sighting;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +41,9 @@ final class Replica implements Role {
   private String shownRun = "";
   private boolean wanted;
 
-  Replica(Path directory, StoreUrl primary, Consumer<Throwable> onFailure) {
+  Replica(Path directory, StoreUrl primary, Consumer<Throwable> onFailure) throws IOException {
     this.primary = primary;
-    rows = new RowStore(directory.resolve("replica"), false);
+    rows = RowStore.open(directory.resolve("replica"), false);
     follower = new Worker("store-follower", onFailure, this::follow);
   }
 
