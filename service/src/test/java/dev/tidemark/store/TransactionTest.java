@@ -107,8 +107,9 @@ class TransactionTest {
     try (CommitPipeline pipeline = store.client().pipeline(16)) {
       for (int id = 0; id < 50; id++) {
         results.add(pipeline.submit(new Transaction().insert(keyed, row(id / 2 * 2, 0))));
-        results.add(pipeline.submit(
-            new Transaction().update(keyed, same(0, id / 2 * 2), List.of(Edit.add(1, 1)), 1)));
+        results.add(
+            pipeline.submit(
+                new Transaction().update(keyed, same(0, id / 2 * 2), List.of(Edit.add(1, 1)), 1)));
       }
     }
     for (int id = 0; id < 100; id++) {

@@ -13,6 +13,7 @@ import dev.tidemark.store.protocol.TableDefinition;
 import dev.tidemark.table.Shape;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The store's log from the pipeline's cursor on. */
@@ -21,6 +22,7 @@ final class StoreTail implements LogTail {
   private final SourceOptions options;
   private final long start;
   private final long end;
+  private final long boot;
   private final LogReader reader;
   private final Map<Long, Projection> byVersion = new HashMap<>();
   private final ByteWriter beforeBuffer = new ByteWriter(256);
@@ -31,6 +33,7 @@ final class StoreTail implements LogTail {
     this.options = options;
     start = client.takeCursor(options.pipeline());
     end = client.status().logEnd();
+    boot = UUID.fromString(client.look(0).run()).getLeastSignificantBits();
     reader = client.log(start);
   }
 
@@ -47,6 +50,11 @@ final class StoreTail implements LogTail {
   @Override
   public long end() {
     return end;
+  }
+
+  @Override
+  public long boot() {
+    return boot;
   }
 
   @Override

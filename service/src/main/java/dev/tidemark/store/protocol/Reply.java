@@ -29,7 +29,8 @@ public final class Reply {
   /**
    * What the primary showed at one moment.
    *
-   * @param run differs each time the primary starts, as its folder may have been restored
+   * @param run a UUID that differs each time the primary starts, as its folder may have been
+   *     restored
    * @param logEnd no commit that is seen lies above this position
    */
   public record Sight(String run, Visibility visibility, long logEnd) {}

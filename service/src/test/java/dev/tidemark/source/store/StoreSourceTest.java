@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
@@ -110,6 +111,20 @@ class StoreSourceTest {
         }
       }
       assertThat(source.check()).extracting(Source.Problem::fatal).containsExactly(false, false);
+    }
+  }
+
+  @Test
+  void aTailTellsOneRunOfTheStoreFromTheNext() {
+    try (StoreFixture database = new StoreFixture(directory, 0);
+        LogTail first = database.source().tail("node");
+        LogTail second = database.source().tail("node")) {
+      assertThat(second.boot()).isEqualTo(first.boot());
+      database.store().restart();
+      try (LogTail third = database.source().tail("node")) {
+        assertThat(third.boot()).isNotEqualTo(first.boot());
+        assertThat(third.identity()).isEqualTo(first.identity());
+      }
     }
   }
 
