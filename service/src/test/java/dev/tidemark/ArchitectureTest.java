@@ -40,10 +40,14 @@ class ArchitectureTest {
 
   @Test
   void theServiceSeesOnlyTheStoresClientAndProtocol() {
-    onlyUsedBy(
-        own("store.server", "cli", "demo", "bench"),
-        "dev.tidemark.store.server..",
-        "org.rocksdb..");
+    onlyUsedBy(own("store"), "org.rocksdb..");
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(own("store", "cli", "demo", "bench"))
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(own("store")).and(not(resideInAnyPackage(own("store.client", "store.protocol")))))
+        .check(CODE);
     onlyUsedBy(
         own("store", "source.store", "load", "checker", "cli", "demo", "bench"), own("store"));
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.control.Checks;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -19,5 +20,15 @@ public final class ConfigOption {
 
   public Config load() {
     return Config.load(file);
+  }
+
+  /** For a command that needs Kafka: spares it a long wait for a broker that was never started. */
+  public Config loadRunning() {
+    Config config = load();
+    if (Checks.embeddedBrokerIsDown(config)) {
+      throw new IllegalStateException(
+          "Kafka at " + config.kafka().bootstrap() + " is not running; start it with tidemark up");
+    }
+    return config;
   }
 }

@@ -20,7 +20,7 @@ final class PauseCommand implements Runnable {
 
   @Override
   public void run() {
-    try (Control control = new Control(config.load())) {
+    try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());
       boolean all = request.tables().isEmpty();
       control.apply(

@@ -26,7 +26,7 @@ final class ResnapshotCommand implements Runnable {
     if (all != request.tables().isEmpty()) {
       throw new ConfigException("give either the tables' names or --all");
     }
-    try (Control control = new Control(config.load())) {
+    try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());
       control.apply(tables.stream().map(Mark.Resnapshot::new).toList(), request.timeout());
       spec.commandLine()

@@ -19,7 +19,7 @@ final class ResumeCommand implements Runnable {
 
   @Override
   public void run() {
-    try (Control control = new Control(config.load())) {
+    try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());
       boolean all = request.tables().isEmpty();
       control.apply(

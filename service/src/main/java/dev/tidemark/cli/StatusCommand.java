@@ -50,7 +50,7 @@ final class StatusCommand implements Callable<Integer> {
         all
             ? new StatusText(Integer.MAX_VALUE, Integer.MAX_VALUE)
             : watch ? new StatusText(12, 5) : new StatusText(40, 20);
-    try (LiveWait wait = new LiveWait(config.load())) {
+    try (LiveWait wait = new LiveWait(waitSeconds == null ? config.loadRunning() : config.load())) {
       CompletableFuture<Optional<String>> outcome = new CompletableFuture<>();
       if (waitSeconds != null) {
         Duration timeout = Duration.ofSeconds(waitSeconds);

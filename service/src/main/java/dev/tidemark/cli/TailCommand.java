@@ -44,7 +44,7 @@ final class TailCommand implements Callable<Integer> {
     if (last != null && last < 0) {
       throw new ConfigException("--last must not be negative");
     }
-    try (StatusReader reader = new StatusReader(config.load())) {
+    try (StatusReader reader = new StatusReader(config.loadRunning())) {
       Placement placement = TableChoice.among(reader.placements(), List.of(table)).getFirst();
       TableTail tail = reader.pipeline().tail(placement);
       if (last != null) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -58,7 +59,9 @@ final class ConfigParser {
       return new TomlMapper().readTree(toml.startsWith("\uFEFF") ? toml.substring(1) : toml);
     } catch (JacksonException e) {
       // The full message quotes the file, which may hold a password.
-      String where = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+      TokenStreamLocation at = e.getLocation();
+      String where =
+          at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
       throw new ConfigException("not valid TOML" + where + ": " + e.getOriginalMessage());
     }
   }

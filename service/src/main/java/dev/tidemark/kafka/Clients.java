@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.config.ConfigException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +17,9 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,21 @@ final class Clients implements AutoCloseable {
 
   Clients(KafkaOptions options) {
     this.options = options;
+    checkLogin(options.properties().get(SaslConfigs.SASL_JAAS_CONFIG));
+  }
+
+  /** Kafka's own complaint quotes the word that it cannot parse, which may be the password. */
+  private static void checkLogin(@Nullable String login) {
+    if (login == null) {
+      return;
+    }
+    try {
+      JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(login)));
+    } catch (IllegalArgumentException | KafkaException e) {
+      throw new ConfigException(
+          "sasl.jaas.config in [kafka.properties] must name one login module that Kafka allows, as"
+              + " in: MODULE required username=\"NAME\" password=\"PASSWORD\";");
+    }
   }
 
   Map<String, Object> properties() {

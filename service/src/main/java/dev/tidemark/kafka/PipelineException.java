@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import java.security.UnrecoverableKeyException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.KafkaException;
@@ -43,6 +44,9 @@ public final class PipelineException extends RuntimeException {
 
   private static String root(Throwable failure) {
     Throwable cause = failure.getCause();
-    return cause != null ? root(cause) : String.valueOf(failure.getMessage());
+    // A key store's wrong password is named one level above the talk of padding.
+    return cause != null && !(cause instanceof UnrecoverableKeyException)
+        ? root(cause)
+        : String.valueOf(failure.getMessage());
   }
 }

@@ -32,8 +32,8 @@ public final class StatusReader implements AutoCloseable {
   }
 
   public Status read() {
-    ClusterView cluster = cluster();
     boolean exists = pipeline.exists();
+    ClusterView cluster = cluster();
     List<Optional<ShardProgress>> shards =
         IntStream.range(0, exists ? pipeline.shards() : 0)
             .mapToObj(shard -> pipeline.progress().shard(shard))

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** What a {@code tidemark} command printed, and its exit code. */
 public record CommandResult(int code, String out, String err) {
-  static CommandResult of(List<String> arguments) {
+  public static CommandResult of(List<String> arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int code =
