@@ -46,7 +46,8 @@ class ArchitectureTest {
         .resideOutsideOfPackages(own("store", "cli", "demo", "bench"))
         .should()
         .dependOnClassesThat(
-            resideInAnyPackage(own("store")).and(not(resideInAnyPackage(own("store.client", "store.protocol")))))
+            resideInAnyPackage(own("store"))
+                .and(not(resideInAnyPackage(own("store.client", "store.protocol")))))
         .check(CODE);
     onlyUsedBy(
         own("store", "source.store", "load", "checker", "cli", "demo", "bench"), own("store"));

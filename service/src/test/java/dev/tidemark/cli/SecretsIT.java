@@ -86,21 +86,22 @@ class SecretsIT {
   }
 
   private static String config(String url, String address, Path keys) {
- return       """
-      name = "safe"
-      shards = 2
-      source.url = "%s"
-      copy.chunk_mb = 0.05
-      tables."public.people".exclude_columns = ["phone"]
-      kafka.bootstrap = "%s"
-      [kafka.properties]
-      security.protocol = "SASL_SSL"
-      sasl.mechanism = "PLAIN"
-      sasl.jaas.config = '%s required username="tidemark" password="s3cr3t-kafka";'
-      ssl.truststore.location = '%s'
-      ssl.truststore.password = "s3cr3t-keys"
-      """.formatted(url, address, LOGIN, keys);
-}
+    return """
+    name = "safe"
+    shards = 2
+    source.url = "%s"
+    copy.chunk_mb = 0.05
+    tables."public.people".exclude_columns = ["phone"]
+    kafka.bootstrap = "%s"
+    [kafka.properties]
+    security.protocol = "SASL_SSL"
+    sasl.mechanism = "PLAIN"
+    sasl.jaas.config = '%s required username="tidemark" password="s3cr3t-kafka";'
+    ssl.truststore.location = '%s'
+    ssl.truststore.password = "s3cr3t-keys"
+    """
+        .formatted(url, address, LOGIN, keys);
+  }
 
   private Path makeKeys() throws Exception {
     Path keys = directory.resolve("keys.p12");
