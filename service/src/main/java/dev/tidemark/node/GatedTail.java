@@ -21,6 +21,11 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   }
 
   @Override
+  public long boot() {
+    return tail.boot();
+  }
+
+  @Override
   public void poll(LogListener listener, int waitMillis) {
     tail.poll(listener, waitMillis);
   }

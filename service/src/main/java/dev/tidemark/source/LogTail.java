@@ -12,9 +12,7 @@ public interface LogTail extends AutoCloseable {
   long end();
 
   /** Differs each time that the server is started, which is when its history can have changed. */
-  default long boot() {
-    return 0;
-  }
+  long boot();
 
   /**
    * Delivers whole transactions that have arrived, waiting at most {@code waitMillis} for the

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
-class RecoveryTest {
+class RecoveryIT {
   @TempDir private Path directory;
 
   @Test

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Bad bytes must be refused, and must never stop the store or reach its log. */
 @Timeout(120)
-class FuzzTest {
+class FuzzIT {
   private final Random random = new Random(1);
 
   @Test
