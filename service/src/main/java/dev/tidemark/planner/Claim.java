@@ -2,6 +2,7 @@ package dev.tidemark.planner;
 
 import dev.tidemark.task.Status;
 import dev.tidemark.task.Status.Phase;
+import java.util.Set;
 
 /** A task that a planner has issued or adopted, and what was last heard of it. */
 final class Claim {
@@ -97,11 +98,13 @@ final class Claim {
   }
 
   /** Whether the merger's view now shows all that the task did. */
-  boolean settled(long pos, long nowMillis) {
+  boolean settled(long pos, Set<Long> windows, long nowMillis) {
     if (mergedMillis == NEVER && is(Phase.FINISHED) && pos >= status.pos()) {
       mergedMillis = nowMillis;
     }
-    return mergedMillis != NEVER && (status.pos() == 0 || nowMillis - mergedMillis > SETTLE_MILLIS);
+    // The window was opened below that position, so if it is gone, the last mark has closed it.
+    boolean closed = status.read() != 0 && !windows.contains(status.read());
+    return mergedMillis != NEVER && (closed || status.pos() == 0 || nowMillis - mergedMillis > SETTLE_MILLIS);
   }
 
   private long runMillis(long untilMillis) {

@@ -9,6 +9,7 @@ import dev.tidemark.task.Work;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -79,14 +80,14 @@ final class Claims {
   }
 
   /** {@code pos} is what all of the table's lanes have reached. */
-  void review(long pos, long unwatchedMillis) {
+  void review(long pos, Set<Long> windows, long unwatchedMillis) {
     long now = dispatcher.nowMillis();
     long patience = patienceMillis;
     for (Claim claim : List.copyOf(claims.values())) {
       claim.excuse(unwatchedMillis);
       boolean hasSlots = dispatcher.hasSlots(claim.node);
       if (claim.is(Phase.FINISHED)) {
-        if (claim.settled(pos, now)) {
+        if (claim.settled(pos, windows, now)) {
           claims.remove(claim.id());
         }
       } else if (claim.silent(now, hasSlots)) {

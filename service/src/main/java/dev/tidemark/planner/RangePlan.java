@@ -11,6 +11,7 @@ import dev.tidemark.task.Task.Urgency;
 import dev.tidemark.task.Work;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,19 +65,15 @@ final class RangePlan {
     long allowed = huge ? 1 - claims.inFlight(Long.MAX_VALUE) : room;
     List<List<String>> bounds = table.regions().orElse(List.of());
     boolean whole = !ordered || outgrown(table, uncovered, bounds);
-    int count = 0;
-    for (List<Chunk> free : free(table, uncovered)) {
-      if (count >= allowed) {
-        break;
-      }
+    Collection<List<Chunk>> ranges = free(table, uncovered, allowed);
+    for (List<Chunk> free : ranges) {
       // Above the highest value seen there is only growth, which must not be chased.
       boolean top = !bounds.isEmpty() && free.getFirst().range().to().isEmpty();
       Work work = new Work.Read(free, whole || top, rowBytes, repair);
       claims.issue(table, top ? Urgency.CHORE : urgency, work);
-      count++;
     }
-    issued += count;
-    return count;
+    issued += ranges.size();
+    return ranges.size();
   }
 
   private long rowBytes(CopyView table) {
@@ -103,24 +100,24 @@ final class RangePlan {
     return halfwayBytes >= 0 && table.copiedBytes() > 4 * halfwayBytes + 16 * chunkBytes;
   }
 
-  /**
-   * The unclaimed ranges, each with its uncovered hashes; the one that is open above comes first.
-   */
-  private Collection<List<Chunk>> free(CopyView table, List<Chunk> uncovered) {
-    Plane plane = new Plane(table.capture().shape(), table.capture().chunkColumns());
-    RangeSet claimed = new RangeSet(plane);
+  /** Some unclaimed ranges, each with its uncovered hashes. One that is open above comes first. */
+  private Collection<List<Chunk>> free(CopyView table, List<Chunk> uncovered, long most) {
+    RangeSet claimed = new RangeSet(new Plane(table.capture().shape(), table.capture().chunkColumns()));
     claims.standing(Kind.READ).forEach(claim -> claimed.add(claim.status().claim().range()));
+    List<Chunk> ordered = new ArrayList<>(uncovered);
+    ordered.sort(Comparator.comparing(chunk -> !chunk.range().to().isEmpty()));
     Map<Range, List<Chunk>> free = new LinkedHashMap<>();
-    for (Chunk chunk : uncovered) {
+    for (int index = 0; index < ordered.size(); index++) {
+      Chunk chunk = ordered.get(index);
+      if (free.size() >= most && (index == 0 || !chunk.range().equals(ordered.get(index - 1).range()))) {
+        break;
+      }
       for (Range range : claimed.gapsIn(chunk.range())) {
-        free.computeIfAbsent(range, _ -> new ArrayList<>())
-            .add(new Chunk(range, chunk.fromHash(), chunk.toHash()));
+        if (free.size() < most || free.containsKey(range)) {
+          free.computeIfAbsent(range, _ -> new ArrayList<>()).add(new Chunk(range, chunk.fromHash(), chunk.toHash()));
+        }
       }
     }
-    List<List<Chunk>> ordered = new ArrayList<>(free.values());
-    if (!ordered.isEmpty() && ordered.getLast().getFirst().range().to().isEmpty()) {
-      ordered.addFirst(ordered.removeLast());
-    }
-    return ordered;
+    return free.values();
   }
 }

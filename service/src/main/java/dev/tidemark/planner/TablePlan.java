@@ -94,12 +94,13 @@ final class TablePlan {
     for (int shard : shards.subList(1, shards.size())) {
       mergedPos = Math.min(mergedPos, progress.pos(shard));
     }
-    claims.review(mergedPos, unwatchedMillis);
+    Set<Long> windows = table.windows().keySet();
+    claims.review(mergedPos, windows, unwatchedMillis);
     if (!table.readable()) {
       claims.dropIf(claim -> !claim.is(Kind.GIVE_UP));
     }
     claims.dropIf(claim -> claim.raced() && overtaken(claim));
-    closeOrphans();
+    closeOrphans(windows);
     return claims.inFlight(pos);
   }
 
@@ -203,12 +204,12 @@ final class TablePlan {
   }
 
   /** An open window costs the merger memory for every change, so none may be left behind. */
-  private void closeOrphans() {
-    if (table.windows().isEmpty()) {
+  private void closeOrphans(Set<Long> windows) {
+    if (windows.isEmpty()) {
       orphanedMillis.clear();
       return;
     }
-    Set<Long> orphans = new TreeSet<>(table.windows().keySet());
+    Set<Long> orphans = new TreeSet<>(windows);
     claims.all().forEach(claim -> orphans.remove(claim.status().read()));
     if (!table.scans().isEmpty() && needsScan()) {
       orphans.remove(table.scans().getFirst().read());

@@ -1,20 +1,18 @@
 package dev.tidemark.row;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Counted rows in memory, packed into pages with no object per row.
  *
  * <pre>
  * entry = hash: 8 bytes | count: 8 bytes | length: 4 bytes | image
- * key   = the hash's leading bits | page number | offset in the page
+ * key   = the hash's leading 32 bits | page number: 16 bits | offset in the page: 16 bits
  * </pre>
  *
  * Sorting the keys as plain numbers orders all but the few entries whose hashes begin alike.
@@ -31,36 +29,36 @@ final class Arena {
   private static final int OFFSET_BITS = 16;
   private static final int PAGE_BYTES = 1 << OFFSET_BITS;
   private static final int FIRST_PAGE_BYTES = 512;
+  private static final long PLACE_MASK = (1L << Integer.SIZE) - 1;
+  private static final int NONE = -1;
 
-  /** An entry's key, and the room to sort it in. */
+  /** An entry's key, and the room for the keys to grow. */
   private static final int KEY_BYTES = 12;
 
   private byte[][] pages = new byte[2][];
   private int[] filled = new int[2];
   private int pageCount;
-  private int entries;
-  private int lastOffset;
-  private long bytes;
 
-  /** The entries with non-zero counts, in order; null if rows were added since the last sort. */
-  private long @Nullable [] keys;
+  /** Of the entries with non-zero counts. */
+  private long[] keys = new long[8];
 
   private int keyCount;
-  private long placeMask;
+  private boolean sorted = true;
+
+  /** Where the last key's entry is in the last page, if no sort has moved that key. */
+  private int lastOffset = NONE;
+
+  private long bytes;
   private long liveBytes;
 
+  /** Must stay below 2 GiB, for every page to have a number. */
   long bytes() {
     return bytes;
   }
 
   void add(long hash, Slice image, long count) {
-    keys = null;
-    if (entries > 0) {
-      byte[] page = pages[pageCount - 1];
-      if ((long) LONG.get(page, lastOffset) == hash && image(page, lastOffset).equals(image)) {
-        LONG.set(page, lastOffset + COUNT_AT, count(page, lastOffset) + count);
-        return;
-      }
+    if (count == 0 || (lastOffset != NONE && addToLast(hash, image, count))) {
+      return;
     }
     int size = IMAGE_AT + image.length();
     if (pageCount == 0 || size > pages[pageCount - 1].length - filled[pageCount - 1]) {
@@ -73,53 +71,76 @@ final class Arena {
     INT.set(page, lastOffset + LENGTH_AT, image.length());
     System.arraycopy(image.array(), image.offset(), page, lastOffset + IMAGE_AT, image.length());
     filled[pageCount - 1] += size;
-    entries++;
+    if (keyCount == keys.length) {
+      keys = Arrays.copyOf(keys, keyCount + keyCount / 2);
+    }
+    keys[keyCount++] = (hash & ~PLACE_MASK) | ((pageCount - 1L) << OFFSET_BITS) | lastOffset;
+    sorted = false;
     bytes += KEY_BYTES;
+    liveBytes += KEY_BYTES + size;
   }
 
   /** Orders the entries and sums equal ones. Returns the bytes that the remaining ones need. */
   long sort() {
-    if (keys == null) {
-      long[] all = unsortedKeys();
-      Arrays.sort(all);
+    if (!sorted) {
+      int all = keyCount;
+      Arrays.sort(keys, 0, all);
       keyCount = 0;
-      liveBytes = 0;
-      for (int from = 0, to; from < all.length; from = to) {
+      for (int from = 0, to; from < all; from = to) {
         to = from + 1;
-        while (to < all.length && ((all[to] ^ all[from]) & ~placeMask) == 0) {
+        while (to < all && ((keys[to] ^ keys[from]) & ~PLACE_MASK) == 0) {
           to++;
         }
         if (to - from == 1) {
-          all[keyCount++] = all[from];
+          keys[keyCount++] = keys[from];
         } else {
-          sortTie(all, from, to, new long[(to - from) / 2]);
-          sumTie(all, from, to);
+          sortTie(from, to, new long[(to - from) / 2]);
+          sumTie(from, to);
         }
       }
-      keys = all;
-      forEachEntry(
-          (page, offset) -> liveBytes += KEY_BYTES + IMAGE_AT + length(pages[page], offset));
+      sorted = true;
+      lastOffset = NONE;
     }
     return liveBytes;
   }
 
   RowCursor sorted() {
     sort();
-    return new Sorted(requireNonNull(keys));
+    return new Sorted();
   }
 
   /** Moves the entries that still count to a new arena, freeing this one's pages on the way. */
   Arena compacted() {
     Arena target = new Arena();
-    keys = null;
-    forEachEntry((number, offset) -> {
+    keys = new long[0];
+    for (int number = 0; number < pageCount; number++) {
       byte[] page = pages[number];
-      target.add((long) LONG.get(page, offset), image(page, offset), count(page, offset));
-      for (int done = number - 1; done >= 0 && pages[done].length > 0; done--) {
-        pages[done] = new byte[0];
+      pages[number] = new byte[0];
+      for (int offset = 0; offset < filled[number]; offset += IMAGE_AT + length(page, offset)) {
+        target.add((long) LONG.get(page, offset), image(page, offset), count(page, offset));
       }
-    });
+    }
     return target;
+  }
+
+  /** Copies of a row often come one after another, and then need no entry of their own. */
+  private boolean addToLast(long hash, Slice image, long count) {
+    byte[] page = pages[pageCount - 1];
+    if ((long) LONG.get(page, lastOffset) != hash || !image(page, lastOffset).equals(image)) {
+      return false;
+    }
+    long sum = count(page, lastOffset) + count;
+    LONG.set(page, lastOffset + COUNT_AT, sum);
+    if (sum == 0) {
+      forget(keys[--keyCount]);
+      lastOffset = NONE;
+    }
+    return true;
+  }
+
+  private void forget(long key) {
+    LONG.set(page(key), offset(key) + COUNT_AT, 0L);
+    liveBytes -= KEY_BYTES + IMAGE_AT + length(page(key), offset(key));
   }
 
   private void addPage(int entryBytes) {
@@ -132,58 +153,37 @@ final class Arena {
     bytes += size;
   }
 
-  private long[] unsortedKeys() {
-    placeMask = (1L << (OFFSET_BITS + Integer.SIZE - Integer.numberOfLeadingZeros(pageCount))) - 1;
-    long[] all = new long[entries];
-    keyCount = 0;
-    forEachEntry((page, offset) -> {
-      long hash = (long) LONG.get(pages[page], offset);
-      all[keyCount++] = (hash & ~placeMask) | ((long) page << OFFSET_BITS) | offset;
-    });
-    return keyCount == all.length ? all : Arrays.copyOf(all, keyCount);
-  }
-
-  /** Visits the entries with non-zero counts, in the order of adding. */
-  private void forEachEntry(Visitor visitor) {
-    for (int number = 0; number < pageCount; number++) {
-      byte[] page = pages[number];
-      for (int offset = 0; offset < filled[number]; offset += IMAGE_AT + length(page, offset)) {
-        if (count(page, offset) != 0) {
-          visitor.visit(number, offset);
-        }
-      }
-    }
-  }
-
   /** A merge sort, because the JDK sorts no primitives by comparator. Linear on equal rows. */
-  private void sortTie(long[] all, int from, int to, long[] scratch) {
+  private void sortTie(int from, int to, long[] scratch) {
     if (to - from < 2) {
       return;
     }
     int half = (to - from) / 2;
     int right = from + half;
-    sortTie(all, from, right, scratch);
-    sortTie(all, right, to, scratch);
-    if (compare(all[right - 1], all[right]) > 0) {
-      System.arraycopy(all, from, scratch, 0, half);
+    sortTie(from, right, scratch);
+    sortTie(right, to, scratch);
+    if (compare(keys[right - 1], keys[right]) > 0) {
+      System.arraycopy(keys, from, scratch, 0, half);
       for (int left = 0, out = from; left < half; out++) {
-        boolean fromLeft = right == to || compare(scratch[left], all[right]) <= 0;
-        all[out] = fromLeft ? scratch[left++] : all[right++];
+        boolean fromLeft = right == to || compare(scratch[left], keys[right]) <= 0;
+        keys[out] = fromLeft ? scratch[left++] : keys[right++];
       }
     }
   }
 
-  private void sumTie(long[] all, int from, int to) {
+  private void sumTie(int from, int to) {
     for (int index = from; index < to; ) {
-      long first = all[index++];
+      long first = keys[index++];
       long sum = count(page(first), offset(first));
-      for (; index < to && compare(first, all[index]) == 0; index++) {
-        sum += count(page(all[index]), offset(all[index]));
-        LONG.set(page(all[index]), offset(all[index]) + COUNT_AT, 0L);
+      for (; index < to && compare(first, keys[index]) == 0; index++) {
+        sum += count(page(keys[index]), offset(keys[index]));
+        forget(keys[index]);
       }
-      LONG.set(page(first), offset(first) + COUNT_AT, sum);
-      if (sum != 0) {
-        all[keyCount++] = first;
+      if (sum == 0) {
+        forget(first);
+      } else {
+        LONG.set(page(first), offset(first) + COUNT_AT, sum);
+        keys[keyCount++] = first;
       }
     }
   }
@@ -198,7 +198,7 @@ final class Arena {
   }
 
   private byte[] page(long key) {
-    return pages[(int) ((key & placeMask) >>> OFFSET_BITS)];
+    return pages[(int) ((key & PLACE_MASK) >>> OFFSET_BITS)];
   }
 
   private static int offset(long key) {
@@ -217,27 +217,18 @@ final class Arena {
     return new Slice(page, offset + IMAGE_AT, length(page, offset));
   }
 
-  private interface Visitor {
-    void visit(int page, int offset);
-  }
-
   private final class Sorted implements RowCursor {
-    private final long[] order;
     private int next;
     private byte[] page = new byte[0];
     private int offset;
-
-    Sorted(long[] order) {
-      this.order = order;
-    }
 
     @Override
     public boolean next() {
       if (next == keyCount) {
         return false;
       }
-      page = page(order[next]);
-      offset = offset(order[next++]);
+      page = page(keys[next]);
+      offset = offset(keys[next++]);
       return true;
     }
 
