@@ -104,7 +104,8 @@ final class Claim {
     }
     // The window was opened below that position, so if it is gone, the last mark has closed it.
     boolean closed = status.read() != 0 && !windows.contains(status.read());
-    return mergedMillis != NEVER && (closed || status.pos() == 0 || nowMillis - mergedMillis > SETTLE_MILLIS);
+    return mergedMillis != NEVER
+        && (closed || status.pos() == 0 || nowMillis - mergedMillis > SETTLE_MILLIS);
   }
 
   private long runMillis(long untilMillis) {

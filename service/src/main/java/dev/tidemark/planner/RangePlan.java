@@ -102,19 +102,22 @@ final class RangePlan {
 
   /** Some unclaimed ranges, each with its uncovered hashes. One that is open above comes first. */
   private Collection<List<Chunk>> free(CopyView table, List<Chunk> uncovered, long most) {
-    RangeSet claimed = new RangeSet(new Plane(table.capture().shape(), table.capture().chunkColumns()));
+    RangeSet claimed =
+        new RangeSet(new Plane(table.capture().shape(), table.capture().chunkColumns()));
     claims.standing(Kind.READ).forEach(claim -> claimed.add(claim.status().claim().range()));
     List<Chunk> ordered = new ArrayList<>(uncovered);
     ordered.sort(Comparator.comparing(chunk -> !chunk.range().to().isEmpty()));
     Map<Range, List<Chunk>> free = new LinkedHashMap<>();
     for (int index = 0; index < ordered.size(); index++) {
       Chunk chunk = ordered.get(index);
-      if (free.size() >= most && (index == 0 || !chunk.range().equals(ordered.get(index - 1).range()))) {
+      if (free.size() >= most
+          && (index == 0 || !chunk.range().equals(ordered.get(index - 1).range()))) {
         break;
       }
       for (Range range : claimed.gapsIn(chunk.range())) {
         if (free.size() < most || free.containsKey(range)) {
-          free.computeIfAbsent(range, _ -> new ArrayList<>()).add(new Chunk(range, chunk.fromHash(), chunk.toHash()));
+          free.computeIfAbsent(range, _ -> new ArrayList<>())
+              .add(new Chunk(range, chunk.fromHash(), chunk.toHash()));
         }
       }
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.row;
 
-
 import dev.tidemark.bytes.Slice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

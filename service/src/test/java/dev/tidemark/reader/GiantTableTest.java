@@ -1,12 +1,14 @@
 package dev.tidemark.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.mark.Mark;
+import dev.tidemark.planner.Planner;
 import dev.tidemark.source.Token;
 import dev.tidemark.staging.Staged;
 import dev.tidemark.table.Placement;
@@ -20,13 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
-
-import dev.tidemark.planner.Planner;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
-/** Plans a table of which each id is one chunk's worth, with readers that answer but read nothing. */
+/**
+ * Plans a table of which each id is one chunk's worth, with readers that answer but read nothing.
+ */
 class GiantTableTest implements Mailbox {
   private static final long CHUNK_BYTES = 4 << 20;
   private static final int SLOTS = 64;
@@ -48,7 +50,8 @@ class GiantTableTest implements Mailbox {
 
   private void plan(long chunks) {
     copy.estimatedBytes = chunks * CHUNK_BYTES;
-    Planner planner = new Planner(0, this, copy, new Rig(List.of(), Path.of("")), random, CHUNK_BYTES);
+    Planner planner =
+        new Planner(0, this, copy, new Rig(List.of(), Path.of("")), random, CHUNK_BYTES);
     long planNanos = 0;
     long reads = 0;
     int largestState = 0;
@@ -57,14 +60,17 @@ class GiantTableTest implements Mailbox {
       planner.plan(List.of(copy), copy.pos, now);
       planNanos += System.nanoTime() - start;
       assertThat(tasks).isNotEmpty().hasSizeLessThanOrEqualTo(32);
-      planner.deliver("node", new Message.Report(now, tasks.stream().map(task -> run(task, chunks)).toList()));
+      planner.deliver(
+          "node", new Message.Report(now, tasks.stream().map(task -> run(task, chunks)).toList()));
       reads += tasks.size();
       tasks.clear();
       copy.marks.clear();
       copy.chunkSizes.clear();
       largestState = Math.max(largestState, Envelope.sealJson(1, copy.uncovered()).length);
     }
-    System.out.printf("%,d chunks: %,d ns of planning each; %,d bytes of ranges at most%n", chunks, planNanos / chunks, largestState);
+    System.out.printf(
+        "%,d chunks: %,d ns of planning each; %,d bytes of ranges at most%n",
+        chunks, planNanos / chunks, largestState);
     assertThat(reads).isBetween(chunks, chunks + 3);
     assertThat(largestState).isLessThan(32 << 10);
   }
@@ -75,7 +81,10 @@ class GiantTableTest implements Mailbox {
     Range range = queued.claim().range();
     long read = 0;
     if (task.work() instanceof Work.Survey(int parts)) {
-      List<List<String>> bounds = LongStream.rangeClosed(1, parts).mapToObj(part -> List.of("" + chunks * part / parts)).toList();
+      List<List<String>> bounds =
+          LongStream.rangeClosed(1, parts)
+              .mapToObj(part -> List.of("" + chunks * part / parts))
+              .toList();
       copy.apply(new Mark.Regions(placement, task.generation(), bounds));
     } else {
       read = random.nextLong();
@@ -85,10 +94,30 @@ class GiantTableTest implements Mailbox {
         range = new Range(range.from(), List.of("" + (from + 1)));
       }
       List<Staged> staged = copy.stage(placement, List.of(List.of()));
-      copy.apply(new Mark.High(placement, task.generation(), read, new Token(1, List.of()), Chunk.of(range), staged, false, true));
+      copy.apply(
+          new Mark.High(
+              placement,
+              task.generation(),
+              read,
+              new Token(1, List.of()),
+              Chunk.of(range),
+              staged,
+              false,
+              true));
     }
     return new Status(
-        task.id(), queued.table(), task.generation(), queued.kind(), Status.Phase.FINISHED, read, Chunk.of(range), 0, copy.pos, 0, 0, null);
+        task.id(),
+        queued.table(),
+        task.generation(),
+        queued.kind(),
+        Status.Phase.FINISHED,
+        read,
+        Chunk.of(range),
+        0,
+        copy.pos,
+        0,
+        0,
+        null);
   }
 
   @Override
@@ -105,6 +134,7 @@ class GiantTableTest implements Mailbox {
 
   @Override
   public Optional<Assignment> assignment() {
-    return Optional.of(new Assignment("planner", "planner", List.of("planner"), Map.of("node", SLOTS), 0));
+    return Optional.of(
+        new Assignment("planner", "planner", List.of("planner"), Map.of("node", SLOTS), 0));
   }
 }
