@@ -68,7 +68,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED -Xmx2g --add-opens java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED -Xmx2g --add-opens java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
             <forkCount>${unit.forks}</forkCount>
             <excludedGroups>${excluded.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

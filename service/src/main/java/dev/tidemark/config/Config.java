@@ -62,7 +62,11 @@ public record Config(
   }
 
   public record Output(
-      Format format, boolean sharedTopics, boolean debeziumSchemas, boolean tombstones) {}
+      Format format,
+      boolean sharedTopics,
+      boolean debeziumSchemas,
+      boolean tombstones,
+      boolean decimalStrings) {}
 
   public record Copy(long chunkBytes) {}
 
@@ -114,13 +118,14 @@ public record Config(
 
   public Settings settings(TableName name) {
     Table table = table(name);
-    // Other formats ignore these two, so changing them must not restart such a table.
+    // Other formats ignore these three, so changing them must not restart such a table.
     boolean debezium = table.format() == Format.DEBEZIUM;
     return new Settings(
         table.format(),
         table.stopOnSchemaChange(),
         debezium && output.debeziumSchemas(),
-        debezium && output.tombstones());
+        debezium && output.tombstones(),
+        debezium && output.decimalStrings());
   }
 
   public SourceOptions sourceOptions() {

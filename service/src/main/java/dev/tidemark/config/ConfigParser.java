@@ -111,12 +111,13 @@ final class ConfigParser {
   }
 
   private static Config.Output output(Section section) {
-    section.allowing("format", "topics", "debezium_schemas", "tombstones");
+    section.allowing("format", "topics", "debezium_schemas", "tombstones", "decimal_strings");
     return new Config.Output(
         format(section),
         section.choice("topics", "per-table", "shared").equals("shared"),
         section.flag("debezium_schemas", false),
-        section.flag("tombstones", false));
+        section.flag("tombstones", false),
+        section.flag("decimal_strings", false));
   }
 
   private static Config.Node node(Section section, Path folder) {

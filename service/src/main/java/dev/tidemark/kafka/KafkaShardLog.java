@@ -103,6 +103,7 @@ final class KafkaShardLog implements ShardLog {
 
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
+    output.requireComplete();
     Uuid journalId = journal.journal();
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {

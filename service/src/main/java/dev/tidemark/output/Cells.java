@@ -4,17 +4,17 @@ import dev.tidemark.bytes.Slice;
 import java.util.Arrays;
 
 /** An image cut into its cells, in place. Reused from row to row, so a cell costs no object. */
-final class Cells {
+public final class Cells {
   private final int[] starts;
   private final int[] lengths;
   private byte[] array = new byte[0];
 
-  Cells(int columns) {
+  public Cells(int columns) {
     starts = new int[columns];
     lengths = new int[columns];
   }
 
-  void split(Slice image) {
+  public void split(Slice image) {
     byte[] bytes = image.array();
     int at = image.offset();
     int end = image.end();
@@ -39,27 +39,23 @@ final class Cells {
     array = bytes;
   }
 
-  byte[] array() {
+  public byte[] array() {
     return array;
   }
 
-  boolean isNull(int column) {
+  public boolean isNull(int column) {
     return lengths[column] < 0;
   }
 
-  int start(int column) {
+  public int start(int column) {
     return starts[column];
   }
 
-  int length(int column) {
+  public int length(int column) {
     return lengths[column];
   }
 
-  Slice slice(int column) {
+  public Slice slice(int column) {
     return new Slice(array, starts[column], lengths[column]);
-  }
-
-  boolean isTrue(int column) {
-    return array[starts[column]] == 't';
   }
 }

@@ -1,6 +1,9 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.arrow.ArrowCodec;
+import dev.tidemark.output.debezium.DebeziumCodec;
+import dev.tidemark.output.json.JsonCodec;
 import dev.tidemark.row.Segment;
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Shape;
@@ -12,7 +15,8 @@ public interface Codec {
   static Codec of(Capture capture) {
     return switch (capture.settings().format()) {
       case JSON -> new JsonCodec(capture.shape());
-      case ARROW, DEBEZIUM -> throw new IllegalStateException("this release writes only json");
+      case ARROW -> new ArrowCodec(capture.shape());
+      case DEBEZIUM -> new DebeziumCodec(capture);
     };
   }
 

@@ -6,26 +6,26 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Builds images cell by cell, for decoders. */
-final class ImageBuilder {
+public final class ImageBuilder {
   private static final Slice TRUE = Slice.utf8("t");
   private static final Slice FALSE = Slice.utf8("f");
 
   private final ByteWriter cells = new ByteWriter(256);
   private int keptBytes;
 
-  void add(@Nullable Slice text) {
+  public void add(@Nullable Slice text) {
     cells.writeSized(text);
     if (text != null) {
       keptBytes = cells.length();
     }
   }
 
-  static Slice text(boolean value) {
+  public static Slice text(boolean value) {
     return value ? TRUE : FALSE;
   }
 
   /** Returns the image, without its trailing NULLs, and starts the next. */
-  Slice finish() {
+  public Slice finish() {
     Slice image = Slice.of(Arrays.copyOf(cells.array(), keptBytes));
     cells.setLength(0);
     keptBytes = 0;

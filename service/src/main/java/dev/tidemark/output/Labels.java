@@ -5,7 +5,7 @@ import dev.tidemark.bytes.Slice;
 import java.util.Arrays;
 
 /** The words that consumers see for ops and origins, as bytes. */
-final class Labels {
+public final class Labels {
   private static final Op[] OPS = Op.values();
   private static final Slice[] OP_LABELS =
       Arrays.stream(OPS).map(op -> Slice.utf8(op.label())).toArray(Slice[]::new);
@@ -15,18 +15,18 @@ final class Labels {
   private Labels() {}
 
   @SuppressWarnings("EnumOrdinal")
-  static Slice of(Op op) {
+  public static Slice of(Op op) {
     return OP_LABELS[op.ordinal()];
   }
 
-  static Slice of(Change.Origin origin) {
+  public static Slice of(Change.Origin origin) {
     return switch (origin) {
       case BOUNDARY -> BOUNDARY;
       case REPAIR -> REPAIR;
     };
   }
 
-  static Op op(Slice label) {
+  public static Op op(Slice label) {
     for (Op op : OPS) {
       if (of(op).equals(label)) {
         return op;
@@ -35,7 +35,7 @@ final class Labels {
     throw new DamagedDataException("a record has an unknown op");
   }
 
-  static Change.Origin origin(Slice label) {
+  public static Change.Origin origin(Slice label) {
     if (label.equals(BOUNDARY)) {
       return Change.Origin.BOUNDARY;
     }

@@ -5,6 +5,9 @@ import dev.tidemark.bytes.Slice;
 
 /** Takes encoded records, for one thread. A key or value that is left empty is null. */
 public interface RecordSink {
+  /** The header of a record that holds several rows: the seq of its last. */
+  Slice LAST_SEQ = Slice.utf8("last_seq");
+
   ByteWriter key();
 
   ByteWriter value();

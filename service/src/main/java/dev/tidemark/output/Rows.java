@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Walks what a merger emitted as rows of output, which is what every format is made of. */
-final class Rows {
+public final class Rows {
   private Rows() {}
 
-  static void of(List<Change> run, Ending ending, BiConsumer<Emission, Ending> sink) {
+  public static void of(List<Change> run, Ending ending, BiConsumer<Emission, Ending> sink) {
     for (int index = 0; index < run.size(); index++) {
       Change change = run.get(index);
       sink.accept(
@@ -27,7 +27,7 @@ final class Rows {
   }
 
   /** Numbers the entries one by one. */
-  static void of(
+  public static void of(
       long firstSeq,
       long pos,
       Segment rows,

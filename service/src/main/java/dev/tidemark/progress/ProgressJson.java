@@ -119,7 +119,8 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retry,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stopOnSchemaChange,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean debeziumSchemas,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -159,7 +160,8 @@ public final class ProgressJson {
           lane.retry(),
           settings != null && settings.stopOnSchemaChange(),
           settings != null && settings.debeziumSchemas(),
-          settings != null && settings.tombstones());
+          settings != null && settings.tombstones(),
+          settings != null && settings.decimalStrings());
     }
 
     LaneProgress toModel() {
@@ -171,7 +173,8 @@ public final class ProgressJson {
           layout,
           format == null
               ? null
-              : new Settings(format, stopOnSchemaChange, debeziumSchemas, tombstones),
+              : new Settings(
+                  format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings),
           generation,
           seq,
           earlySeq,

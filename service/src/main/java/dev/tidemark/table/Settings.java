@@ -5,4 +5,13 @@ package dev.tidemark.table;
  * from their own configuration, so nodes that disagree still emit the same bytes.
  */
 public record Settings(
-    Format format, boolean stopOnSchemaChange, boolean debeziumSchemas, boolean tombstones) {}
+    Format format,
+    boolean stopOnSchemaChange,
+    boolean debeziumSchemas,
+    boolean tombstones,
+    boolean decimalStrings) {
+  public Settings(
+      Format format, boolean stopOnSchemaChange, boolean debeziumSchemas, boolean tombstones) {
+    this(format, stopOnSchemaChange, debeziumSchemas, tombstones, false);
+  }
+}

@@ -110,7 +110,7 @@ class PipelineIT {
   @Test
   void everyFormatIsReadBackFromAnySeq() {
     List<Slice> images = Samples.images(30_000);
-    for (Format format : List.of(Format.JSON)) {
+    for (Format format : Format.values()) {
       Lane lane = lane("t_" + format, format);
       try (ShardLog log = pipeline.openShard(0, "a")) {
         long seq = 1;

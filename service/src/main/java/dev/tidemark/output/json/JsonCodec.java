@@ -1,15 +1,26 @@
-package dev.tidemark.output;
+package dev.tidemark.output.json;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Cells;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Codec;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.ImageBuilder;
+import dev.tidemark.output.Labels;
+import dev.tidemark.output.Op;
+import dev.tidemark.output.RecordSink;
+import dev.tidemark.output.Rows;
 import dev.tidemark.row.Segment;
 import dev.tidemark.table.Shape;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The json format: one record per row, with a count. See docs/formats.md. */
-final class JsonCodec implements Codec {
+public final class JsonCodec implements Codec {
   private static final Slice SEQ = Slice.utf8("{\"seq\":");
   private static final Slice POS = Slice.utf8(",\"pos\":");
   private static final Slice OP = Slice.utf8(",\"op\":");
@@ -27,7 +38,7 @@ final class JsonCodec implements Codec {
   private final JsonObjects row;
   private final JsonObjects key;
 
-  JsonCodec(Shape shape) {
+  public JsonCodec(Shape shape) {
     List<PlainValue> values =
         shape.columns().stream().map(column -> new PlainValue(column.kind())).toList();
     columns = values.size();
@@ -102,9 +113,9 @@ final class JsonCodec implements Codec {
     in.expect(COUNT);
     long count = in.number();
     in.expect(BEFORE);
-    Slice before = row.read(in, image);
+    Slice before = row.read(in, Map.of(), image);
     in.expect(AFTER);
-    Slice after = row.read(in, image);
+    Slice after = row.read(in, Map.of(), image);
     long txid = in.take(TXID) ? in.number() : 0;
     long commitMicros = in.take(TS) ? in.number() : 0;
     Change.Origin origin = in.take(ORIGIN) ? Labels.origin(in.string()) : null;

@@ -1,4 +1,4 @@
-package dev.tidemark.output;
+package dev.tidemark.output.json;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
@@ -7,10 +7,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Writes JSON strings from UTF-8 bytes. Only quotes, backslashes and controls are escaped. */
-final class JsonText {
-  static final Slice NULL = Slice.utf8("null");
-  static final Slice TRUE = Slice.utf8("true");
-  static final Slice FALSE = Slice.utf8("false");
+public final class JsonText {
+  public static final Slice NULL = Slice.utf8("null");
+  public static final Slice TRUE = Slice.utf8("true");
+  public static final Slice FALSE = Slice.utf8("false");
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -20,17 +20,17 @@ final class JsonText {
 
   private JsonText() {}
 
-  static String quote(String text) {
+  public static String quote(String text) {
     ByteWriter out = new ByteWriter(text.length() + 2);
     write(out, Slice.utf8(text));
     return out.slice().text();
   }
 
-  static void write(ByteWriter out, Slice text) {
+  public static void write(ByteWriter out, Slice text) {
     write(out, text.array(), text.offset(), text.end());
   }
 
-  static void write(ByteWriter out, byte[] text, int start, int end) {
+  public static void write(ByteWriter out, byte[] text, int start, int end) {
     out.writeByte('"');
     int at = start;
     while (true) {
@@ -46,7 +46,7 @@ final class JsonText {
   }
 
   /** The first quote, backslash or control from {@code start} on, or {@code end}. */
-  static int nextSpecial(byte[] text, int start, int end) {
+  public static int nextSpecial(byte[] text, int start, int end) {
     int at = start;
     // Eight bytes at a time, also past the end while inside the array. A borrow can flag a wrong
     // byte only above a right one, so the lowest flag is always true.

@@ -1,4 +1,4 @@
-package dev.tidemark.output;
+package dev.tidemark.output.json;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
@@ -10,21 +10,21 @@ import java.util.Arrays;
  * Reads back the JSON that this package writes, and no other: the caller names what must come next.
  * Strings stay bytes, so an image comes back exactly as it was.
  */
-final class JsonScanner {
+public final class JsonScanner {
   private static final Slice ZEROS = Slice.utf8("00");
 
   private final byte[] array;
   private final int end;
   private int at;
 
-  JsonScanner(Slice json) {
+  public JsonScanner(Slice json) {
     array = json.array();
     at = json.offset();
     end = json.end();
   }
 
   /** Passes over these bytes if they come next. */
-  boolean take(Slice literal) {
+  public boolean take(Slice literal) {
     int next = at + literal.length();
     if (next > end
         || !Arrays.equals(array, at, next, literal.array(), literal.offset(), literal.end())) {
@@ -34,7 +34,7 @@ final class JsonScanner {
     return true;
   }
 
-  boolean take(char next) {
+  public boolean take(char next) {
     if (at < end && array[at] == next) {
       at++;
       return true;
@@ -42,29 +42,19 @@ final class JsonScanner {
     return false;
   }
 
-  void expect(Slice literal) {
+  public void expect(Slice literal) {
     require(take(literal));
   }
 
-  void expect(char next) {
+  public void expect(char next) {
     require(take(next));
   }
 
-  /** A number or other unquoted value, as it is written. */
-  Slice bare() {
-    int start = at;
-    while (at < end && array[at] != ',' && array[at] != '}' && array[at] != ']') {
-      at++;
-    }
-    require(at > start && at < end);
-    return new Slice(array, start, at - start);
+  public long number() {
+    return Decimal.parse(any());
   }
 
-  long number() {
-    return Decimal.parse(bare());
-  }
-
-  boolean bool() {
+  public boolean bool() {
     if (take(JsonText.TRUE)) {
       return true;
     }
@@ -72,7 +62,7 @@ final class JsonScanner {
     return false;
   }
 
-  Slice string() {
+  public Slice string() {
     expect('"');
     Slice plain = plainStretch();
     if (take('"')) {
@@ -88,21 +78,27 @@ final class JsonScanner {
     return text.slice();
   }
 
-  /** Passes over one object, whatever it holds. */
-  void skipObject() {
-    expect('{');
-    for (int depth = 1; depth > 0; ) {
-      require(at < end);
+  /** Passes over one value of any kind, and returns it as it is written. */
+  public Slice any() {
+    int start = at;
+    int depth = 0;
+    while (at < end && (depth > 0 || !isDelimiter(array[at]))) {
       if (array[at] == '"') {
         string();
       } else {
         byte next = array[at++];
-        depth += next == '{' ? 1 : next == '}' ? -1 : 0;
+        depth += next == '{' || next == '[' ? 1 : next == '}' || next == ']' ? -1 : 0;
       }
     }
+    require(at > start && at < end);
+    return new Slice(array, start, at - start);
   }
 
-  static void require(boolean holds) {
+  private static boolean isDelimiter(byte next) {
+    return next == ',' || next == '}' || next == ']';
+  }
+
+  public static void require(boolean holds) {
     if (!holds) {
       throw new DamagedDataException("a record is not JSON of its table's format and shape");
     }

@@ -1,0 +1,175 @@
+package dev.tidemark.output;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.row.Segment;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Format;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts one lane's output into pieces that can be encoded apart, on any thread. The cuts depend only
+ * on what it is given, so a resend has the same records.
+ */
+public final class Framer {
+  /** About what a record costs beyond its images. */
+  private static final int RECORD_BYTES = 96;
+
+  /**
+   * An arrow record of changes ends with the one that takes it to this size. Part of the format.
+   */
+  private static final int RUN_BYTES = 256 << 10;
+
+  /** Takes pieces in order. */
+  public interface Pieces {
+    /** {@code piece} writes at least one record, and holds about {@code bytes} of memory. */
+    void add(long bytes, Consumer<RecordSink> piece);
+  }
+
+  private record Counted(Slice image, long count) {}
+
+  private final Codec codec;
+  private final Format format;
+  private final @Nullable RowHasher keys;
+  private final Pieces pieces;
+
+  private final List<Change> run = new ArrayList<>();
+  private long runBytes;
+
+  // Rows that are being cut anew, and what they have in common.
+  private final Segment.Builder recut = new Segment.Builder(this::addRecut);
+  private final List<Counted> heldReads = new ArrayList<>();
+  private long heldKey;
+  private long nextSeq;
+  private long endSeq;
+  private long pos;
+  private boolean repair;
+  private Ending ending = Ending.MORE;
+
+  public Framer(Capture capture, Pieces pieces) {
+    this.pieces = pieces;
+    codec = Codec.of(capture);
+    format = capture.settings().format();
+    keys = capture.shape().key().isEmpty() ? null : new RowHasher(capture.shape().key());
+  }
+
+  public static long bytesOf(Change change) {
+    Slice before = change.before();
+    Slice after = change.after();
+    return (long) RECORD_BYTES
+        + (before == null ? 0 : before.length())
+        + (after == null ? 0 : after.length());
+  }
+
+  /** As {@link Output#change}. */
+  public void change(Change change, Ending last) {
+    releaseReads();
+    run.add(change);
+    runBytes += bytesOf(change);
+    if (format != Format.ARROW || last != Ending.MORE || runBytes >= RUN_BYTES) {
+      endRun(last);
+    }
+  }
+
+  /**
+   * As {@link Output#rows}. Where a repair replaces the row of a key, the delete is put first: a
+   * consumer that keeps rows by key would otherwise end up with neither.
+   */
+  public void rows(long firstSeq, long rowsPos, Segment rows, boolean isRepair, Ending last) {
+    endRun(Ending.MORE);
+    RowHasher byKey = isRepair ? keys : null;
+    if (byKey == null) {
+      releaseReads();
+      if (format.hasCounts() || rows.copies() == rows.entries()) {
+        add(firstSeq, rowsPos, rows, isRepair, last);
+        return;
+      }
+    }
+    nextSeq = heldReads.isEmpty() ? firstSeq : nextSeq;
+    endSeq = firstSeq + seqs(rows);
+    pos = rowsPos;
+    repair = isRepair;
+    ending = last;
+    rows.forEach(
+        byKey == null ? this::put : (image, count) -> reorder(byKey.hash(image), image, count));
+    if (last != Ending.MORE) {
+      releaseReads();
+    }
+    recut.flush();
+  }
+
+  /** Whether it holds rows back. It never does after a record that is the last at its position. */
+  public boolean isHolding() {
+    return !run.isEmpty() || !heldReads.isEmpty();
+  }
+
+  /** Hands on what it holds, as the lane goes on under another shape. */
+  public void finish() {
+    endRun(Ending.MORE);
+    releaseReads();
+  }
+
+  private void endRun(Ending last) {
+    if (!run.isEmpty()) {
+      List<Change> changes = List.copyOf(run);
+      pieces.add(runBytes, sink -> codec.changes(changes, last, sink));
+      run.clear();
+      runBytes = 0;
+    }
+  }
+
+  /** Rows come in the order of their keys' hashes, so a key's rows are neighbours. */
+  private void reorder(long key, Slice image, long count) {
+    if (key != heldKey) {
+      putReads();
+      heldKey = key;
+    }
+    if (count < 0) {
+      put(image, count);
+    } else {
+      heldReads.add(new Counted(image, count));
+    }
+  }
+
+  private void releaseReads() {
+    putReads();
+    recut.flush();
+  }
+
+  private void putReads() {
+    for (Counted read : heldReads) {
+      put(read.image(), read.count());
+    }
+    heldReads.clear();
+  }
+
+  /** Without counts, one entry can stand for millions of records, which no batch could hold. */
+  private void put(Slice image, long count) {
+    if (format.hasCounts()) {
+      recut.add(0, image, count);
+      return;
+    }
+    for (long copy = Math.abs(count); copy > 0; copy--) {
+      recut.add(0, image, Long.signum(count));
+    }
+  }
+
+  private void addRecut(Segment rows) {
+    long firstSeq = nextSeq;
+    nextSeq += seqs(rows);
+    add(firstSeq, pos, rows, repair, nextSeq == endSeq ? ending : Ending.MORE);
+  }
+
+  private void add(long firstSeq, long rowsPos, Segment rows, boolean isRepair, Ending last) {
+    // The narrowest rows take far more room as records than as images.
+    long bytes = rows.rows().length() + 16L * rows.entries();
+    pieces.add(bytes, sink -> codec.rows(firstSeq, rowsPos, rows, isRepair, last, sink));
+  }
+
+  private long seqs(Segment rows) {
+    return format.hasCounts() ? rows.entries() : rows.copies();
+  }
+}

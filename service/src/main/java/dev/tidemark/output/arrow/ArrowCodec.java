@@ -1,0 +1,113 @@
+package dev.tidemark.output.arrow;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Codec;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.ImageBuilder;
+import dev.tidemark.output.RecordSink;
+import dev.tidemark.output.Rows;
+import dev.tidemark.row.Segment;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** The arrow format: one record for each segment or run of changes. See docs/formats.md. */
+public final class ArrowCodec implements Codec {
+  private final List<Column> columns;
+  private final List<Field> flattened;
+  private final Slice schema;
+
+  public ArrowCodec(Shape shape) {
+    this(shape.columns());
+  }
+
+  private ArrowCodec(List<Column> columns) {
+    this.columns = columns;
+    List<Field> fields = Field.ofRecord(columns);
+    flattened = Field.flatten(fields);
+    schema = Messages.schema(fields);
+  }
+
+  @Override
+  public void changes(List<Change> run, Ending ending, RecordSink sink) {
+    Vector[] vectors = vectors(run.size());
+    Rows.of(run, ending, new RowVectors(vectors)::add);
+    Change first = run.getFirst();
+    write(run.size(), vectors, first.seq(), run.getLast().seq(), first.pos(), sink);
+  }
+
+  @Override
+  public void rows(
+      long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink) {
+    Vector[] vectors = vectors(rows.entries());
+    Rows.of(firstSeq, pos, rows, repair, ending, new RowVectors(vectors)::add);
+    write(rows.entries(), vectors, firstSeq, firstSeq + rows.entries() - 1, pos, sink);
+  }
+
+  private Vector[] vectors(int rows) {
+    Vector[] vectors = new Vector[flattened.size()];
+    Arrays.setAll(vectors, index -> new Vector(flattened.get(index).type(), rows));
+    return vectors;
+  }
+
+  private void write(
+      int rows, Vector[] vectors, long firstSeq, long lastSeq, long pos, RecordSink sink) {
+    sink.value().write(schema);
+    Bodies.write(sink.value(), rows, vectors);
+    Messages.writeEnd(sink.value());
+    sink.header(RecordSink.LAST_SEQ, lastSeq);
+    sink.finish(firstSeq, pos);
+  }
+
+  @Override
+  public Consumer<Slice> decoder(Consumer<Emission> sink) {
+    Map<Integer, ArrowCodec> byColumns = new HashMap<>(Map.of(columns.size(), this));
+    return value -> {
+      List<Emission> rows;
+      try {
+        rows = read(new ByteReader(value), byColumns);
+      } catch (IndexOutOfBoundsException
+          | ArithmeticException
+          | java.util.NoSuchElementException e) {
+        throw new DamagedDataException("an arrow record points outside itself", e);
+      }
+      rows.forEach(sink);
+    };
+  }
+
+  private List<Emission> read(ByteReader in, Map<Integer, ArrowCodec> byColumns) {
+    Slice foundSchema = Messages.next(in);
+    Messages.Layout layout = Messages.readBatch(Messages.next(in));
+    ArrowCodec writer =
+        byColumns.computeIfAbsent(
+            (layout.nullCounts().length - RowVectors.FIXED_COLUMNS) / 2,
+            count -> new ArrowCodec(columns.subList(0, Objects.checkIndex(count, columns.size()))));
+    if (!Messages.next(new ByteReader(writer.schema)).equals(foundSchema)) {
+      throw new DamagedDataException("an arrow record does not have its table's shape");
+    }
+    Iterator<byte[]> buffers = Bodies.read(in.read(layout.bodyBytes()), layout).iterator();
+    Vector[] vectors = new Vector[writer.flattened.size()];
+    Arrays.setAll(
+        vectors, index -> new Vector(writer.flattened.get(index).type(), layout.rows(), buffers));
+    RowVectors found = new RowVectors(vectors);
+    ImageBuilder image = new ImageBuilder();
+    ByteWriter scratch = new ByteWriter(32);
+    List<Emission> rows = new ArrayList<>();
+    for (int row = 0; row < layout.rows(); row++) {
+      rows.add(found.get(row, image, scratch));
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.output.debezium;
+
+import dev.tidemark.output.json.JsonText;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The schemas that Kafka Connect's JSON converter wants beside each key and value. */
+final class ConnectSchemas {
+  private static final String TEXTS =
+      "\"type\":\"map\",\"keys\":{\"type\":\"string\",\"optional\":false},"
+          + "\"values\":{\"type\":\"string\",\"optional\":false}";
+
+  private final Shape shape;
+  private final List<Encoding> encodings;
+  private final String prefix;
+
+  ConnectSchemas(Capture capture, List<Encoding> encodings) {
+    shape = capture.shape();
+    this.encodings = encodings;
+    prefix =
+        DebeziumCodec.pipelineOf(capture)
+            + "."
+            + capture.name().schema()
+            + "."
+            + capture.name().table();
+  }
+
+  String key() {
+    return struct(prefix + ".Key", false, columns(shape.key().stream())) + "}";
+  }
+
+  String envelope() {
+    String row =
+        struct(prefix + ".Value", true, columns(IntStream.range(0, encodings.size()).boxed()));
+    Stream<String> transaction =
+        Stream.of(
+            field("id", "string", false),
+            field("total_order", "int64", false),
+            field("data_collection_order", "int64", false));
+    Stream<String> fields =
+        Stream.of(
+            row + ",\"field\":\"before\"}",
+            row + ",\"field\":\"after\"}",
+            struct("io.debezium.connector.postgresql.Source", false, source())
+                + ",\"field\":\"source\"}",
+            struct("event.block", true, transaction) + ",\"field\":\"transaction\"}",
+            field("op", "string", false),
+            field("ts_ms", "int64", true),
+            field("ts_us", "int64", true),
+            field("ts_ns", "int64", true));
+    return struct(prefix + ".Envelope", false, fields) + ",\"version\":2}";
+  }
+
+  private static Stream<String> source() {
+    return Stream.of(
+            fields("string", false, "version", "connector", "name", "db", "schema", "table"),
+            fields("int64", false, "ts_ms"),
+            fields("string", true, "snapshot", "sequence", "origin"),
+            fields("int64", true, "ts_us", "ts_ns", "txId", "lsn", "xmin", "seq"),
+            fields("boolean", true, "key_change", "last", "exact"),
+            Stream.of("before_text", "after_text")
+                .map(name -> "{" + TEXTS + ",\"optional\":true,\"field\":\"" + name + "\"}"))
+        .flatMap(Function.identity());
+  }
+
+  private Stream<String> columns(Stream<Integer> indexes) {
+    return indexes.map(index -> {
+      Column column = shape.columns().get(index);
+      return encodings.get(index).field(column.name(), column.nullable());
+    });
+  }
+
+  /** Leaves the object open. */
+  private static String struct(String name, boolean optional, Stream<String> fields) {
+    return "{\"type\":\"struct\",\"fields\":[%s],\"optional\":%s,\"name\":%s"
+        .formatted(fields.collect(Collectors.joining(",")), optional, JsonText.quote(name));
+  }
+
+  private static Stream<String> fields(String type, boolean optional, String... names) {
+    return Arrays.stream(names).map(name -> field(name, type, optional));
+  }
+
+  private static String field(String name, String type, boolean optional) {
+    return "{\"type\":\"%s\",\"optional\":%s,\"field\":\"%s\"}".formatted(type, optional, name);
+  }
+}

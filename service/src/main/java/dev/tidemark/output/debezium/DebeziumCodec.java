@@ -1,0 +1,238 @@
+package dev.tidemark.output.debezium;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Decimal;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Cells;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Codec;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Labels;
+import dev.tidemark.output.Op;
+import dev.tidemark.output.RecordSink;
+import dev.tidemark.output.Rows;
+import dev.tidemark.output.json.JsonObjects;
+import dev.tidemark.output.json.JsonText;
+import dev.tidemark.output.json.JsonValue;
+import dev.tidemark.row.Image;
+import dev.tidemark.row.Segment;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Settings;
+import dev.tidemark.table.Shape;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The debezium format. See docs/formats.md. A change of key and a tombstone add records under the
+ * same seq, which the header {@code part} tells apart. Segments must have one copy in each entry.
+ */
+public final class DebeziumCodec implements Codec {
+  private static final Slice PART = Slice.utf8("part");
+  private static final Slice SNAPSHOT = Slice.utf8(",\"snapshot\":\"incremental\"");
+  private static final Slice STREAMED = Slice.utf8(",\"snapshot\":\"false\"");
+  private static final Slice LAST = Slice.utf8(",\"last\":true");
+  private static final Slice EXACT = Slice.utf8(",\"exact\":true");
+  private static final Slice EMPTY = Slice.utf8("");
+
+  private final Shape shape;
+  private final List<JsonValue> values;
+  private final JsonObjects row;
+  private final JsonObjects key;
+  private final boolean tombstones;
+  private final Slice keyOpening;
+  private final Slice valueOpening;
+  private final Slice sourceOpening;
+
+  public DebeziumCodec(Capture capture) {
+    shape = capture.shape();
+    Settings settings = capture.settings();
+    List<Encoding> encodings =
+        shape.columns().stream()
+            .map(column -> Encodings.of(column, settings.decimalStrings()))
+            .toList();
+    values = encodings.stream().map(Encoding::value).toList();
+    row = JsonObjects.ofAll(shape, values);
+    key = new JsonObjects(shape, shape.key(), values);
+    tombstones = settings.tombstones() && !key.isEmpty();
+    ConnectSchemas schemas = new ConnectSchemas(capture, encodings);
+    keyOpening = settings.debeziumSchemas() ? opening(schemas.key()) : EMPTY;
+    valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope()) : EMPTY;
+    sourceOpening =
+        Slice.utf8(
+            ("{\"version\":\"tidemark-1\",\"connector\":\"postgresql\",\"name\":%1$s,\"db\":%1$s,"
+                    + "\"schema\":%2$s,\"table\":%3$s,\"sequence\":null,\"xmin\":null")
+                .formatted(
+                    JsonText.quote(pipelineOf(capture)),
+                    JsonText.quote(capture.name().schema()),
+                    JsonText.quote(capture.name().table())));
+  }
+
+  /** A pipeline's name has no dot, and begins each of its topics. */
+  static String pipelineOf(Capture capture) {
+    return capture.placement().topic().replaceFirst("\\..*", "");
+  }
+
+  @Override
+  public void changes(List<Change> run, Ending ending, RecordSink sink) {
+    Rows.of(run, ending, new Writer(sink)::write);
+  }
+
+  @Override
+  public void rows(
+      long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink) {
+    Rows.of(firstSeq, pos, rows, repair, ending, new Writer(sink)::write);
+  }
+
+  @Override
+  public Consumer<Slice> decoder(Consumer<Emission> sink) {
+    return new DebeziumDecoder(shape, row, sourceOpening, sink);
+  }
+
+  private static Slice opening(String schema) {
+    return Slice.utf8(Members.SCHEMA.text() + schema + Members.PAYLOAD.text());
+  }
+
+  private final class Writer {
+    private final RecordSink sink;
+    private final Cells cells = new Cells(values.size());
+    private int part;
+
+    Writer(RecordSink sink) {
+      this.sink = sink;
+    }
+
+    void write(Emission emission, Ending ending) {
+      if (emission.op() == Op.TRUNCATE || emission.count() != 1) {
+        throw new IllegalStateException("the debezium format has neither truncates nor counts");
+      }
+      part = 0;
+      Slice before = emission.before();
+      Slice after = emission.after();
+      if (before != null && after != null && keysDiffer(before, after)) {
+        record(emission, before, null, Ending.MORE);
+        record(emission, null, after, ending);
+      } else {
+        record(emission, before, after, ending);
+      }
+    }
+
+    private boolean keysDiffer(Slice before, Slice after) {
+      return shape.key().stream()
+          .anyMatch(
+              column -> !Objects.equals(Image.cell(before, column), Image.cell(after, column)));
+    }
+
+    private void record(
+        Emission emission, @Nullable Slice before, @Nullable Slice after, Ending ending) {
+      ByteWriter out = sink.value();
+      out.write(valueOpening);
+      out.write(Members.BEFORE);
+      boolean beforeIsExact = row.write(out, before, cells);
+      out.write(Members.AFTER);
+      boolean afterIsExact = row.write(out, after, cells);
+      writeKey();
+      writeSource(out, emission);
+      if (emission.op() == Op.UPDATE && (before == null || after == null)) {
+        out.write(Members.KEY_CHANGE);
+      }
+      writeTexts(out, Members.BEFORE_TEXT, beforeIsExact ? null : before);
+      writeTexts(out, Members.AFTER_TEXT, afterIsExact ? null : after);
+      out.write(ending == Ending.MORE ? EMPTY : LAST);
+      out.write(ending == Ending.EXACT ? EXACT : EMPTY);
+      out.write(Members.OP);
+      out.writeByte(
+          emission.op() == Op.READ ? 'r' : after == null ? 'd' : before == null ? 'c' : 'u');
+      out.writeByte('"');
+      writeTimes(out, emission.commitMicros());
+      out.writeByte('}');
+      close(out, valueOpening);
+      finish(emission);
+      if (tombstones && after == null) {
+        writeKey();
+        finish(emission);
+      }
+    }
+
+    /** From the image that was split last. */
+    private void writeKey() {
+      if (!key.isEmpty()) {
+        sink.key().write(keyOpening);
+        key.write(sink.key(), cells);
+        close(sink.key(), keyOpening);
+      }
+    }
+
+    private void writeSource(ByteWriter out, Emission emission) {
+      out.write(Members.SOURCE);
+      out.write(sourceOpening);
+      out.write(emission.op() == Op.READ ? SNAPSHOT : STREAMED);
+      writeTimes(out, emission.commitMicros());
+      out.write(Members.TXID);
+      if (emission.txid() == 0) {
+        out.write(JsonText.NULL);
+      } else {
+        Decimal.write(out, emission.txid());
+      }
+      out.write(Members.LSN);
+      Decimal.write(out, emission.pos());
+      out.write(Members.SEQ);
+      Decimal.write(out, emission.seq());
+      Change.Origin origin = emission.origin();
+      if (origin != null) {
+        out.write(Members.ORIGIN);
+        JsonText.write(out, Labels.of(origin));
+      }
+    }
+
+    /** Writes the source's text for each cell whose encoding cannot be undone. */
+    private void writeTexts(ByteWriter out, Slice member, @Nullable Slice image) {
+      if (image == null) {
+        return;
+      }
+      cells.split(image);
+      out.write(member);
+      char separator = '{';
+      for (int column = 0; column < values.size(); column++) {
+        if (!cells.isNull(column) && !isExact(out, column)) {
+          out.writeByte(separator);
+          JsonText.write(out, Slice.utf8(shape.columns().get(column).name()));
+          out.writeByte(':');
+          JsonText.write(out, cells.slice(column));
+          separator = ',';
+        }
+      }
+      out.writeByte('}');
+    }
+
+    private boolean isExact(ByteWriter scratch, int column) {
+      int length = scratch.length();
+      Slice text = cells.slice(column);
+      boolean exact = values.get(column).write(scratch, text.array(), text.offset(), text.end());
+      scratch.setLength(length);
+      return exact;
+    }
+
+    private void finish(Emission emission) {
+      sink.header(PART, part++);
+      sink.finish(emission.seq(), emission.pos());
+    }
+
+    private static void writeTimes(ByteWriter out, long micros) {
+      out.write(Members.TS_MS);
+      Decimal.write(out, micros / 1_000);
+      out.write(Members.TS_US);
+      Decimal.write(out, micros);
+      out.write(Members.TS_NS);
+      Decimal.write(out, micros * 1_000);
+    }
+
+    private static void close(ByteWriter out, Slice opening) {
+      if (opening.length() > 0) {
+        out.writeByte('}');
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tidemark.output.debezium;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Decimal;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.ImageBuilder;
+import dev.tidemark.output.Labels;
+import dev.tidemark.output.Op;
+import dev.tidemark.output.json.JsonObjects;
+import dev.tidemark.output.json.JsonScanner;
+import dev.tidemark.output.json.JsonText;
+import dev.tidemark.table.Shape;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads envelopes back. The two halves of a change of key come out as the one update they were. */
+final class DebeziumDecoder implements Consumer<Slice> {
+  private static final Slice SNAPSHOT = Slice.utf8(",\"snapshot\":");
+
+  private final JsonObjects row;
+  private final Slice sourceOpening;
+  private final Consumer<Emission> sink;
+  private final Map<Slice, Integer> columnsByName = new HashMap<>();
+  private final ImageBuilder image = new ImageBuilder();
+  private @Nullable Emission firstHalf;
+
+  DebeziumDecoder(Shape shape, JsonObjects row, Slice sourceOpening, Consumer<Emission> sink) {
+    this.row = row;
+    this.sourceOpening = sourceOpening;
+    this.sink = sink;
+    shape
+        .columns()
+        .forEach(column -> columnsByName.put(Slice.utf8(column.name()), columnsByName.size()));
+  }
+
+  @Override
+  public void accept(Slice value) {
+    JsonScanner in = new JsonScanner(value);
+    if (in.take(Members.SCHEMA)) {
+      in.any();
+      in.expect(Members.PAYLOAD);
+    }
+    Slice beforeJson = member(in, Members.BEFORE);
+    Slice afterJson = member(in, Members.AFTER);
+    in.expect(Members.SOURCE);
+    in.expect(sourceOpening);
+    member(in, SNAPSHOT);
+    member(in, Members.TS_MS);
+    long commitMicros = Decimal.parse(member(in, Members.TS_US));
+    member(in, Members.TS_NS);
+    in.expect(Members.TXID);
+    long txid = in.take(JsonText.NULL) ? 0 : in.number();
+    long pos = Decimal.parse(member(in, Members.LSN));
+    long seq = Decimal.parse(member(in, Members.SEQ));
+    Change.Origin origin = in.take(Members.ORIGIN) ? Labels.origin(in.string()) : null;
+    boolean keyChange = in.take(Members.KEY_CHANGE);
+    Slice before = row.read(new JsonScanner(beforeJson), texts(in, Members.BEFORE_TEXT), image);
+    Slice after = row.read(new JsonScanner(afterJson), texts(in, Members.AFTER_TEXT), image);
+    while (in.take(',')) {
+      in.any();
+    }
+    in.expect(Members.OP);
+    JsonScanner.require(before != null || after != null);
+    Op op =
+        in.take('r') ? Op.READ : after == null ? Op.DELETE : before == null ? Op.INSERT : Op.UPDATE;
+    Emission emission = new Emission(seq, pos, op, 1, before, after, txid, commitMicros, origin);
+    if (!keyChange) {
+      sink.accept(emission);
+    } else if (after == null) {
+      firstHalf = emission;
+    } else {
+      JsonScanner.require(firstHalf != null && firstHalf.seq() == seq);
+      Slice old = requireNonNull(firstHalf).before();
+      sink.accept(new Emission(seq, pos, Op.UPDATE, 1, old, after, txid, commitMicros, origin));
+    }
+  }
+
+  private static Slice member(JsonScanner in, Slice name) {
+    in.expect(name);
+    return in.any();
+  }
+
+  private Map<Integer, Slice> texts(JsonScanner in, Slice member) {
+    if (!in.take(member)) {
+      return Map.of();
+    }
+    Map<Integer, Slice> texts = new HashMap<>();
+    in.expect('{');
+    do {
+      Integer column = columnsByName.get(in.string());
+      JsonScanner.require(column != null);
+      in.expect(':');
+      texts.put(requireNonNull(column), in.string());
+    } while (in.take(','));
+    in.expect('}');
+    return texts;
+  }
+}

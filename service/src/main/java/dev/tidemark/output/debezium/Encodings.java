@@ -1,0 +1,76 @@
+package dev.tidemark.output.debezium;
+
+import dev.tidemark.output.json.JsonValue;
+import dev.tidemark.output.json.PlainValue;
+import dev.tidemark.table.Column;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Picks each column's encoding by the name that PostgreSQL gives its type. */
+final class Encodings {
+  private static final Pattern MODIFIERS = Pattern.compile("\\((\\d+)(?:,(-?\\d+))?\\)");
+  private static final JsonValue TEXT = new PlainValue(Column.Kind.TEXT);
+  private static final JsonValue INTEGER = new PlainValue(Column.Kind.INTEGER);
+  private static final int MICROS_DIGITS = 6;
+
+  private Encodings() {}
+
+  static Encoding of(Column column, boolean decimalStrings) {
+    if (!column.labels().isEmpty()) {
+      return Encoding.named("string", "io.debezium.data.Enum", TEXT)
+          .withParameters("allowed", String.join(",", column.labels()));
+    }
+    return of(column.type(), column.kind(), decimalStrings);
+  }
+
+  private static Encoding of(String type, Column.Kind kind, boolean decimalStrings) {
+    if (type.endsWith("[]")) {
+      return Lists.of(of(type.substring(0, type.length() - 2), Column.Kind.TEXT, decimalStrings));
+    }
+    Matcher modifiers = MODIFIERS.matcher(type);
+    boolean sized = modifiers.find();
+    int size = sized ? Integer.parseInt(modifiers.group(1)) : -1;
+    int scale = sized && modifiers.group(2) != null ? Integer.parseInt(modifiers.group(2)) : 0;
+    int digits = sized ? size : MICROS_DIGITS;
+    String name = modifiers.replaceFirst("");
+    return switch (name) {
+      case "smallint" -> Encoding.plain("int16", INTEGER);
+      case "integer" -> Encoding.plain("int32", INTEGER);
+      case "bigint", "oid" -> Encoding.plain("int64", INTEGER);
+      case "boolean" -> byKind(Column.Kind.BOOLEAN);
+      case "real" -> Numbers.floating("float");
+      case "double precision" -> Numbers.floating("double");
+      case "numeric" ->
+          decimalStrings
+              ? Encoding.plain("string", TEXT)
+              : sized ? Numbers.decimal(size, scale) : Numbers.variableDecimal();
+      case "money" -> Numbers.money(decimalStrings);
+      case "bytea" -> Numbers.bytes();
+      case "bit" -> size == 1 ? Numbers.bit() : Numbers.bits(size, true);
+      case "bit varying" -> Numbers.bits(sized ? size : Integer.MAX_VALUE, false);
+      case "date" -> Times.date();
+      case "time without time zone" -> Times.time(digits);
+      case "time with time zone" -> Times.zonedTime();
+      case "timestamp without time zone" -> Times.timestamp(digits);
+      case "timestamp with time zone" -> Times.zonedTimestamp(digits);
+      case "uuid" -> Encoding.named("string", "io.debezium.data.Uuid", TEXT);
+      case "json", "jsonb" -> Encoding.named("string", "io.debezium.data.Json", TEXT);
+      case "xml" -> Encoding.named("string", "io.debezium.data.Xml", TEXT);
+      default -> isInterval(name) ? Times.interval() : byKind(kind);
+    };
+  }
+
+  private static boolean isInterval(String name) {
+    return name.equals("interval") || name.startsWith("interval ");
+  }
+
+  private static Encoding byKind(Column.Kind kind) {
+    String type =
+        switch (kind) {
+          case INTEGER -> "int64";
+          case BOOLEAN -> "boolean";
+          case TEXT -> "string";
+        };
+    return Encoding.plain(type, new PlainValue(kind));
+  }
+}

@@ -1,0 +1,125 @@
+package dev.tidemark.output.debezium;
+
+import dev.tidemark.output.json.JsonScanner;
+import dev.tidemark.output.json.JsonText;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Debezium's encodings of numbers, bits and bytes. Kafka Connect shows bytes in Base64. */
+final class Numbers {
+  private static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
+  private static final Pattern VARIABLE =
+      Pattern.compile("\\{\"scale\":(\\d{1,5}),\"value\":(.*)}");
+  private static final int MONEY_SCALE = 2;
+
+  private Numbers() {}
+
+  /** The source's digits are a JSON number as they stand. NaN and the infinities are strings. */
+  static Encoding floating(String type) {
+    return Encoding.plain(
+        type,
+        new Converted(
+            text -> Character.isDigit(text.charAt(text.length() - 1)) ? text : JsonText.quote(text),
+            json -> json.startsWith("\"") ? Converted.unquote(json) : json));
+  }
+
+  static Encoding decimal(int precision, int scale) {
+    return Encoding.named(
+            "bytes",
+            DECIMAL,
+            new Converted(
+                text -> unscaled(new BigDecimal(text).setScale(scale)),
+                json -> scaled(json, scale)))
+        .withParameters(
+            "scale", String.valueOf(scale), "connect.decimal.precision", String.valueOf(precision))
+        .orNull();
+  }
+
+  static Encoding variableDecimal() {
+    Converted value =
+        new Converted(
+            text -> {
+              BigDecimal stripped = new BigDecimal(text).stripTrailingZeros();
+              BigDecimal number = stripped.setScale(Math.max(0, stripped.scale()));
+              return "{\"scale\":" + number.scale() + ",\"value\":" + unscaled(number) + "}";
+            },
+            json -> {
+              Matcher parts = VARIABLE.matcher(json);
+              JsonScanner.require(parts.matches());
+              return scaled(parts.group(2), Integer.parseInt(parts.group(1)));
+            });
+    return Encoding.named("struct", "io.debezium.data.VariableScaleDecimal", value)
+        .with(
+            ",\"fields\":[{\"type\":\"int32\",\"optional\":false,\"field\":\"scale\"},"
+                + "{\"type\":\"bytes\",\"optional\":false,\"field\":\"value\"}]")
+        .orNull();
+  }
+
+  /** The source's text is like {@code -$1,234.50}. */
+  static Encoding money(boolean asString) {
+    Function<String, BigDecimal> amount =
+        text -> new BigDecimal(text.replace("$", "").replace(",", "")).setScale(MONEY_SCALE);
+    return asString
+        ? Encoding.plain(
+            "string",
+            new Converted(amount.andThen(BigDecimal::toPlainString).andThen(JsonText::quote), null))
+        : Encoding.named("bytes", DECIMAL, new Converted(amount.andThen(Numbers::unscaled), null))
+            .withParameters("scale", String.valueOf(MONEY_SCALE));
+  }
+
+  /** The source's text is like {@code \x00ff}. */
+  static Encoding bytes() {
+    return Encoding.plain(
+        "bytes",
+        new Converted(
+            text ->
+                base64(HexFormat.of().parseHex(text, Math.min(2, text.length()), text.length())),
+            json -> "\\x" + HexFormat.of().formatHex(unbase64(json))));
+  }
+
+  static Encoding bit() {
+    return Encoding.plain(
+        "boolean",
+        new Converted(
+            text -> String.valueOf(text.equals("1")), json -> json.equals("true") ? "1" : "0"));
+  }
+
+  /** The digits as a little-endian number, in as many bytes as the column or the number needs. */
+  static Encoding bits(int length, boolean fixed) {
+    Converted value =
+        new Converted(
+            text -> {
+              int digits = fixed ? text.length() : text.length() - Math.max(0, text.indexOf('1'));
+              byte[] bytes = new byte[(digits + Byte.SIZE - 1) / Byte.SIZE];
+              for (int bit = 0; bit < digits; bit++) {
+                int digit = text.charAt(text.length() - 1 - bit) - '0';
+                bytes[bit / Byte.SIZE] |= (byte) (digit << (bit % Byte.SIZE));
+              }
+              return base64(bytes);
+            },
+            null);
+    return Encoding.named("bytes", "io.debezium.data.Bits", value)
+        .withParameters("length", String.valueOf(length));
+  }
+
+  private static String unscaled(BigDecimal number) {
+    return base64(number.unscaledValue().toByteArray());
+  }
+
+  private static String scaled(String json, int scale) {
+    return new BigDecimal(new BigInteger(unbase64(json)), scale).toPlainString();
+  }
+
+  private static String base64(byte[] bytes) {
+    return '"' + Base64.getEncoder().encodeToString(bytes) + '"';
+  }
+
+  private static byte[] unbase64(String json) {
+    return Base64.getDecoder().decode(Converted.unquote(json));
+  }
+}
