@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.table.Placement;
 import java.util.function.Predicate;
@@ -16,7 +17,7 @@ final class KafkaTopicReader implements TopicReader {
   private static final String TABLE = Headers.TABLE.text();
   private static final String SEQ = Headers.SEQ.text();
   private static final String POS = Headers.POS.text();
-  private static final String LAST_SEQ = "last_seq";
+  private static final String LAST_SEQ = RecordSink.LAST_SEQ.text();
 
   private final Scans scans;
   private final Topics topics;

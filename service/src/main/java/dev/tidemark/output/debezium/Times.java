@@ -1,5 +1,7 @@
 package dev.tidemark.output.debezium;
 
+import static java.time.temporal.ChronoField.MICRO_OF_SECOND;
+
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -82,7 +84,7 @@ final class Times {
           LocalDateTime moment = moment(text);
           String seconds = clock(moment.toLocalTime().toSecondOfDay() * MICROS_PER_SECOND);
           String fraction =
-              digits == 0 ? "" : "." + fraction(moment.getNano() / 1_000).substring(0, digits);
+              digits == 0 ? "" : "." + fraction(moment.get(MICRO_OF_SECOND)).substring(0, digits);
           return '"' + moment.toLocalDate().toString() + 'T' + seconds + fraction + "Z\"";
         };
     Function<String, String> back =
@@ -160,7 +162,7 @@ final class Times {
     long perSecond = MICROS_PER_SECOND / unitMicros;
     return seconds >= Long.MAX_VALUE / perSecond
         ? FOREVER
-        : String.valueOf(seconds * perSecond + moment.getNano() / 1_000 / unitMicros);
+        : String.valueOf(seconds * perSecond + moment.get(MICRO_OF_SECOND) / unitMicros);
   }
 
   private static long clockMicros(String text) {
