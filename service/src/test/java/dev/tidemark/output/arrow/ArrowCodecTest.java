@@ -58,13 +58,7 @@ class ArrowCodecTest {
     for (Recorder.Written record : out.records) {
       rows.addAll(read(record));
     }
-    String form =
-        "%d 9 read 3 null {\"id\":%d,\"note\":\"note \\\"%2$d\\\" %s\",\"paid\":true} null null null false false";
-    assertThat(rows)
-        .isEqualTo(
-            IntStream.range(0, 5_000)
-                .mapToObj(id -> form.formatted(id + 1, id, "x".repeat(id % 200)))
-                .toList());
+    assertThat(rows).isEqualTo(IntStream.range(0, 5_000).mapToObj(id -> expectedRead(id)).toList());
   }
 
   /** A resend must have the same bytes, also from another release. */
@@ -76,6 +70,11 @@ class ArrowCodecTest {
     assertThat(out.records)
         .extracting(record -> Digest.EMPTY.plus(record.value(), 1).hex())
         .containsExactly("b0235ef1e78597cff0bb35f7763604ee", "2fd40ddedd45b88811a8809edadc8043");
+  }
+
+  private static String expectedRead(int id) {
+    return "%d 9 read 3 null {\"id\":%d,\"note\":\"note \\\"%2$d\\\" %s\",\"paid\":true} null null null false false"
+        .formatted(id + 1, id, "x".repeat(id % 200));
   }
 
   private static List<String> read(Recorder.Written record) throws IOException {
