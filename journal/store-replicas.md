@@ -1,0 +1,37 @@
+# Read replicas and generated tables
+
+## The problem
+
+A copy at 2.1 GB/s needs a source that is not the limit, and terabytes that no test disk holds. A
+replica's read must still come with a token that is exactly right. PostgreSQL's standbys show how
+that goes wrong: their snapshots leave out running transactions.
+
+## The replica's token
+
+| option | verdict |
+|---|---|
+| Apply the log in order, and make up a token from the position | The replica would see commits that are still invisible on the primary. A later token would then see less than an earlier one, and replica reads would never meet a doubtful commit. |
+| Have the primary push each group as it becomes visible | The primary would buffer for a replica during its whole first copy. |
+| Pull a token and the log, and apply just the commits that the token sees | Chosen. |
+
+The third keeps nothing on the primary, and is the code that recovery already runs. Commits that the
+token does not see wait on the replica. That is safe because they still hold their locks, so nothing
+that is applied ahead of them can touch their rows.
+
+Comparing tokens is not enough to know that a replica has caught up. If the primary is replaced or
+restored, its ids go back, and a stale replica seems to be ahead. So a read also names the primary's
+run, and a replica starts afresh when the run changes. That costs a full copy of the stored rows
+after every restart of the primary, which is accepted in a stand-in.
+
+The source conformance suite runs once on the primary and once with two replicas.
+
+## Generated rows
+
+A row is a function of a seed and its id, and real writes are entries on top: a count of zero hides
+a generated row. A scan merges the two by id. Bounds and samples are arithmetic, so planning a table
+of 150 billion rows reads nothing, and a replica copies only the real writes.
+
+The generator makes about 660 MB/s on a core. At db3ec86 the store spent 55 CPU-seconds to serve
+120 million rows, or about 430 MB/s a core, so 2.1 GB/s should take about five cores. One process
+served 8.8 to 10.3 million rows/s over loopback, on a busy machine. Replicas have not been measured
+across machines.
