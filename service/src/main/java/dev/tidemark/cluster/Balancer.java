@@ -63,23 +63,15 @@ final class Balancer {
   }
 
   /**
-   * @param nodes in order of preference
+   * @param nodes those that may hold work, in order of preference
    * @param sourceIsUp whether a node that cannot reach the source is itself to blame
    */
   void balance(List<Presence> nodes, boolean sourceIsUp, long nowMillis) {
     measure(nodes);
-    List<Presence> takers = preferring(nodes, Presence::available, Presence::staying);
-    if (takers.isEmpty()) {
-      return;
-    }
-    takers = preferring(takers, node -> !node.stuck(), node -> true);
+    if (nodes.isEmpty()) { return; }
+    List<Presence> takers = preferring(nodes, Presence::available);
     Map<String, Presence> keepers = new HashMap<>();
-    boolean allStuck = takers.getFirst().stuck();
-    for (Presence node : nodes) {
-      if (node.staying() && (allStuck || !node.stuck())) {
-        keepers.put(node.id(), node);
-      }
-    }
+    nodes.forEach(node -> keepers.put(node.id(), node));
     placeRelay(keepers.get(relay), takers, sourceIsUp);
     placeOrphans(keepers.keySet(), takers);
 
@@ -127,7 +119,7 @@ final class Balancer {
   }
 
   private void placeRelay(@Nullable Presence holder, List<Presence> takers, boolean sourceIsUp) {
-    List<Presence> fit = preferring(takers, node -> node.reach() != Reach.LOST, node -> true);
+    List<Presence> fit = preferring(takers, node -> node.reach() != Reach.LOST);
     boolean cutOff =
         holder != null
             && holder.reach() == Reach.LOST
@@ -139,8 +131,7 @@ final class Balancer {
           lightest(
               preferring(
                   fit,
-                  node -> !node.id().equals(coordinator) && node.reach() != Reach.LOST,
-                  node -> true));
+                  node -> !node.id().equals(coordinator) && node.reach() != Reach.LOST));
       addUp();
     }
   }
@@ -187,8 +178,8 @@ final class Balancer {
   }
 
   private static List<Presence> preferring(
-      List<Presence> nodes, Predicate<Presence> best, Predicate<Presence> otherwise) {
+      List<Presence> nodes, Predicate<Presence> best) {
     List<Presence> chosen = nodes.stream().filter(best).toList();
-    return chosen.isEmpty() ? nodes.stream().filter(otherwise).toList() : chosen;
+    return chosen.isEmpty() ? nodes : chosen;
   }
 }

@@ -1,4 +1,5 @@
 package dev.tidemark.cluster;
+import dev.tidemark.cluster.Vitals.Fitness;
 
 import dev.tidemark.cluster.Signal.Beat;
 import dev.tidemark.cluster.Signal.Phase;
@@ -22,9 +23,7 @@ record Presence(String id, @Nullable Beat beat, long silentMillis, boolean overd
     return beat != null && staying() && !overdue;
   }
 
-  boolean stuck() {
-    return beat != null && beat.vitals().stuck();
-  }
+  Fitness fitness() { return beat == null ? Fitness.FIT : beat.vitals().fitness(); }
 
   Reach reach() {
     return beat == null ? Reach.UNKNOWN : beat.vitals().reach();

@@ -1,4 +1,5 @@
 package dev.tidemark.cluster;
+import dev.tidemark.cluster.Vitals.Fitness;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.bytes.Envelope;
@@ -34,6 +35,7 @@ public sealed interface Signal {
    * @param deputies the order in which nodes try to succeed this coordinator
    * @param heir the successor that this coordinator, with its last decree, hands over to
    * @param nodes how many nodes are alive
+   * @param fittest the best fitness among them
    * @param draining nodes that may still have more readers' connections than they are granted
    * @param dismissed dead nodes that may still have connections to the source
    * @param prober the one node that may open a connection just to see whether it can
@@ -45,7 +47,7 @@ public sealed interface Signal {
       Assignment assignment,
       List<String> deputies,
       @Nullable String heir,
-      int nodes,
+      int nodes, Fitness fittest,
       Map<String, Integer> draining,
       List<String> dismissed,
       @Nullable String prober,

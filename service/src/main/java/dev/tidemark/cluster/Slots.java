@@ -58,7 +58,7 @@ final class Slots {
   void plan(List<Presence> nodes, int slots, boolean sourceIsUp, ToIntFunction<String> load) {
     List<Presence> fit =
         nodes.stream()
-            .filter(node -> node.staying() && !node.stuck())
+            
             .filter(node -> !sourceIsUp || node.reach() != Reach.LOST)
             .toList();
     wanted.keySet().retainAll(fit.stream().map(Presence::id).toList());

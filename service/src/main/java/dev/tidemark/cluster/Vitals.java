@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param readerSessions how many connections its readers hold
  * @param readerCapacity how many reads its heap has room for
  * @param shardLoads in thousandths of a core, as is {@code relayLoad}
- * @param stuck whether a role keeps failing for a reason that lies in this machine
  */
 public record Vitals(
     Reach reach,
@@ -19,10 +18,19 @@ public record Vitals(
     int readerCapacity,
     Map<Integer, Integer> shardLoads,
     int relayLoad,
-    boolean stuck,
+    Fitness fitness,
     @Nullable String error) {
 
-  /** What a node knows about its way to the source. */
+  /** Work goes only to the fittest kind of node that the cluster has. */
+public enum Fitness {
+FIT,
+/** Its heap is enough to stand by, but hardly for a role. */
+CRAMPED,
+/** A role keeps failing for a reason that lies in its machine, such as a full disk. */
+STUCK
+}
+
+/** What a node knows about its way to the source. */
   public enum Reach {
     /** It has not used the source lately. */
     UNKNOWN,

@@ -1,4 +1,5 @@
 package dev.tidemark.node;
+import dev.tidemark.cluster.Vitals.Fitness;
 
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Bulletin;
@@ -208,7 +209,7 @@ final class Duties {
         budgets.readerCapacity(),
         shardLoads,
         relayLoad,
-        nowMillis < stuckUntilMillis,
+        nowMillis < stuckUntilMillis ? Fitness.STUCK : budgets.fitness(),
         error);
   }
 

@@ -1,4 +1,5 @@
 package dev.tidemark.cluster;
+import dev.tidemark.cluster.Vitals.Fitness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -152,17 +153,29 @@ class MembershipTest {
   void aStuckNodeLosesItsShardsUnlessAllAreStuck() {
     SimulatedCluster cluster = settled(1, 2);
     Peer stuck = cluster.peers.getFirst();
-    stuck.stuck = true;
+    stuck.fitness = Fitness.STUCK;
     cluster.millisUntil(assignment -> !assignment.mergers().contains(stuck.id));
     Assignment before = cluster.assignment();
-    cluster.peers.getLast().stuck = true;
+    cluster.peers.getLast().fitness = Fitness.STUCK;
     cluster.run(5000);
     assertThat(cluster.assignment().mergers()).contains(cluster.peers.getLast().id);
     assertThat(cluster.assignment().relay()).isEqualTo(before.relay());
   }
 
-  @Test
-  void aHotShardShedsItsNeighboursAndThenAllRests() {
+  @Test void crampedNodesStandByUntilNoOtherIsLeft() {
+SimulatedCluster cluster = settled(1, 1);
+Peer roomy = cluster.peers.getFirst();
+cluster.add().fitness = Fitness.CRAMPED;
+cluster.add().fitness = Fitness.CRAMPED;
+cluster.run(5000);
+assertThat(Roles.holders(cluster.assignment())).containsExactly(roomy.id);
+roomy.running = false;
+assertThat(cluster.millisUntil(without(roomy))).isLessThan(1500);
+cluster.run(5000);
+assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
+}
+
+@Test void aHotShardShedsItsNeighboursAndThenAllRests() {
     SimulatedCluster cluster = settled(1, 4);
     cluster.peers.forEach(peer -> peer.shardLoads.put(0, 900));
     String owner = cluster.assignment().mergers().getFirst();

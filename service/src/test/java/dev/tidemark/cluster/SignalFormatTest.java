@@ -28,13 +28,13 @@ class SignalFormatTest {
 
   @Test
   void aBeat() {
-    Vitals vitals = new Vitals(Vitals.Reach.LOST, 1, 2, 3, Map.of(7, 250), 40, true, "why");
+    Vitals vitals = new Vitals(Vitals.Reach.LOST, 1, 2, 3, Map.of(7, 250), 40, Vitals.Fitness.STUCK, "why");
     check(
         new Beat(new Identity("a", "h", 9, null), 5, 6, Signal.Phase.LEAVING, vitals),
         """
         {"message":"Beat","who":{"id":"a","host":"h","pid":9,"http":null},"sentMillis":5,"heard":6,
          "phase":"LEAVING","vitals":{"reach":"LOST","probes":1,"readerSessions":2,
-         "readerCapacity":3,"shardLoads":{"7":250},"relayLoad":40,"stuck":true,"error":"why"}}\
+         "readerCapacity":3,"shardLoads":{"7":250},"relayLoad":40,"fitness":"STUCK","error":"why"}}\
         """);
   }
 
@@ -47,9 +47,7 @@ class SignalFormatTest {
             2,
             assignment,
             List.of("b"),
-            null,
-            2,
-            Map.of("a", 1),
+            null, 2, Vitals.Fitness.FIT, Map.of("a", 1),
             List.of("c"),
             "b",
             true,
@@ -59,7 +57,7 @@ class SignalFormatTest {
         {"message":"Decree","term":1,"number":2,"assignment":{"coordinator":"a","relay":"b",
          "mergers":["a","b"],"readers":{"b":3},"readBytesPerSecond":100},"deputies":["b"],
          "heir":null,"nodes":2,"draining":{"a":1},"dismissed":["c"],"prober":"b","prepared":true,
-         "headroomBytes":8,"error":null}\
+         "fittest":"FIT","headroomBytes":8,"error":null}\
         """);
   }
 

@@ -1,4 +1,5 @@
 package dev.tidemark.cluster;
+import dev.tidemark.cluster.Vitals.Fitness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,7 +44,7 @@ final class SimulatedCluster {
     boolean running = true;
     boolean reachesKafka = true;
     boolean reachesSource = true;
-    boolean stuck;
+    Fitness fitness = Fitness.FIT;
     int sessions;
     long written;
     long read;
@@ -134,7 +135,7 @@ final class SimulatedCluster {
       Reach reach = nowMillis - triedMillis < 1000 ? Reach.REACHED : Reach.UNKNOWN;
       boolean lost = triedMillis >= 0 && !answered;
       return new Vitals(
-          lost ? Reach.LOST : reach, probes, sessions, 8, Map.copyOf(shardLoads), 0, stuck, null);
+          lost ? Reach.LOST : reach, probes, sessions, 8, Map.copyOf(shardLoads), 0, fitness, null);
     }
   }
 

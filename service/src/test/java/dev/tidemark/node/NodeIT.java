@@ -123,15 +123,12 @@ class NodeIT {
       rig.startNodes();
       rig.assertExact();
 
-      String other = toml("idle", rig.source().url(), rig.bootstrap()) + "shards = 1\n";
-      other += "source.max_connections = 6\nsource.include = ['none.*']\n";
+      
       String[] small = {
         "-Xmx32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"
       };
-      try (JavaProcess busy = node(other, "-Xmx128m");
-          JavaProcess second = after(busy, "has roles", other, "-Xmx128m");
-          JavaProcess idle = after(second, "has roles", other, small)) {
-        idle.awaitOutput("has no role", Programs.PATIENCE);
+try (JavaProcess idle = node(toml(Rig.NAME, rig.source().url(), rig.bootstrap()), small)) {
+idle.awaitOutput("has no role", Programs.PATIENCE);
         assertThat(Path.of("/proc/" + idle.pid() + "/task").toFile().list()).hasSizeLessThan(25);
         idle.stop();
         assertThat(idle.output()).doesNotContain("WARN", "ERROR");
@@ -139,9 +136,4 @@ class NodeIT {
     }
   }
 
-  private JavaProcess after(JavaProcess earlier, String text, String toml, String... jvmOptions)
-      throws IOException {
-    earlier.awaitOutput(text, Programs.PATIENCE);
-    return node(toml, jvmOptions);
-  }
 }

@@ -122,7 +122,7 @@ final class SimulatedNode implements Mailbox, Topics {
       }
       obey();
       membership.step(
-          new Vitals(Vitals.Reach.REACHED, 0, reading.slots(), 8, Map.of(), 0, false, null),
+          new Vitals(Vitals.Reach.REACHED, 0, reading.slots(), 8, Map.of(), 0, Vitals.Fitness.FIT, null),
           world.now());
       long heard = network.lead.end();
       network.spoken.await(
