@@ -68,7 +68,9 @@ final class Balancer {
    */
   void balance(List<Presence> nodes, boolean sourceIsUp, long nowMillis) {
     measure(nodes);
-    if (nodes.isEmpty()) { return; }
+    if (nodes.isEmpty()) {
+      return;
+    }
     List<Presence> takers = preferring(nodes, Presence::available);
     Map<String, Presence> keepers = new HashMap<>();
     nodes.forEach(node -> keepers.put(node.id(), node));
@@ -130,8 +132,7 @@ final class Balancer {
       relay =
           lightest(
               preferring(
-                  fit,
-                  node -> !node.id().equals(coordinator) && node.reach() != Reach.LOST));
+                  fit, node -> !node.id().equals(coordinator) && node.reach() != Reach.LOST));
       addUp();
     }
   }
@@ -177,8 +178,7 @@ final class Balancer {
     return Collections.min(nodes, Comparator.comparingInt(node -> load(node.id()))).id();
   }
 
-  private static List<Presence> preferring(
-      List<Presence> nodes, Predicate<Presence> best) {
+  private static List<Presence> preferring(List<Presence> nodes, Predicate<Presence> best) {
     List<Presence> chosen = nodes.stream().filter(best).toList();
     return chosen.isEmpty() ? nodes : chosen;
   }

@@ -1,8 +1,8 @@
 package dev.tidemark.cluster;
-import dev.tidemark.cluster.Vitals.Fitness;
 
 import dev.tidemark.cluster.Signal.Claim;
 import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -35,7 +35,7 @@ final class Leader {
   private final Set<String> sourceUsers = new HashSet<>();
 
   private Fitness fittest = Fitness.FIT;
-private long number;
+  private long number;
   private long nextDecreeMillis;
   private long notLostMillis;
   private boolean resigned;
@@ -69,7 +69,7 @@ private long number;
   private void inherit(Decree decree, long nowMillis) {
     Assignment old = decree.assignment();
     number = decree.number();
-fittest = decree.fittest();
+    fittest = decree.fittest();
     if (decree.heir() == null) {
       census.presume(old.coordinator(), Election.SILENCE_MILLIS);
       sourceUsers.add(old.coordinator());
@@ -142,7 +142,9 @@ fittest = decree.fittest();
             assignment,
             successors.stream().limit(DEPUTIES).map(Presence::id).toList(),
             heir,
-            nodes.size(), fittest, slots.draining(),
+            nodes.size(),
+            fittest,
+            slots.draining(),
             bulletin.dismissed(),
             permit.holder(nodes, reach == Reach.LOST, nowMillis),
             bulletin.prepared(),
@@ -167,7 +169,8 @@ fittest = decree.fittest();
     bulletin.setReaderSessions(sessions);
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     List<Presence> workers = workers(nodes);
-balancer.balance(workers, sourceIsUp, nowMillis); slots.plan(workers, bulletin.readerSlots(), sourceIsUp, balancer::load);
+    balancer.balance(workers, sourceIsUp, nowMillis);
+    slots.plan(workers, bulletin.readerSlots(), sourceIsUp, balancer::load);
     slots.grant(nodes, number, bulletin.dismissed().isEmpty());
     sourceUsers.retainAll(known);
     sourceUsers.add(balancer.relay());
@@ -183,21 +186,23 @@ balancer.balance(workers, sourceIsUp, nowMillis); slots.plan(workers, bulletin.r
   }
 
   /** The nodes that may hold work. Until all have been heard, the predecessor's standard holds. */
-private List<Presence> workers(List<Presence> nodes) {
-List<Presence> staying = nodes.stream().filter(Presence::staying).toList();
-if (staying.stream().allMatch(node -> node.beat() != null)) {
-fittest = staying.stream().map(Presence::fitness).min(Comparator.naturalOrder()).orElse(fittest);
-}
-return staying.stream().filter(node -> node.fitness().compareTo(fittest) <= 0).toList();
-}
+  private List<Presence> workers(List<Presence> nodes) {
+    List<Presence> staying = nodes.stream().filter(Presence::staying).toList();
+    if (staying.stream().allMatch(node -> node.beat() != null)) {
+      fittest =
+          staying.stream().map(Presence::fitness).min(Comparator.naturalOrder()).orElse(fittest);
+    }
+    return staying.stream().filter(node -> node.fitness().compareTo(fittest) <= 0).toList();
+  }
 
-/** The relay comes last, so that one death rarely takes both roles. */
+  /** The relay comes last, so that one death rarely takes both roles. */
   private List<Presence> successors(List<Presence> nodes) {
     return nodes.stream()
         .filter(node -> node.available() && !node.id().equals(self))
         .sorted(
             Comparator.<Presence, Boolean>comparing(node -> node.reach() == Reach.LOST)
-                .thenComparing(Presence::fitness).thenComparing(node -> node.id().equals(balancer.relay()))
+                .thenComparing(Presence::fitness)
+                .thenComparing(node -> node.id().equals(balancer.relay()))
                 .thenComparing(node -> balancer.load(node.id()) > 0)
                 .thenComparing(Presence::id))
         .toList();

@@ -1,8 +1,8 @@
 package dev.tidemark.cluster;
-import dev.tidemark.cluster.Vitals.Fitness;
 
 import dev.tidemark.cluster.Signal.Beat;
 import dev.tidemark.cluster.Signal.Phase;
+import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.cluster.Vitals.Reach;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,9 @@ record Presence(String id, @Nullable Beat beat, long silentMillis, boolean overd
     return beat != null && staying() && !overdue;
   }
 
-  Fitness fitness() { return beat == null ? Fitness.FIT : beat.vitals().fitness(); }
+  Fitness fitness() {
+    return beat == null ? Fitness.FIT : beat.vitals().fitness();
+  }
 
   Reach reach() {
     return beat == null ? Reach.UNKNOWN : beat.vitals().reach();

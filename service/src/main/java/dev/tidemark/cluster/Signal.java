@@ -1,9 +1,9 @@
 package dev.tidemark.cluster;
-import dev.tidemark.cluster.Vitals.Fitness;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.Vitals.Fitness;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,8 @@ public sealed interface Signal {
       Assignment assignment,
       List<String> deputies,
       @Nullable String heir,
-      int nodes, Fitness fittest,
+      int nodes,
+      Fitness fittest,
       Map<String, Integer> draining,
       List<String> dismissed,
       @Nullable String prober,

@@ -57,10 +57,8 @@ final class Slots {
   /** Spreads this many slots evenly, moving as few as it can, and favouring light nodes. */
   void plan(List<Presence> nodes, int slots, boolean sourceIsUp, ToIntFunction<String> load) {
     List<Presence> fit =
-        nodes.stream()
-            
-            .filter(node -> !sourceIsUp || node.reach() != Reach.LOST)
-            .toList();
+        nodes.stream().filter(node -> !sourceIsUp || node.reach() != Reach.LOST).toList();
+
     wanted.keySet().retainAll(fit.stream().map(Presence::id).toList());
     int total = sum(wanted);
     for (; total > slots; total--) {

@@ -22,15 +22,15 @@ public record Vitals(
     @Nullable String error) {
 
   /** Work goes only to the fittest kind of node that the cluster has. */
-public enum Fitness {
-FIT,
-/** Its heap is enough to stand by, but hardly for a role. */
-CRAMPED,
-/** A role keeps failing for a reason that lies in its machine, such as a full disk. */
-STUCK
-}
+  public enum Fitness {
+    FIT,
+    /** Its heap is enough to stand by, but hardly for a role. */
+    CRAMPED,
+    /** A role keeps failing for a reason that lies in its machine, such as a full disk. */
+    STUCK
+  }
 
-/** What a node knows about its way to the source. */
+  /** What a node knows about its way to the source. */
   public enum Reach {
     /** It has not used the source lately. */
     UNKNOWN,

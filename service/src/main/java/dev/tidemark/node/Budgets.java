@@ -1,4 +1,5 @@
 package dev.tidemark.node;
+
 import dev.tidemark.cluster.Vitals.Fitness;
 
 /**
@@ -9,7 +10,7 @@ record Budgets(long heapBytes, int shards) {
   private static final long SMALLEST_BYTES = 256 << 10;
   private static final long LARGEST_SHARD_BYTES = 256 << 20;
   private static final long CRAMPED_BELOW_BYTES = 100 << 20;
-private static final long HEAP_BYTES_PER_READ = 56 << 20;
+  private static final long HEAP_BYTES_PER_READ = 56 << 20;
 
   long shardBytes() {
     return Math.clamp(heapBytes / 4 / shards, SMALLEST_BYTES, LARGEST_SHARD_BYTES);
@@ -20,9 +21,11 @@ private static final long HEAP_BYTES_PER_READ = 56 << 20;
     return heapBytes / 4;
   }
 
-  Fitness fitness() { return heapBytes < CRAMPED_BELOW_BYTES ? Fitness.CRAMPED : Fitness.FIT; }
+  Fitness fitness() {
+    return heapBytes < CRAMPED_BELOW_BYTES ? Fitness.CRAMPED : Fitness.FIT;
+  }
 
-int readerCapacity() {
+  int readerCapacity() {
     return Math.clamp(heapBytes / HEAP_BYTES_PER_READ, 1, 1024);
   }
 }

@@ -1,5 +1,4 @@
 package dev.tidemark.node;
-import dev.tidemark.cluster.Vitals.Fitness;
 
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Bulletin;
@@ -7,6 +6,7 @@ import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals;
+import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.Pipeline;

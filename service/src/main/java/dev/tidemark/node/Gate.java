@@ -1,6 +1,6 @@
 package dev.tidemark.node;
-import dev.tidemark.cluster.Membership;
 
+import dev.tidemark.cluster.Membership;
 import dev.tidemark.kafka.Problem;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
@@ -60,7 +60,7 @@ final class Gate implements Source {
   synchronized void allow(int connections, long untilMillis) {
     allowance = connections;
     leaseEndsMillis = untilMillis;
-notifyAll();
+    notifyAll();
   }
 
   synchronized int connections() {
@@ -84,7 +84,7 @@ notifyAll();
   }
 
   private synchronized Pass admit() {
-awaitLease();
+    awaitLease();
     if (!hasRoom()) {
       throw new SourceException("the coordinator has not granted this node another connection");
     }
@@ -97,16 +97,19 @@ awaitLease();
   }
 
   /** The lease lapses for a moment whenever the coordinator changes, which should fail no read. */
-private synchronized void awaitLease() {
-long deadlineMillis = Clock.nowMillis() + 2 * Membership.LEASE_MILLIS;
-try {
-while (passes.size() < allowance && !hasRoom() && Clock.nowMillis() < deadlineMillis) {
-wait(Math.max(1, deadlineMillis - Clock.nowMillis()));
-}
-} catch (InterruptedException e) { Thread.currentThread().interrupt(); }
-}
+  private synchronized void awaitLease() {
+    long deadlineMillis = Clock.nowMillis() + 2 * Membership.LEASE_MILLIS;
+    try {
+      while (passes.size() < allowance && !hasRoom() && Clock.nowMillis() < deadlineMillis) {
+        wait(Math.max(1, deadlineMillis - Clock.nowMillis()));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
 
-@Override public Session connect(String owner) {
+  @Override
+  public Session connect(String owner) {
     Pass pass = admit();
     try {
       Session session = pass.answered(source.connect(owner));

@@ -1,9 +1,9 @@
 package dev.tidemark.cluster;
-import dev.tidemark.cluster.Vitals.Fitness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.cluster.SimulatedCluster.Peer;
+import dev.tidemark.cluster.Vitals.Fitness;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -162,20 +162,22 @@ class MembershipTest {
     assertThat(cluster.assignment().relay()).isEqualTo(before.relay());
   }
 
-  @Test void crampedNodesStandByUntilNoOtherIsLeft() {
-SimulatedCluster cluster = settled(1, 1);
-Peer roomy = cluster.peers.getFirst();
-cluster.add().fitness = Fitness.CRAMPED;
-cluster.add().fitness = Fitness.CRAMPED;
-cluster.run(5000);
-assertThat(Roles.holders(cluster.assignment())).containsExactly(roomy.id);
-roomy.running = false;
-assertThat(cluster.millisUntil(without(roomy))).isLessThan(1500);
-cluster.run(5000);
-assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
-}
+  @Test
+  void crampedNodesStandByUntilNoOtherIsLeft() {
+    SimulatedCluster cluster = settled(1, 1);
+    Peer roomy = cluster.peers.getFirst();
+    cluster.add().fitness = Fitness.CRAMPED;
+    cluster.add().fitness = Fitness.CRAMPED;
+    cluster.run(5000);
+    assertThat(Roles.holders(cluster.assignment())).containsExactly(roomy.id);
+    roomy.running = false;
+    assertThat(cluster.millisUntil(without(roomy))).isLessThan(1500);
+    cluster.run(5000);
+    assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
+  }
 
-@Test void aHotShardShedsItsNeighboursAndThenAllRests() {
+  @Test
+  void aHotShardShedsItsNeighboursAndThenAllRests() {
     SimulatedCluster cluster = settled(1, 4);
     cluster.peers.forEach(peer -> peer.shardLoads.put(0, 900));
     String owner = cluster.assignment().mergers().getFirst();

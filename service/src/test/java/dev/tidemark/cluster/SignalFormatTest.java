@@ -28,7 +28,8 @@ class SignalFormatTest {
 
   @Test
   void aBeat() {
-    Vitals vitals = new Vitals(Vitals.Reach.LOST, 1, 2, 3, Map.of(7, 250), 40, Vitals.Fitness.STUCK, "why");
+    Vitals vitals =
+        new Vitals(Vitals.Reach.LOST, 1, 2, 3, Map.of(7, 250), 40, Vitals.Fitness.STUCK, "why");
     check(
         new Beat(new Identity("a", "h", 9, null), 5, 6, Signal.Phase.LEAVING, vitals),
         """
@@ -47,7 +48,10 @@ class SignalFormatTest {
             2,
             assignment,
             List.of("b"),
-            null, 2, Vitals.Fitness.FIT, Map.of("a", 1),
+            null,
+            2,
+            Vitals.Fitness.FIT,
+            Map.of("a", 1),
             List.of("c"),
             "b",
             true,

@@ -1,10 +1,10 @@
 package dev.tidemark.cluster;
-import dev.tidemark.cluster.Vitals.Fitness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.cluster.Signal.Beat;
 import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -123,17 +123,15 @@ class NodeIT {
       rig.startNodes();
       rig.assertExact();
 
-      
       String[] small = {
         "-Xmx32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"
       };
-try (JavaProcess idle = node(toml(Rig.NAME, rig.source().url(), rig.bootstrap()), small)) {
-idle.awaitOutput("has no role", Programs.PATIENCE);
+      try (JavaProcess idle = node(toml(Rig.NAME, rig.source().url(), rig.bootstrap()), small)) {
+        idle.awaitOutput("has no role", Programs.PATIENCE);
         assertThat(Path.of("/proc/" + idle.pid() + "/task").toFile().list()).hasSizeLessThan(25);
         idle.stop();
         assertThat(idle.output()).doesNotContain("WARN", "ERROR");
       }
     }
   }
-
 }

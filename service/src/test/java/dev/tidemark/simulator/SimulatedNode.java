@@ -122,7 +122,8 @@ final class SimulatedNode implements Mailbox, Topics {
       }
       obey();
       membership.step(
-          new Vitals(Vitals.Reach.REACHED, 0, reading.slots(), 8, Map.of(), 0, Vitals.Fitness.FIT, null),
+          new Vitals(
+              Vitals.Reach.REACHED, 0, reading.slots(), 8, Map.of(), 0, Vitals.Fitness.FIT, null),
           world.now());
       long heard = network.lead.end();
       network.spoken.await(
