@@ -36,7 +36,7 @@ public final class Checker implements AutoCloseable {
   private final List<Stretch> unrecorded = new ArrayList<>();
   private final Progress progress;
   private final Consumers consumers;
-  private volatile Map<String, List<String>> keys = Map.of();
+  private volatile Map<String, Columns> columns = Map.of();
   private Recorder recorder;
   private long earlierChanges;
   private int leastEpoch;
@@ -47,8 +47,12 @@ public final class Checker implements AutoCloseable {
     progress = new Progress(evidence, foundWhileReading);
     consumers =
         new Consumers(
-            config, mode != Mode.DIGEST, progress, () -> keys, evidence, foundWhileReading);
+            config, mode != Mode.DIGEST, progress, () -> columns, evidence, foundWhileReading);
     recorder = record(Long.MIN_VALUE, Set.of());
+    if (mode == Mode.EVERY_POSITION) {
+      // The progress topic is trimmed as it goes, so its claims cannot be read afterwards.
+      consumers.progress().start();
+    }
   }
 
   /** Reads a baseline of every captured table, while writes go on, and follows the log from it. */
@@ -107,7 +111,7 @@ public final class Checker implements AutoCloseable {
     Deadline deadline = new Deadline(patience);
     consumers.start();
     try {
-      keys = deadline.retry(recorder.log()::tables);
+      columns = deadline.retry(recorder.log()::tables);
       BitSet due = acknowledgements.due();
       long target = recorder.catchUp(deadline);
       // Progress stops first, so that all it claims must be among the output that is read next.
@@ -119,7 +123,7 @@ public final class Checker implements AutoCloseable {
       List<String> findings = foundWhileReading.list();
       findings.add("not finished after " + patience.toSeconds() + " s: " + e.getMessage());
       return new Verdict(
-          findings, keys.size(), 0, earlierChanges + recorder.changes(), 0, 0, 0, 0, 0);
+          findings, columns.size(), 0, earlierChanges + recorder.changes(), 0, 0, 0, 0, 0);
     }
   }
 
@@ -127,7 +131,7 @@ public final class Checker implements AutoCloseable {
     while (true) {
       consumers.progress().requireAlive();
       Hold hold = consumers.progress().hold();
-      Optional<String> unfinished = progress.unfinished(keys.keySet(), leastEpoch, target);
+      Optional<String> unfinished = progress.unfinished(columns.keySet(), leastEpoch, target);
       if (unfinished.isEmpty()) {
         return hold;
       }
@@ -140,13 +144,13 @@ public final class Checker implements AutoCloseable {
     try (Hold _ = recorder.hold()) {
       Findings findings = new Findings();
       acknowledgements.check(due, findings);
-      List<Evidence.Table> tables = progress.tables(keys.keySet(), unrecorded);
+      List<Evidence.Table> tables = progress.tables(columns.keySet(), unrecorded);
       Evidence.Totals totals = evidence.judge(tables, findings);
       List<String> all = foundWhileReading.list();
       all.addAll(findings.list());
       return new Verdict(
           all,
-          keys.size(),
+          columns.size(),
           totals.rows(),
           earlierChanges + recorder.changes(),
           consumers.records(),
@@ -176,7 +180,7 @@ public final class Checker implements AutoCloseable {
       SourceLog log =
           url.startsWith("store:") ? new StoreLog(url, scope) : new PostgresLog(url, scope);
       try {
-        keys = tablesNow(log);
+        columns = tablesNow(log);
         unrecorded.add(new Stretch(recordedPos, log.start() - 1));
         return new Recorder(log, evidence, acknowledgements, known);
       } catch (RuntimeException e) {
@@ -188,7 +192,7 @@ public final class Checker implements AutoCloseable {
     }
   }
 
-  private static Map<String, List<String>> tablesNow(SourceLog log) {
+  private static Map<String, Columns> tablesNow(SourceLog log) {
     try {
       return log.tables();
     } catch (IOException e) {

@@ -30,7 +30,7 @@ final class Consumers implements AutoCloseable {
       Config config,
       boolean bothLevels,
       Progress reports,
-      Supplier<Map<String, List<String>>> keys,
+      Supplier<Map<String, Columns>> columns,
       Evidence evidence,
       Findings findings) {
     connection.putAll(config.kafka().properties());
@@ -49,10 +49,10 @@ final class Consumers implements AutoCloseable {
             true,
             isProgress,
             batch -> batch.forEach(record -> reports.add(record.value())));
-    decoded = new Deliveries(name, true, keys, evidence, findings);
+    decoded = new Deliveries(name, true, columns, evidence, findings);
     outputs.add(new Subscription(connection, true, isOutput, decoded::add));
     if (bothLevels) {
-      Deliveries raw = new Deliveries(name, false, keys, evidence, findings);
+      Deliveries raw = new Deliveries(name, false, columns, evidence, findings);
       outputs.add(new Subscription(connection, false, isOutput, raw::add));
     }
   }

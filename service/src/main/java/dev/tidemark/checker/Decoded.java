@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The records in one Kafka record's value.
  *
- * @param key the {@linkplain RowIdentity identity} that its Kafka key should have; {@code NONE} for
- *     no key
+ * @param keyFits whether its Kafka key is the one that the format calls for
+ * @param half whether it is one of the two records that a change of key takes in its format
  */
-record Decoded(List<Received> records, long key) {}
+record Decoded(List<Received> records, boolean keyFits, boolean half) {}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.checker.Evidence.LaneName;
 import dev.tidemark.checker.Evidence.Topic;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,34 +13,40 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
-import tools.jackson.core.JacksonException;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what one consumer gets into evidence, and checks each record's headers, key and place. */
 final class Deliveries {
+  private static final Decoded NOTHING = new Decoded(List.of(), true, false);
+  private static final byte[] JSON_OPENING = "{\"seq\":".getBytes(UTF_8);
+  private static final byte ARROW_OPENING = -1;
+
   private final String earlyTopic;
   private final String sharedTopic;
   private final boolean committed;
-  private final Supplier<Map<String, List<String>>> keys;
+  private final Supplier<Map<String, Columns>> columns;
   private final Evidence evidence;
   private final Findings findings;
   private final Map<LaneName, TopicPartition> homes = new HashMap<>();
   private final Map<String, String> owners = new HashMap<>();
+  private final Map<LaneName, Received> firstHalves = new HashMap<>();
   private long records;
 
+  /** {@code id} rises with every Kafka record of a lane, even where several share a seq. */
   private record Delivery(
-      TopicPartition partition, LaneName lane, long seq, long bytes, List<Received> records) {}
+      TopicPartition partition, LaneName lane, long seq, long id, long bytes, Decoded decoded) {}
 
   /** Only the committed side decodes values; the other is held to it byte for byte. */
   Deliveries(
       String pipeline,
       boolean committed,
-      Supplier<Map<String, List<String>>> keys,
+      Supplier<Map<String, Columns>> columns,
       Evidence evidence,
       Findings findings) {
     earlyTopic = pipeline + ".early";
     sharedTopic = pipeline + ".tables";
     this.committed = committed;
-    this.keys = keys;
+    this.columns = columns;
     this.evidence = evidence;
     this.findings = findings;
   }
@@ -59,42 +66,50 @@ final class Deliveries {
     TopicPartition partition = new TopicPartition(record.topic(), record.partition());
     try {
       String table = header(record, "table");
-      boolean laned = record.headers().lastHeader("lane") != null;
-      LaneName lane = new LaneName(table, laned ? Integer.parseInt(header(record, "lane")) : 0);
+      LaneName lane = new LaneName(table, optionalNumber(record, "lane"));
       long seq = Long.parseLong(header(record, "seq"));
       long pos = Long.parseLong(header(record, "pos"));
-      if (record.value() == null) {
-        // A tombstone repeats the seq of the delete before it, and changes no count.
-        return Optional.empty();
-      }
-      List<Received> decoded = committed ? decode(record, table, seq, pos) : List.of();
+      long id = ResendRules.id(seq, optionalNumber(record, "part"));
       long bytes =
           RowIdentity.mix(
               RowIdentity.mix(RowIdentity.bytes(record.key()), RowIdentity.bytes(record.value())),
               pos);
-      return Optional.of(new Delivery(partition, lane, seq, bytes, decoded));
-    } catch (Malformed e) {
-      findings.add(partition.toString(), "offset " + record.offset() + ": " + e.getMessage());
-    } catch (JacksonException | NumberFormatException e) {
-      findings.add(partition.toString(), "offset " + record.offset() + " cannot be parsed");
+      boolean tombstone = record.value() == null;
+      Decoded decoded = committed && !tombstone ? decode(record, table, seq, pos) : NOTHING;
+      return Optional.of(new Delivery(partition, lane, seq, id, bytes, decoded));
+    } catch (RuntimeException e) {
+      // A parser's own message may quote the row.
+      String reason = e instanceof Malformed ? e.getMessage() : e.getClass().getSimpleName();
+      findings.add(partition.toString(), "offset " + record.offset() + " is malformed: " + reason);
+      return Optional.empty();
     }
-    return Optional.empty();
   }
 
-  private List<Received> decode(
-      ConsumerRecord<byte[], byte[]> record, String table, long seq, long pos) {
-    List<String> keyColumns = keys.get().get(table);
-    Decoded decoded =
-        JsonFormat.decode(record.value(), keyColumns == null ? List.of() : keyColumns);
+  private Decoded decode(ConsumerRecord<byte[], byte[]> record, String table, long seq, long pos) {
+    Columns known = columns.get().get(table);
+    Decoded decoded = decode(record.key(), record.value(), known == null ? Columns.UNKNOWN : known);
     Received first = decoded.records().getFirst();
     if (first.seq() != seq || first.pos() != pos) {
       findings.add(table, "the headers of seq " + first.seq() + " differ from its value");
     }
-    long key = record.key() == null ? RowIdentity.NONE : JsonFormat.key(record.key());
-    if (keyColumns != null && key != decoded.key()) {
+    if (known != null && !decoded.keyFits()) {
       findings.add(table, "the Kafka key of seq " + seq + " is not its primary key");
     }
-    return decoded.records();
+    return decoded;
+  }
+
+  /** A table's format can change in the middle of its topic, so each value must tell its own. */
+  private static Decoded decode(byte @Nullable [] key, byte[] value, Columns columns) {
+    if (value[0] == ARROW_OPENING) {
+      return ArrowFormat.decode(key, value);
+    }
+    return Arrays.mismatch(value, JSON_OPENING) == JSON_OPENING.length
+        ? JsonFormat.decode(key, value, columns)
+        : DebeziumFormat.decode(key, value, columns);
+  }
+
+  private static int optionalNumber(ConsumerRecord<byte[], byte[]> record, String name) {
+    return record.headers().lastHeader(name) == null ? 0 : Integer.parseInt(header(record, name));
   }
 
   private static String header(ConsumerRecord<byte[], byte[]> record, String name) {
@@ -110,7 +125,6 @@ final class Deliveries {
     String topicName = delivery.partition().topic();
     Topic topic = topicName.equals(earlyTopic) ? Topic.EARLY : Topic.TABLE;
     if (topic == Topic.TABLE) {
-      records += delivery.records().size();
       if (!homes.computeIfAbsent(lane, _ -> delivery.partition()).equals(delivery.partition())) {
         findings.add(lane.table(), "seq " + delivery.seq() + " is in another partition");
       }
@@ -119,7 +133,15 @@ final class Deliveries {
         findings.add(lane.table(), "seq " + delivery.seq() + " is in another table's topic");
       }
     }
-    evidence.delivered(lane, topic, committed, delivery.seq(), delivery.bytes());
-    delivery.records().forEach(record -> evidence.received(lane, topic, record));
+    evidence.delivered(lane, topic, committed, delivery.id(), delivery.bytes());
+    for (Received record : delivery.decoded().records()) {
+      if (delivery.decoded().half() && record.after() == RowIdentity.NONE) {
+        firstHalves.put(lane, record);
+      } else {
+        Received deletion = delivery.decoded().half() ? firstHalves.remove(lane) : null;
+        evidence.received(lane, topic, deletion == null ? record : record.joinedTo(deletion));
+        records += topic == Topic.TABLE ? 1 : 0;
+      }
+    }
   }
 }

@@ -51,7 +51,7 @@ final class DigestEvidence implements Evidence {
   }
 
   @Override
-  public void delivered(LaneName lane, Topic topic, boolean committed, long seq, long bytes) {}
+  public void delivered(LaneName lane, Topic topic, boolean committed, long id, long bytes) {}
 
   @Override
   public void reported(LaneName lane, Report report) {}

@@ -50,8 +50,8 @@ interface Evidence extends AutoCloseable {
 
   void received(LaneName lane, Topic topic, Received record);
 
-  /** A Kafka record as it was delivered: its seq header and a hash of all its bytes. */
-  void delivered(LaneName lane, Topic topic, boolean committed, long seq, long bytes);
+  /** A Kafka record as it was delivered: its {@link ResendRules#id} and a hash of its bytes. */
+  void delivered(LaneName lane, Topic topic, boolean committed, long id, long bytes);
 
   void reported(LaneName lane, Report report);
 

@@ -49,11 +49,11 @@ final class FullEvidence implements Evidence {
   }
 
   @Override
-  public void delivered(LaneName lane, Topic topic, boolean isCommitted, long seq, long bytes) {
+  public void delivered(LaneName lane, Topic topic, boolean isCommitted, long id, long bytes) {
     Spool spool = isCommitted ? committedSpool : uncommittedSpool;
     (isCommitted ? committed : uncommitted)
         .computeIfAbsent(new Run(lane, topic), _ -> spool.newTape())
-        .add(seq)
+        .add(id)
         .add(bytes);
   }
 
@@ -85,8 +85,8 @@ final class FullEvidence implements Evidence {
       String where = table.lanes().size() == 1 ? "" : "lane " + index + ": ";
       Consumer<String> inMain = text -> findings.add(table.name(), where + text);
       Consumer<String> inEarly = text -> inMain.accept("early: " + text);
-      LaneRules.checkTable(read(records, main), reached, inMain);
-      LaneRules.checkEarly(read(records, early), timeline.firstOfEpoch() != null, inEarly);
+      int jumps = LaneRules.checkTable(read(records, main), reached, inMain);
+      LaneRules.checkEarly(read(records, early), jumps, timeline.firstOfEpoch() != null, inEarly);
       ClaimRules.check(read(claims, lane), read(records, main), timeline, reached, inMain);
       resends += ResendRules.check(read(committed, main), read(uncommitted, main), inMain);
       resends += ResendRules.check(read(committed, early), read(uncommitted, early), inEarly);

@@ -1,6 +1,7 @@
 package dev.tidemark.checker;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
@@ -14,8 +15,8 @@ final class JsonFormat {
     this.keyColumns = keyColumns;
   }
 
-  static Decoded decode(byte[] value, List<String> keyColumns) {
-    JsonFormat format = new JsonFormat(keyColumns);
+  static Decoded decode(byte @Nullable [] key, byte[] value, Columns columns) {
+    JsonFormat format = new JsonFormat(columns.key());
     Fields fields = new Fields();
     try (JsonParser in = JsonMapper.shared().createParser(value)) {
       Malformed.unless(in.nextToken() == JsonToken.START_OBJECT, "it is no JSON object");
@@ -37,11 +38,12 @@ final class JsonFormat {
         }
       }
     }
-    return new Decoded(List.of(fields.toReceived()), format.key);
+    boolean keyFits = format.key == (key == null ? RowIdentity.NONE : key(key));
+    return new Decoded(List.of(fields.toReceived()), keyFits, false);
   }
 
   /** The identity of a Kafka key, which is a row of the key's columns. */
-  static long key(byte[] key) {
+  private static long key(byte[] key) {
     try (JsonParser in = JsonMapper.shared().createParser(key)) {
       in.nextToken();
       return new JsonFormat(List.of()).row(in);

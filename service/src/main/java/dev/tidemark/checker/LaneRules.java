@@ -7,16 +7,22 @@ import org.jspecify.annotations.Nullable;
 final class LaneRules {
   private LaneRules() {}
 
-  /** {@code reached} is the position up to which progress says the lane is complete. */
-  static void checkTable(Spool.Reader records, long reached, Consumer<String> broken) {
+  /**
+   * Returns how often seq jumped ahead. {@code reached} is the position up to which progress says
+   * the lane is complete.
+   */
+  static int checkTable(Spool.Reader records, long reached, Consumer<String> broken) {
     Received previous = null;
+    int jumps = 0;
     for (Received next = Received.next(records); next != null; next = Received.next(records)) {
       checkPair(previous, next, broken);
+      jumps += next.seq() > seqAfter(previous) ? 1 : 0;
       previous = next;
     }
     if (previous != null && previous.pos() <= reached && !previous.last()) {
       broken.accept("seq " + previous.seq() + " ends its position but is not marked last");
     }
+    return jumps;
   }
 
   static void checkPair(@Nullable Received previous, Received next, Consumer<String> broken) {
@@ -36,11 +42,20 @@ final class LaneRules {
     }
   }
 
-  /** The early topic has no truncate to announce a restored source, hence {@code mayFall}. */
-  static void checkEarly(Spool.Reader records, boolean mayFall, Consumer<String> broken) {
+  /**
+   * The early topic has no truncate of its own to announce a break. So its seq may jump as often as
+   * the table's did, and its pos may fall if the source was restored.
+   */
+  static void checkEarly(
+      Spool.Reader records, int jumps, boolean mayFall, Consumer<String> broken) {
     Received previous = null;
+    int jumpsLeft = jumps;
     for (Received next = Received.next(records); next != null; next = Received.next(records)) {
-      checkSeq(previous, next, broken);
+      if (next.seq() > seqAfter(previous) && jumpsLeft > 0) {
+        jumpsLeft--;
+      } else {
+        checkSeq(previous, next, broken);
+      }
       if (previous != null && next.pos() < previous.pos() && !mayFall) {
         broken.accept(fall(previous, next));
       }
@@ -49,10 +64,14 @@ final class LaneRules {
   }
 
   private static void checkSeq(@Nullable Received previous, Received next, Consumer<String> out) {
-    long expected = previous == null ? 1 : previous.seq() + 1;
+    long expected = seqAfter(previous);
     if (next.seq() < expected || (next.seq() > expected && !next.truncates())) {
       out.accept("seq " + next.seq() + " came where " + expected + " was due");
     }
+  }
+
+  private static long seqAfter(@Nullable Received previous) {
+    return previous == null ? 1 : previous.seq() + 1;
   }
 
   private static String fall(Received previous, Received next) {

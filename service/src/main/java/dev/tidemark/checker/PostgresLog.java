@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -35,10 +36,12 @@ final class PostgresLog implements SourceLog {
       SELECT n.nspname, c.relname, c.oid::regclass::text,
              ARRAY(SELECT a.attname::text FROM pg_index i JOIN pg_attribute a
                      ON a.attrelid = c.oid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])
-                   WHERE i.indrelid = c.oid AND i.indisprimary)
+                   WHERE i.indrelid = c.oid AND i.indisprimary),
+             ARRAY(SELECT ARRAY[attname::text, format_type(atttypid, atttypmod)] FROM pg_attribute
+                   WHERE attrelid = c.oid AND NOT attisdropped)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE c.relkind = 'r' AND c.relpersistence = 'p'
-        AND n.nspname NOT IN ('pg_catalog', 'information_schema') AND n.nspname NOT LIKE 'tidemark%'
+        AND n.nspname NOT IN ('pg_catalog', 'information_schema')
       """;
 
   private final URI url;
@@ -48,7 +51,7 @@ final class PostgresLog implements SourceLog {
   private volatile Connection replication;
   private volatile boolean closed;
 
-  private record Listed(Scope.Captured table, String quotedName, List<String> key) {}
+  private record Listed(Scope.Captured table, String quotedName, Columns columns) {}
 
   PostgresLog(String url, Scope scope) throws IOException {
     this.url = URI.create(url);
@@ -150,14 +153,14 @@ final class PostgresLog implements SourceLog {
   }
 
   @Override
-  public Map<String, List<String>> tables() throws IOException {
+  public Map<String, Columns> tables() throws IOException {
     try (Connection connection = connect(false);
         Statement statement = connection.createStatement()) {
-      Map<String, List<String>> keys = new TreeMap<>();
+      Map<String, Columns> columns = new TreeMap<>();
       for (Listed listed : list(statement)) {
-        keys.put(listed.table().name(), listed.table().key(listed.key()));
+        columns.put(listed.table().name(), listed.columns());
       }
-      return keys;
+      return columns;
     } catch (SQLException e) {
       throw new IOException(e);
     }
@@ -170,7 +173,11 @@ final class PostgresLog implements SourceLog {
         Scope.Captured table = scope.table(result.getString(1), result.getString(2));
         if (table != null) {
           List<String> key = List.of((String[]) result.getArray(4).getArray());
-          tables.add(new Listed(table, result.getString(3), key));
+          Map<String, String> types = new HashMap<>();
+          for (String[] column : (String[][]) result.getArray(5).getArray()) {
+            types.put(column[0], column[1]);
+          }
+          tables.add(new Listed(table, result.getString(3), new Columns(table.key(key), types)));
         }
       }
     }

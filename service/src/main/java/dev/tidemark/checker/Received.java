@@ -26,6 +26,13 @@ record Received(
     return (after == RowIdentity.NONE ? 0 : count) - (before == RowIdentity.NONE ? 0 : count);
   }
 
+  /** The update that a delete and this insert make up, if they share a seq. */
+  Received joinedTo(Received deletion) {
+    return deletion.seq == seq && deletion.commit == commit
+        ? new Received(seq, pos, count, deletion.before, after, commit, last, exact)
+        : this;
+  }
+
   void writeTo(Spool.Tape tape) {
     tape.add(count << 2 | (last ? 2 : 0) | (exact ? 1 : 0));
     tape.add(seq).add(pos).add(before).add(after).add(commit);

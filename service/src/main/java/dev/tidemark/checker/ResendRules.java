@@ -7,35 +7,42 @@ import java.util.function.Consumer;
  * committed record. Every resend must have the first one's bytes.
  */
 final class ResendRules {
+  private static final int PARTS = 4;
+
   private ResendRules() {}
 
-  /** Both tapes hold pairs of seq and a hash of the bytes. Returns the number of resends. */
+  /** Orders Kafka records. In the debezium format, up to three share a seq. */
+  static long id(long seq, int part) {
+    return seq * PARTS + part;
+  }
+
+  /** Both tapes hold pairs of an id and a hash of the bytes. Returns the number of resends. */
   static long check(Spool.Reader committed, Spool.Reader uncommitted, Consumer<String> broken) {
-    Longs seqs = new Longs();
+    Longs ids = new Longs();
     Longs hashes = new Longs();
     long resends = 0;
     while (uncommitted.hasNext()) {
-      long seq = uncommitted.next();
+      long id = uncommitted.next();
       long hash = uncommitted.next();
-      if (seqs.size() == 0 || seq > seqs.get(seqs.size() - 1)) {
-        seqs.add(seq);
+      if (ids.size() == 0 || id > ids.get(ids.size() - 1)) {
+        ids.add(id);
         hashes.add(hash);
         continue;
       }
       resends++;
-      int first = seqs.search(seq);
+      int first = ids.search(id);
       if (first < 0) {
-        broken.accept("read_uncommitted had passed seq " + seq + " before it first came");
+        broken.accept("read_uncommitted had passed seq " + id / PARTS + " before it first came");
       } else if (hashes.get(first) != hash) {
-        broken.accept("seq " + seq + " was resent with other bytes");
+        broken.accept("seq " + id / PARTS + " was resent with other bytes");
       }
     }
     while (committed.hasNext()) {
-      long seq = committed.next();
+      long id = committed.next();
       long hash = committed.next();
-      int first = seqs.search(seq);
+      int first = ids.search(id);
       if (first < 0 || hashes.get(first) != hash) {
-        broken.accept("the two isolation levels differ at seq " + seq);
+        broken.accept("the two isolation levels differ at seq " + id / PARTS);
         break;
       }
     }

@@ -17,7 +17,8 @@ final class Scope {
   /** Null if the table is not captured. */
   @Nullable Captured table(String schema, String table) {
     TableName name = new TableName(schema, table);
-    return options.included().test(name)
+    boolean tidemarksOwn = table.equals("tidemark_state") && schema.startsWith("tidemark_");
+    return !tidemarksOwn && options.included().test(name)
         ? new Captured(name.toString(), options.excludedColumns().apply(name))
         : null;
   }

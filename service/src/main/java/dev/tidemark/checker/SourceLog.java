@@ -1,7 +1,6 @@
 package dev.tidemark.checker;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 
 /** A database's own account of itself: its rows at one position, and every commit after that. */
@@ -33,8 +32,8 @@ interface SourceLog extends AutoCloseable {
   /** Commits a no-op. The result lies above every earlier commit and no higher than this one. */
   long touch() throws IOException;
 
-  /** The captured tables that exist now, each with its primary key's columns. */
-  Map<String, List<String>> tables() throws IOException;
+  /** The captured tables that exist now. */
+  Map<String, Columns> tables() throws IOException;
 
   @Override
   void close();

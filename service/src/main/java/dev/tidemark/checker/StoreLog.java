@@ -6,6 +6,7 @@ import dev.tidemark.store.client.LogHandler;
 import dev.tidemark.store.client.LogReader;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreSnapshot;
+import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.protocol.TableDefinition;
@@ -13,6 +14,7 @@ import dev.tidemark.store.protocol.TableSpec;
 import dev.tidemark.store.protocol.Transaction;
 import dev.tidemark.store.protocol.Visibility;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -109,17 +111,28 @@ final class StoreLog implements SourceLog {
   }
 
   @Override
-  public Map<String, List<String>> tables() throws IOException {
-    Map<String, List<String>> keys = new TreeMap<>();
+  public Map<String, Columns> tables() throws IOException {
+    Map<String, Columns> columns = new TreeMap<>();
     for (TableDefinition definition : call(StoreLog::definitions)) {
       TableSpec spec = definition.spec();
       Scope.Captured table = scope.table(spec.schema(), spec.name());
       if (table != null) {
         List<String> key = spec.key().stream().map(at -> spec.columns().get(at).name()).toList();
-        keys.put(table.name(), table.key(key));
+        Map<String, String> types = new HashMap<>();
+        spec.columns().forEach(column -> types.put(column.name(), typeName(column.type())));
+        columns.put(table.name(), new Columns(table.key(key), types));
       }
     }
-    return keys;
+    return columns;
+  }
+
+  private static String typeName(ColumnType type) {
+    return switch (type) {
+      case DATE -> "date";
+      case TIMESTAMP -> "timestamp with time zone";
+      case DECIMAL -> "numeric";
+      case INTEGER, BOOLEAN, TEXT, JSON -> "text";
+    };
   }
 
   private static List<TableDefinition> definitions(StoreClient client) {

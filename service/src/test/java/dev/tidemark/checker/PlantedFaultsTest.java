@@ -100,6 +100,7 @@ class PlantedFaultsTest {
           progress miscounts rows | report 55 live 10 6 4 | report 55 live 10 6 5 | and 5 rows
           progress falls | report 80 | report 69 | progress falls
           an early event is lost | early 3 35 insert 1 - y | '' | in neither
+          an early seq jumps | early 3 35 | early 9 35 | early: seq 9 came where 3
           an event is told twice | insert 1 - b boundary | insert 1 - b | invented, altered or repeated
           a gap is not announced | ' 55 65' | '' | changes at pos 60 are in neither
           a repair poses as business | c - repair | c - | invented, altered or repeated

@@ -35,7 +35,7 @@ final class Story {
     this.evidence = evidence;
     this.laned = laned;
     progress = new Progress(evidence, findings);
-    committed = new Deliveries("p", true, () -> Map.of(TABLE, List.of()), evidence, findings);
+    committed = new Deliveries("p", true, () -> Map.of(TABLE, Columns.UNKNOWN), evidence, findings);
     uncommitted = new Deliveries("p", false, Map::of, evidence, findings);
   }
 

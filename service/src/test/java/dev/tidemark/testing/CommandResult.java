@@ -6,6 +6,8 @@ import dev.tidemark.cli.Main;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** What a {@code tidemark} command printed, and its exit code. */
 public record CommandResult(int code, String out, String err) {
@@ -18,6 +20,10 @@ public record CommandResult(int code, String out, String err) {
             new PrintWriter(err, true),
             arguments.toArray(String[]::new));
     return new CommandResult(code, out.toString(), err.toString());
+  }
+
+  public JsonNode json() {
+    return JsonMapper.shared().readTree(out);
   }
 
   /** Fails unless the command exited 0. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * A whole pipeline of real processes, with a write load and the checker.
@@ -44,14 +45,15 @@ public final class Rig implements AutoCloseable {
 
   private final Path directory;
   private final Map<String, String> settings;
-  private final Deque<AutoCloseable> parts = new java.util.concurrent.ConcurrentLinkedDeque<>();
+  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
   private final List<TestNode> nodes = new ArrayList<>();
   private final List<Broker> brokers;
   private final TestSource source;
   private final Load load;
   private final Checker checker;
   private final Watch watch;
-  private Traffic traffic;
+  private final Thread onExit = new Thread(this::takeDown);
+  private volatile Traffic traffic;
 
   public static RigBuilder on(TestSource.Kind kind) {
     return new RigBuilder(kind);
@@ -64,6 +66,7 @@ public final class Rig implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    Runtime.getRuntime().addShutdownHook(onExit);
     boolean built = false;
     try {
       List<Integer> listeners = new ArrayList<>();
@@ -219,6 +222,14 @@ public final class Rig implements AutoCloseable {
     watch.awaitJoined();
   }
 
+  /** Stops and starts one node after another, so that they take up the present configuration. */
+  public void restartNodesInTurn() {
+    for (TestNode node : nodes) {
+      node.stop();
+      startNodes();
+    }
+  }
+
   public void killNodes() {
     nodes.forEach(TestNode::kill);
   }
@@ -279,7 +290,12 @@ public final class Rig implements AutoCloseable {
 
   @Override
   public void close() {
+    Runtime.getRuntime().removeShutdownHook(onExit);
     parts.push(this::stopLoad);
+    takeDown();
+  }
+
+  private void takeDown() {
     for (AutoCloseable part : parts) {
       try {
         part.close();

@@ -18,7 +18,9 @@ public final class TestNode implements AutoCloseable {
   private final TcpProxy toSource;
   private final TcpProxy toKafka;
   private final Function<TestNode, String> config;
-  private JavaProcess process;
+  private Map<String, String> environment = Map.of();
+  private volatile JavaProcess process;
+  private volatile boolean exitExpected;
 
   TestNode(
       Path directory,
@@ -52,20 +54,33 @@ public final class TestNode implements AutoCloseable {
   }
 
   public boolean running() {
-    return process != null && process.isAlive();
+    JavaProcess started = process;
+    return started != null && started.isAlive();
   }
 
   /** Whether it was started and has ended by itself, which no fault should make it do. */
   boolean died() {
-    return process != null && !process.isAlive();
+    JavaProcess started = process;
+    return started != null && !started.isAlive() && !exitExpected;
+  }
+
+  /** For each later start. */
+  public void setEnvironment(Map<String, String> variables) {
+    environment = variables;
+  }
+
+  /** What all its runs have printed. */
+  public String log() {
+    try {
+      return Files.readString(directory.resolve("node.log"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Starts it with the rig's present configuration, and does not wait. */
   public void start() {
-    start(Map.of());
-  }
-
-  public void start(Map<String, String> environment) {
+    exitExpected = false;
     assertThat(process).as("%s is started twice", this).isNull();
     Path file = directory.resolve("node.toml");
     try {
@@ -93,9 +108,15 @@ public final class TestNode implements AutoCloseable {
     close();
   }
 
+  /** SIGTERM. Call {@link #stop} before starting it again. */
+  public void beginStop() {
+    exitExpected = true;
+    process.terminate();
+  }
+
   /** SIGTERM, and waits for the end. */
   public void stop() {
-    process.terminate();
+    beginStop();
     process.awaitExit(Programs.PATIENCE);
     process = null;
   }
@@ -111,6 +132,7 @@ public final class TestNode implements AutoCloseable {
   @Override
   public void close() {
     if (process != null) {
+      exitExpected = true;
       process.kill();
       process = null;
     }

@@ -65,16 +65,7 @@ public final class TestPostgres implements TestSource {
   /** Lets the server itself invalidate every slot but the checker's, which keeps up. */
   @Override
   public void expireLog() {
-    for (int segment = 0; segment < 4; segment++) {
-      server.execute("SELECT pg_logical_emit_message(true, 'test', '')", "SELECT pg_switch_wal()");
-    }
-    String switched = server.query("SELECT pg_current_wal_lsn()");
-    Programs.await(
-        "the checker's slot has moved on",
-        () -> {
-          server.execute("CHECKPOINT", "SELECT pg_logical_emit_message(true, 'test', '')");
-          return !anySlot("slot_name LIKE 'checker%' AND restart_lsn < '" + switched + "'");
-        });
+    switchSegments(4, "checker%");
     set("max_slot_wal_keep_size", "32MB");
     Programs.await(
         "Tidemark's slot is lost",
@@ -83,6 +74,26 @@ public final class TestPostgres implements TestSource {
           return !anySlot("slot_name NOT LIKE 'checker%' AND wal_status <> 'lost'");
         });
     server.execute("ALTER SYSTEM RESET max_slot_wal_keep_size", "SELECT pg_reload_conf()");
+  }
+
+  @Override
+  public void lengthenLog() {
+    switchSegments(1, "%");
+  }
+
+  private void switchSegments(int segments, String awaitedSlots) {
+    String filler = "SELECT pg_logical_emit_message(true, 'test', '')";
+    for (int segment = 0; segment < segments; segment++) {
+      server.execute(filler, "SELECT pg_switch_wal()");
+    }
+    String switched = server.query("SELECT pg_current_wal_lsn()");
+    Programs.await(
+        "the slots have moved on",
+        () -> {
+          server.execute("CHECKPOINT", filler);
+          return !anySlot(
+              "slot_name LIKE '%s' AND restart_lsn < '%s'".formatted(awaitedSlots, switched));
+        });
   }
 
   private boolean anySlot(String condition) {

@@ -5,6 +5,9 @@ import java.nio.file.Path;
 
 /** A database in a process of its own, with the things that can go wrong with it. */
 public interface TestSource extends AutoCloseable {
+  /** One segment of PostgreSQL's log. */
+  int STEP_BYTES = 16 << 20;
+
   enum Kind {
     STORE,
     POSTGRES
@@ -35,6 +38,12 @@ public interface TestSource extends AutoCloseable {
 
   /** Discards the log so far. The checker must have recorded it, and nothing may be writing. */
   void expireLog();
+
+  /**
+   * Lengthens the log by {@link #STEP_BYTES}, waits until Tidemark has confirmed that much, and
+   * lets the source drop what is beyond its retention.
+   */
+  void lengthenLog();
 
   void truncate(Table table);
 

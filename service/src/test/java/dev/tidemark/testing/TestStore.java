@@ -2,6 +2,7 @@ package dev.tidemark.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.local.JavaProcess;
@@ -84,6 +85,20 @@ final class TestStore implements TestSource {
   public void expireLog() {
     try (StoreClient client = connect()) {
       client.expireLog();
+    }
+  }
+
+  @Override
+  public void lengthenLog() {
+    try (StoreClient client = connect()) {
+      Slice filler = Slice.of(new byte[STEP_BYTES / 16]);
+      for (int part = 0; part < 16; part++) {
+        client.commit(new Transaction().message("test", filler));
+      }
+      long end = client.status().logEnd();
+      Programs.await(
+          "Tidemark has confirmed the log",
+          () -> client.status().cursors().values().stream().allMatch(pos -> pos >= end));
     }
   }
 

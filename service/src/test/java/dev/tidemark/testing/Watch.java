@@ -9,7 +9,6 @@ import dev.tidemark.load.Table;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.progress.TableState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,13 +25,10 @@ public final class Watch implements AutoCloseable {
 
   Watch(Rig rig) {
     this.rig = rig;
-    pipeline =
-        Pipeline.open(
-            new dev.tidemark.kafka.KafkaOptions(
-                Rig.NAME, rig.bootstrap(), java.util.Map.of(), rig.config().shards(), false));
+    pipeline = Pipeline.open(rig.config());
   }
 
-  public ClusterView view() {
+  public synchronized ClusterView view() {
     if (cluster == null) {
       await("the pipeline exists", pipeline::exists);
       cluster = ClusterWatch.open(pipeline);
@@ -42,12 +38,17 @@ public final class Watch implements AutoCloseable {
 
   /** As {@link Programs#await}, but fails at once if a node dies by itself. */
   public void await(String what, BooleanSupplier condition) {
-    Programs.await(
-        what,
-        () -> {
-          rig.assertNoNodeDied();
-          return condition.getAsBoolean();
-        });
+    try {
+      Programs.await(
+          what,
+          () -> {
+            rig.assertNoNodeDied();
+            return condition.getAsBoolean();
+          });
+    } catch (AssertionError e) {
+      CommandResult status = rig.run("status");
+      throw new AssertionError(e.getMessage() + "\n" + status.out() + status.err(), e);
+    }
   }
 
   /** Waits until the cluster consists of exactly the nodes that run. */
@@ -95,6 +96,20 @@ public final class Watch implements AutoCloseable {
     return found.getFirst();
   }
 
+  /** The id that a running node has in assignments. */
+  public String idOf(TestNode node) {
+    List<String> ids = new ArrayList<>();
+    await(
+        node + " has joined",
+        () ->
+            ids.addAll(
+                view().nodes().stream()
+                    .filter(member -> member.pid() == node.process().pid())
+                    .map(ClusterView.Member::id)
+                    .toList()));
+    return ids.getFirst();
+  }
+
   private Optional<TestNode> nodeOf(ClusterView.Member member) {
     return rig.nodes().stream()
         .filter(node -> node.running() && node.process().pid() == member.pid())
@@ -133,22 +148,14 @@ public final class Watch implements AutoCloseable {
         });
   }
 
-  /**
-   * Waits until every shard has emitted a commit made after this call. Returns how long it took.
-   */
-  public Duration awaitCaughtUp() {
-    return awaitCaughtUp(java.time.Instant.now());
-  }
-
-  /** As above, counted from an earlier moment. */
-  public Duration awaitCaughtUp(java.time.Instant since) {
+  /** Waits until every shard has emitted a commit made after this call. */
+  public void awaitCaughtUp() {
     long nowMicros = System.currentTimeMillis() * 1000;
     await(
         "every shard has caught up",
         () ->
             shards().stream().filter(shard -> shard.commitMicros() > nowMicros).count()
                 == pipeline.shards());
-    return Duration.between(since, java.time.Instant.now());
   }
 
   /** The latest report of each shard that has made one. */

@@ -1,0 +1,152 @@
+package dev.tidemark.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.checker.Verdict;
+import dev.tidemark.load.Layout;
+import dev.tidemark.load.RowShape;
+import dev.tidemark.load.Table;
+import dev.tidemark.load.Tidewater;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.testing.MarkTrap;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.RigBuilder;
+import dev.tidemark.testing.Stopwatch;
+import dev.tidemark.testing.TestNode;
+import dev.tidemark.testing.TestSource;
+import dev.tidemark.testing.Watch;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+
+/**
+ * A pipeline under load whose copy is slowed so that it outlasts many faults. Once that is let
+ * finish, the same faults can strike while it follows. Recovery times are printed, not asserted.
+ */
+final class Drill implements AutoCloseable {
+  static final Table BIG = new Table("big", RowShape.ORDER, Layout.REPEATING, 400_000, 0.5);
+  static final Table LANED = new Table("laned", RowShape.ORDER, Layout.KEYED, 20_000, 0.25);
+  static final int WRITES_PER_SECOND = 2_000;
+
+  final Rig rig;
+  private final Watch watch;
+  private final TestSource.Kind kind;
+  private final AtomicReference<Consumer<TestNode>> atLow = new AtomicReference<>();
+  private final AtomicReference<Consumer<TestNode>> atHigh = new AtomicReference<>();
+  private boolean copying = true;
+  private int readersStruck;
+
+  Drill(TestSource.Kind kind, Consumer<RigBuilder> changes) {
+    this.kind = kind;
+    RigBuilder plan =
+        Rig.on(kind)
+            .tables(Tidewater.tables(12, 3_000))
+            .tables(BIG, LANED)
+            .storeOptions("--visibility-delay-millis", "5")
+            .set("tables.\"public.laned\".partitions", 3)
+            .set("source.max_connections", 8)
+            .set("source.max_read_mb_s", 0.3)
+            .set("copy.chunk_mb", 0.03);
+    changes.accept(plan);
+    rig = plan.build();
+    watch = rig.watch();
+    rig.nodes().forEach(this::setTrap);
+  }
+
+  Drill start() {
+    rig.startLoad(WRITES_PER_SECOND);
+    rig.startNodes();
+    watch.awaitCopyProgress(BIG);
+    return this;
+  }
+
+  /** Lifts the cap on reading, by a rolling restart in the middle of the copy. */
+  void finishCopy() {
+    rig.set("source.max_read_mb_s", 0);
+    rig.set("copy.chunk_mb", 1);
+    rig.restartNodesInTurn();
+    copying = false;
+    assertNothingWasReadAgain();
+  }
+
+  /** The output is exact, and got there with no gap, no repair and no second copy. */
+  void assertNothingWasReadAgain() {
+    Verdict verdict = rig.assertExact();
+    assertThat(verdict.gaps()).as("tables with a gap").isZero();
+    assertThat(verdict.recopies()).as("copies after the first").isZero();
+  }
+
+  /** The cluster must go on while the fault lasts, and again after it has healed. */
+  void strike(Fault fault, Role role) {
+    Instant began;
+    TestNode victim;
+    if (role == Role.READER) {
+      CompletableFuture<TestNode> struck = new CompletableFuture<>();
+      (readersStruck++ % 2 == 0 ? atLow : atHigh)
+          .set(node -> {
+            fault.inflict(node);
+            struck.complete(node);
+          });
+      watch.await("a reader is in a window", struck::isDone);
+      began = Instant.now();
+      victim = struck.join();
+    } else {
+      victim =
+          role == Role.MERGER
+              ? watch.mergerOf(BIG)
+              : watch.nodeWith(role.name().toLowerCase(Locale.ROOT));
+      String id = watch.idOf(victim);
+      int shard = watch.lanes(BIG).getFirst().placement().shards().getFirst();
+      began = Instant.now();
+      fault.inflict(victim);
+      watch.await(
+          "a successor is " + role + " after " + fault,
+          () ->
+              !fault.displaces(role)
+                  || watch.view().assignment().stream()
+                      .anyMatch(now -> !Set.of("", id).contains(role.holder(now, shard))));
+    }
+    awaitRecovery(fault + " " + role, began);
+    fault.heal(victim);
+    rig.startNodes();
+    watch.awaitCaughtUp();
+  }
+
+  /** Prints how long after {@code began} every shard was emitting new commits again. */
+  void awaitRecovery(String fault, Instant began) {
+    watch.awaitCaughtUp();
+    Stopwatch.print(fault, kind + (copying ? " copy" : " follow"), began);
+    if (copying) {
+      watch.awaitCopyProgress(BIG);
+    }
+  }
+
+  private void setTrap(TestNode node) {
+    new MarkTrap() {
+      @Override
+      public void afterLow(Mark.Low low) {
+        spring(atLow, low);
+      }
+
+      @Override
+      public void beforeHigh(Mark.High high) {
+        spring(atHigh, high);
+      }
+
+      private void spring(AtomicReference<Consumer<TestNode>> trap, Mark.ForTable mark) {
+        if (mark.placement().table().equals(BIG.tableName()) && node.running()) {
+          Optional.ofNullable(trap.getAndSet(null)).ifPresent(action -> action.accept(node));
+        }
+      }
+    }.setIn(node);
+  }
+
+  @Override
+  public void close() {
+    rig.close();
+  }
+}

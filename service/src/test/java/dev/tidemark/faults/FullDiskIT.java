@@ -1,0 +1,96 @@
+package dev.tidemark.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.load.Layout;
+import dev.tidemark.load.RowShape;
+import dev.tidemark.load.Table;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.testing.MarkTrap;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.Stopwatch;
+import dev.tidemark.testing.TestNode;
+import dev.tidemark.testing.TestSource;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A limit on the size of a node's files makes its spills fail as a full disk would. */
+class FullDiskIT {
+  private static final String REFUSAL = "File too large";
+
+  @BeforeEach
+  void needsPrlimit() {
+    assumeTrue(Programs.installed("prlimit"), "prlimit is not installed");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aShardThatCannotSpillMovesToAnotherNode(TestSource.Kind kind) {
+    Table hot = new Table("hot", RowShape.WIDE, Layout.DISTINCT, 500, 1);
+    try (Rig rig = Rig.on(kind).tables(hot).set("shards", 16).build()) {
+      AtomicBoolean holding = new AtomicBoolean();
+      AtomicBoolean released = new AtomicBoolean();
+      new MarkTrap() {
+        @Override
+        public void beforeHigh(Mark.High high) {
+          holding.set(true);
+          Programs.await("the window may end", released::get);
+        }
+      }.setIn(rig);
+      rig.startNodes();
+      rig.watch().await("a window is open", holding::get);
+      TestNode full = rig.watch().mergerOf(hot);
+      limitFiles(full, "262144");
+      rig.startLoad(1_000);
+      rig.watch().await("a spill fails", () -> full.log().contains(REFUSAL));
+      Instant began = Instant.now();
+      rig.watch().awaitCaughtUp();
+      Stopwatch.print("a merger's spill disk is full", kind, began);
+      assertThat(rig.watch().mergerOf(hot)).isNotSameAs(full);
+      released.set(true);
+      assertThat(rig.assertExact().recopies()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void followingGoesOnWhileNoReaderCanSpill(TestSource.Kind kind) {
+    Table tie = new Table("tie", RowShape.WIDE, Layout.TIE, 40_000, 0.1);
+    Table small = new Table("small", RowShape.ORDER, Layout.KEYED, 1_000, 1);
+    try (Rig rig = Rig.on(kind).tables(tie, small).nodes(2).build()) {
+      AtomicBoolean limited = new AtomicBoolean();
+      new MarkTrap() {
+        @Override
+        public void beforeLow(Mark.Low low) {
+          Programs.await("the disks are full", limited::get);
+        }
+      }.setIn(rig);
+      rig.startLoad(500);
+      rig.startNodes();
+      rig.nodes().forEach(node -> limitFiles(node, "262144"));
+      limited.set(true);
+      rig.watch()
+          .await(
+              "a spill fails", () -> rig.nodes().stream().anyMatch(n -> n.log().contains(REFUSAL)));
+      rig.watch().await("the small table is live", () -> rig.watch().isIn(small, TableState.LIVE));
+      rig.watch().awaitCaughtUp();
+      assertThat(rig.watch().isIn(tie, TableState.COPYING)).isTrue();
+
+      Instant began = Instant.now();
+      rig.nodes().forEach(node -> limitFiles(node, "unlimited"));
+      rig.watch().await("the tie is live", () -> rig.watch().isIn(tie, TableState.LIVE));
+      Stopwatch.print("every reader's spill disk is full, until 90 MB are copied", kind, began);
+      assertThat(rig.assertExact().recopies()).isZero();
+    }
+  }
+
+  private static void limitFiles(TestNode node, String bytes) {
+    Programs.run("prlimit", "--pid", Long.toString(node.process().pid()), "--fsize=" + bytes + ":");
+  }
+}

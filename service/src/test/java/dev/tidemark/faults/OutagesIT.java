@@ -1,0 +1,166 @@
+package dev.tidemark.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.local.Broker;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestNode;
+import dev.tidemark.testing.TestSource;
+import dev.tidemark.testing.TopicAccess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Faults that strike the whole pipeline, under load, during the copy and after it. */
+class OutagesIT {
+  @ParameterizedTest
+  @EnumSource
+  void survivesTheDeathOfAllNodesOfTheSourceAndOfKafka(TestSource.Kind kind) {
+    try (Drill drill = new Drill(kind, plan -> plan.set("output.topics", "shared"))) {
+      inBothPhases(
+          drill,
+          () -> {
+            killAllNodes(drill);
+            crashSource(drill);
+            takeKafkaDown(drill, Duration.ZERO);
+          });
+    }
+  }
+
+  @Tag("long")
+  @ParameterizedTest
+  @EnumSource
+  void survivesAMinuteWithoutKafka(TestSource.Kind kind) {
+    try (Drill drill = new Drill(kind, _ -> {})) {
+      inBothPhases(drill, () -> takeKafkaDown(drill, Duration.ofMinutes(1)));
+    }
+  }
+
+  @Tag("long")
+  @ParameterizedTest
+  @EnumSource
+  void survivesTheDeathOfEachOfThreeBrokers(TestSource.Kind kind) {
+    try (Drill drill = new Drill(kind, plan -> plan.brokers(3))) {
+      inBothPhases(
+          drill,
+          () -> {
+            for (Broker broker : drill.rig.brokers()) {
+              Instant began = Instant.now();
+              broker.close();
+              drill.awaitRecovery("one of three brokers killed", began);
+              broker.restart();
+              new TopicAccess(drill.rig).awaitAllInSync();
+            }
+          });
+    }
+  }
+
+  /** Each node's clock in turn jumps two hours ahead and two hours back. */
+  @Tag("long")
+  @ParameterizedTest
+  @EnumSource
+  void survivesClocksThatDisagreeAndJump(TestSource.Kind kind) {
+    Optional<Path> library =
+        Stream.of("x86_64", "aarch64")
+            .map(machine ->
+                Path.of("/usr/lib/" + machine + "-linux-gnu/faketime/libfaketimeMT.so.1"))
+            .filter(Files::exists)
+            .findFirst();
+    assumeTrue(library.isPresent(), "libfaketime is not installed");
+    try (Drill drill = new Drill(kind, _ -> {})) {
+      List<TestNode> nodes = drill.rig.nodes();
+      for (TestNode node : nodes) {
+        setClock(node, "+0");
+        node.setEnvironment(
+            Map.of(
+                "LD_PRELOAD", library.get().toString(),
+                "FAKETIME_TIMESTAMP_FILE", clockFile(node).toString(),
+                "FAKETIME_CACHE_DURATION", "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
+      }
+      inBothPhases(
+          drill,
+          () -> {
+            List<String> offsets = new ArrayList<>(List.of("+2h", "+0", "-2h"));
+            for (Role role : List.of(Role.RELAY, Role.COORDINATOR, Role.MERGER)) {
+              Collections.rotate(offsets, 1);
+              for (int index = 0; index < nodes.size(); index++) {
+                setClock(nodes.get(index), offsets.get(index));
+              }
+              Programs.sleep(Duration.ofSeconds(2));
+              drill.awaitRecovery("clocks jump", Instant.now());
+              drill.strike(Fault.KILL, role);
+            }
+          });
+      String later = Instant.now().plus(Duration.ofMinutes(60)).toString();
+      assertThat(nodes)
+          .as("some node has logged a time that is yet to come")
+          .anyMatch(node ->
+              node.log()
+                  .lines()
+                  .anyMatch(line -> line.matches("\\d{4}-.*") && line.compareTo(later) > 0));
+    }
+  }
+
+  private static void inBothPhases(Drill drill, Runnable faults) {
+    drill.start();
+    faults.run();
+    drill.finishCopy();
+    faults.run();
+    drill.assertNothingWasReadAgain();
+  }
+
+  private static void killAllNodes(Drill drill) {
+    drill.rig.killNodes();
+    drill.rig.awaitWrites(Drill.WRITES_PER_SECOND);
+    Instant began = Instant.now();
+    drill.rig.startNodes();
+    drill.awaitRecovery("all nodes killed, from their start", began);
+  }
+
+  private static void crashSource(Drill drill) {
+    Rig rig = drill.rig;
+    rig.source().crash();
+    rig.source().resume();
+    drill.awaitRecovery("source crashed, from its return", Instant.now());
+    rig.awaitWrites(Drill.WRITES_PER_SECOND / 2);
+  }
+
+  private static void takeKafkaDown(Drill drill, Duration outage) {
+    Broker broker = drill.rig.brokers().getFirst();
+    broker.close();
+    Programs.sleep(outage);
+    broker.restart();
+    drill.awaitRecovery("Kafka down " + outage.toSeconds() + " s, from its return", Instant.now());
+  }
+
+  private static Path clockFile(TestNode node) {
+    return node.disk().resolveSibling("clock");
+  }
+
+  private static void setClock(TestNode node, String offset) {
+    try {
+      Files.createDirectories(node.disk());
+      Path next = Files.writeString(node.disk().resolveSibling("next-clock"), offset + "\n");
+      Files.move(next, clockFile(node), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
