@@ -36,7 +36,11 @@ record NodeOptions(int nodes, int heapMegabytes) {
                 "-Xss256k",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:CICompilerCount=1",
-                "-XX:ReservedCodeCacheSize=24m")
+                "-XX:ReservedCodeCacheSize=24m",
+                // Moving or linking the cached classes would give each node its own copy of them.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:ArchiveRelocationMode=0",
+                "-XX:-AOTClassLinking")
             : List.of(
                 "-XX:+UseParallelGC",
                 "-XX:ParallelGCThreads=" + Math.clamp(CORES / nodes, Math.min(2, CORES), 8)));

@@ -26,6 +26,8 @@ public final class StatusServer implements AutoCloseable {
   /** Longer than an election, or Kafka's own failover, takes. */
   private static final long MAX_SILENCE_MILLIS = 15_000;
 
+  private static final long LEADING_MILLIS = 2_000;
+
   private final HttpServer server;
   private final String url;
 
@@ -96,7 +98,8 @@ public final class StatusServer implements AutoCloseable {
   private static String metrics(String pipeline, Node.Health node, Supplier<Status> status) {
     Metrics metrics = new Metrics(pipeline);
     metrics.addNode(node, ailment(node).isEmpty());
-    if (node.roles().contains("coordinator")) {
+    // One that has lost Kafka still thinks that it leads, and asking would outlast the scrape.
+    if (node.roles().contains("coordinator") && node.coordinatorSilentMillis() < LEADING_MILLIS) {
       try {
         metrics.addPipeline(status.get());
       } catch (RuntimeException e) {

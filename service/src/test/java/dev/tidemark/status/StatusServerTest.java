@@ -50,9 +50,10 @@ class StatusServerTest {
 
   @Test
   void aNodeThatHearsNoCoordinatorIsUnhealthy() throws Exception {
-    serve(List.of(), 60_000);
+    serve(List.of("coordinator"), 60_000);
     assertThat(request("GET", "healthz").statusCode()).isEqualTo(503);
     assertThat(request("GET", "metrics").body()).contains("node_healthy{pipeline=\"orders\"} 0");
+    assertThat(reads).hasValue(0);
   }
 
   @Test
