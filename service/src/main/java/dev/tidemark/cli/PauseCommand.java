@@ -1,10 +1,6 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.control.Control;
-import dev.tidemark.mark.Mark;
-import dev.tidemark.status.Units;
-import dev.tidemark.table.Placement;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,17 +17,8 @@ final class PauseCommand implements Runnable {
   @Override
   public void run() {
     try (Control control = new Control(config.loadRunning())) {
-      List<Placement> tables = control.tables(request.tables());
-      boolean all = request.tables().isEmpty();
-      control.apply(
-          all
-              ? List.of(new Mark.PauseAll(true))
-              : tables.stream().map(table -> new Mark.Pause(table, true)).toList(),
-          request.timeout());
-      spec.commandLine()
-          .getOut()
-          .println(
-              "Paused copying " + (all ? "all tables" : Units.count(tables.size(), "table")) + ".");
+      String tables = control.setPaused(request.tables(), true, request.timeout());
+      spec.commandLine().getOut().println("Paused copying " + tables + ".");
     }
   }
 }

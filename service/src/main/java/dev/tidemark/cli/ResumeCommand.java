@@ -1,11 +1,6 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.control.Control;
-import dev.tidemark.mark.Mark;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.status.Units;
-import dev.tidemark.table.Placement;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,22 +15,8 @@ final class ResumeCommand implements Runnable {
   @Override
   public void run() {
     try (Control control = new Control(config.loadRunning())) {
-      List<Placement> tables = control.tables(request.tables());
-      boolean all = request.tables().isEmpty();
-      control.apply(
-          all
-              ? List.of(new Mark.PauseAll(false))
-              : tables.stream().map(table -> new Mark.Pause(table, false)).toList(),
-          request.timeout());
-      if (!all && tables.stream().anyMatch(table -> control.anyLane(table, LaneProgress::paused))) {
-        throw new IllegalStateException("all copying is paused; run tidemark resume with no table");
-      }
-      spec.commandLine()
-          .getOut()
-          .println(
-              "Resumed copying "
-                  + (all ? "all tables" : Units.count(tables.size(), "table"))
-                  + ".");
+      String tables = control.setPaused(request.tables(), false, request.timeout());
+      spec.commandLine().getOut().println("Resumed copying " + tables + ".");
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.progress.TableState;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.status.StatusReader;
+import dev.tidemark.status.Units;
 import dev.tidemark.table.Placement;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +38,21 @@ public final class Control implements AutoCloseable {
     return TableChoice.among(captured, names);
   }
 
-  public boolean anyLane(Placement table, Predicate<LaneProgress> test) {
+  /** Pauses or resumes these tables, or all if there are no names. Returns which, in words. */
+  public String setPaused(List<String> names, boolean paused, Duration timeout) {
+    if (names.isEmpty()) {
+      apply(List.of(new Mark.PauseAll(paused)), timeout);
+      return "all tables";
+    }
+    List<Placement> tables = tables(names);
+    apply(tables.stream().map(table -> new Mark.Pause(table, paused)).toList(), timeout);
+    if (!paused && tables.stream().anyMatch(table -> anyLane(table, LaneProgress::paused))) {
+      throw new IllegalStateException("all copying is paused; run tidemark resume with no table");
+    }
+    return Units.count(tables.size(), "table");
+  }
+
+  private boolean anyLane(Placement table, Predicate<LaneProgress> test) {
     return reader.pipeline().progress().lanes(table).stream().anyMatch(test);
   }
 

@@ -20,7 +20,7 @@ class LauncherIT {
     Files.copy(Path.of("target/tidemark.jar"), lib.resolve("tidemark.jar"));
     try (var jars = Files.newDirectoryStream(Path.of("target/lib").toAbsolutePath())) {
       for (Path jar : jars) {
-        Files.createSymbolicLink(lib.resolve(jar.getFileName()), jar);
+        Files.copy(jar, lib.resolve(jar.getFileName()));
       }
     }
     Path elsewhere = Files.createDirectory(directory.resolve("elsewhere"));
