@@ -54,7 +54,8 @@ final class Census {
     Beat previous = entry.beat;
     entry.beat = beat;
     entry.heardMillis = echo.provenMillis();
-    return beat.phase() != (previous == null ? Phase.RUNNING : previous.phase());
+    if (previous == null) { return beat.phase() != Phase.RUNNING; }
+return beat.phase() != previous.phase() || (entry.busy && beat.vitals().worsensFrom(previous.vitals()));
   }
 
   /** A node that returns soon after it was given up is slow, and gets more time for a while. */

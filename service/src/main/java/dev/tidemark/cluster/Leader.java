@@ -21,7 +21,7 @@ final class Leader {
   private static final int DEPUTIES = 4;
 
   /** Long enough for the others to notice too, if the source itself is down. */
-  private static final long CUT_OFF_MILLIS = 1500;
+  private static final long CUT_OFF_MILLIS = 600;
 
   private final String self;
   private final long term;
@@ -34,7 +34,8 @@ final class Leader {
   private final Bulletin bulletin;
   private final Set<String> sourceUsers = new HashSet<>();
 
-  private Fitness fittest = Fitness.FIT;
+  private final Set<String> stranded = new HashSet<>();
+private Fitness fittest = Fitness.FIT;
   private long number;
   private long nextDecreeMillis;
   private long notLostMillis;
@@ -157,22 +158,23 @@ final class Leader {
   }
 
   private Assignment assign(List<Presence> nodes, Reach reach, long nowMillis) {
+    boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     int sessions = 0;
     Set<String> known = new HashSet<>();
     for (Presence node : nodes) {
       known.add(node.id());
       if (node.beat() != null) {
         sessions += node.beat().vitals().readerSessions();
-        bulletin.pardon(node.id());
+        review(node, sourceIsUp, nowMillis);
       }
     }
     bulletin.setReaderSessions(sessions);
-    boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     List<Presence> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
     slots.plan(workers, bulletin.readerSlots(), sourceIsUp, balancer::load);
     slots.grant(nodes, number, bulletin.dismissed().isEmpty());
     sourceUsers.retainAll(known);
+stranded.retainAll(known);
     sourceUsers.add(balancer.relay());
 
     long cap = quotas.readBytesPerSecond();
@@ -185,7 +187,17 @@ final class Leader {
     return assignment;
   }
 
-  /** The nodes that may hold work. Until all have been heard, the predecessor's standard holds. */
+  /** A node that is cut off from the source cannot close its connections at the source's end. */
+private void review(Presence node, boolean sourceIsUp, long nowMillis) {
+if (node.reach() != Reach.LOST || node.id().equals(self)) {
+stranded.remove(node.id());
+bulletin.pardon(node.id());
+} else if (sourceIsUp && stranded.add(node.id())) {
+bulletin.dismiss(node.id(), nowMillis);
+}
+}
+
+/** The nodes that may hold work. Until all have been heard, the predecessor's standard holds. */
   private List<Presence> workers(List<Presence> nodes) {
     List<Presence> staying = nodes.stream().filter(Presence::staying).toList();
     if (staying.stream().allMatch(node -> node.beat() != null)) {

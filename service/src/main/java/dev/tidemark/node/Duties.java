@@ -37,7 +37,8 @@ final class Duties {
   private static final Logger LOG = LoggerFactory.getLogger(Duties.class);
   private static final String RELAY = "relay";
   private static final int OFFICE_CONNECTIONS = 3;
-  private static final long LOAD_INTERVAL_MILLIS = 1000;
+  private static final long QUIET_READ_MILLIS = 5000;
+private static final long LOAD_INTERVAL_MILLIS = 1000;
   private static final int FAILURES_UNTIL_STUCK = 3;
   private static final long STUCK_MILLIS = 60_000;
 
@@ -69,9 +70,8 @@ final class Duties {
     budgets = new Budgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
     staff = new Staff(onBug);
     lifeline = new Lifeline(source, self);
-    relayGate = lifeline.newGate(1000);
-    officeGate = lifeline.newGate(1000);
-    readerGate = lifeline.newGate(5000);
+    relayGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS); officeGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
+    readerGate = lifeline.newGate(QUIET_READ_MILLIS);
     reading =
         new Reading(
             new Ports(

@@ -112,7 +112,9 @@ final class Gate implements Source {
   public Session connect(String owner) {
     Pass pass = admit();
     try {
-      Session session = pass.answered(source.connect(owner));
+      long startedMillis = Clock.nowMillis();
+Session session = source.connect(owner);
+lifeline.connected(startedMillis);
       pass.closer = session::close;
       return new GatedSession(session, pass);
     } catch (RuntimeException e) {
@@ -126,7 +128,9 @@ final class Gate implements Source {
   public LogTail tail(String owner) {
     Pass pass = admit();
     try {
-      LogTail tail = pass.answered(source.tail(owner));
+      long startedMillis = Clock.nowMillis();
+LogTail tail = source.tail(owner);
+lifeline.connected(startedMillis);
       pass.closer = tail::close;
       return new GatedTail(tail, pass);
     } catch (RuntimeException e) {

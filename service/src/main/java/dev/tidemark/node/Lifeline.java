@@ -1,4 +1,5 @@
 package dev.tidemark.node;
+import java.util.concurrent.atomic.AtomicLong;
 
 import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.source.Source;
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * it. Safe to share between threads.
  */
 final class Lifeline {
-  private static final long PROOF_LASTS_MILLIS = 1000;
-  private static final long PROBE_TIMEOUT_MILLIS = 2000;
+  /** Three times as long as the relay and the coordinator go without an answer when all is well. */
+static final long PROOF_LASTS_MILLIS = 600;
+
+private static final long SHORTEST_PROBE_MILLIS = 1000;
+private static final long LONGEST_PROBE_MILLIS = 2500;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Source source;
@@ -23,7 +27,8 @@ final class Lifeline {
   private volatile long answeredMillis = NEVER;
   private volatile long refusedMillis = NEVER;
   private volatile long doubtedMillis = NEVER;
-  private @Nullable Thread probe;
+  private final AtomicLong quickestConnectMillis = new AtomicLong(LONGEST_PROBE_MILLIS);
+private @Nullable Thread probe;
   private long probeStartedMillis;
   private boolean probing;
   private int probes;
@@ -46,7 +51,12 @@ final class Lifeline {
     answeredMillis = Clock.nowMillis();
   }
 
-  void refused() {
+  void connected(long startedMillis) {
+quickestConnectMillis.accumulateAndGet(Clock.nowMillis() - startedMillis, Math::min);
+answered();
+}
+
+void refused() {
     refusedMillis = Clock.nowMillis();
   }
 
@@ -80,8 +90,8 @@ final class Lifeline {
 
   private void connectOnce() {
     try {
-      source.connect(owner).close();
-      answered();
+      long startedMillis = Clock.nowMillis();
+source.connect(owner).close(); connected(startedMillis);
     } catch (SourceException e) {
       refused();
     }
@@ -90,7 +100,8 @@ final class Lifeline {
   /** How many probes have ended or run out of time. For the control thread. */
   int probes(long nowMillis) {
     if (probing && probe != null) {
-      boolean late = probe.isAlive() && nowMillis - probeStartedMillis > PROBE_TIMEOUT_MILLIS;
+      long timeoutMillis = Math.clamp(3 * quickestConnectMillis.get(), SHORTEST_PROBE_MILLIS, LONGEST_PROBE_MILLIS);
+boolean late = probe.isAlive() && nowMillis - probeStartedMillis > timeoutMillis;
       if (late) {
         refused();
       }

@@ -136,7 +136,8 @@ class MembershipTest {
       assertThat(Roles.of(victim.id, cluster.assignment())).containsExactly("merger");
       cluster.run(1000);
     }
-    victim.reachesSource = true;
+    assertThat(cluster.disconnected).containsOnly(victim.id);
+victim.reachesSource = true;
     cluster.millisUntil(assignment -> assignment.readers().containsKey(victim.id));
   }
 
