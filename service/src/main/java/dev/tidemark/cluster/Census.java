@@ -54,8 +54,11 @@ final class Census {
     Beat previous = entry.beat;
     entry.beat = beat;
     entry.heardMillis = echo.provenMillis();
-    if (previous == null) { return beat.phase() != Phase.RUNNING; }
-return beat.phase() != previous.phase() || (entry.busy && beat.vitals().worsensFrom(previous.vitals()));
+    if (previous == null) {
+      return beat.phase() != Phase.RUNNING;
+    }
+    return beat.phase() != previous.phase()
+        || (entry.busy && beat.vitals().worsensFrom(previous.vitals()));
   }
 
   /** A node that returns soon after it was given up is slow, and gets more time for a while. */

@@ -35,7 +35,7 @@ final class Leader {
   private final Set<String> sourceUsers = new HashSet<>();
 
   private final Set<String> stranded = new HashSet<>();
-private Fitness fittest = Fitness.FIT;
+  private Fitness fittest = Fitness.FIT;
   private long number;
   private long nextDecreeMillis;
   private long notLostMillis;
@@ -174,7 +174,7 @@ private Fitness fittest = Fitness.FIT;
     slots.plan(workers, bulletin.readerSlots(), sourceIsUp, balancer::load);
     slots.grant(nodes, number, bulletin.dismissed().isEmpty());
     sourceUsers.retainAll(known);
-stranded.retainAll(known);
+    stranded.retainAll(known);
     sourceUsers.add(balancer.relay());
 
     long cap = quotas.readBytesPerSecond();
@@ -188,16 +188,16 @@ stranded.retainAll(known);
   }
 
   /** A node that is cut off from the source cannot close its connections at the source's end. */
-private void review(Presence node, boolean sourceIsUp, long nowMillis) {
-if (node.reach() != Reach.LOST || node.id().equals(self)) {
-stranded.remove(node.id());
-bulletin.pardon(node.id());
-} else if (sourceIsUp && stranded.add(node.id())) {
-bulletin.dismiss(node.id(), nowMillis);
-}
-}
+  private void review(Presence node, boolean sourceIsUp, long nowMillis) {
+    if (node.reach() != Reach.LOST || node.id().equals(self)) {
+      stranded.remove(node.id());
+      bulletin.pardon(node.id());
+    } else if (sourceIsUp && stranded.add(node.id())) {
+      bulletin.dismiss(node.id(), nowMillis);
+    }
+  }
 
-/** The nodes that may hold work. Until all have been heard, the predecessor's standard holds. */
+  /** The nodes that may hold work. Until all have been heard, the predecessor's standard holds. */
   private List<Presence> workers(List<Presence> nodes) {
     List<Presence> staying = nodes.stream().filter(Presence::staying).toList();
     if (staying.stream().allMatch(node -> node.beat() != null)) {

@@ -123,7 +123,9 @@ public final class Membership {
   }
 
   private void beat(Vitals vitals, long nowMillis) {
-    boolean news = lastVitals != null && (lastVitals.probes() != vitals.probes() || vitals.worsensFrom(lastVitals));
+    boolean news =
+        lastVitals != null
+            && (lastVitals.probes() != vitals.probes() || vitals.worsensFrom(lastVitals));
     if (beatNow || news || nowMillis - lastBeatMillis >= beatMillis(vitals)) {
       beatNow = false;
       lastBeatMillis = nowMillis;

@@ -22,9 +22,11 @@ public record Vitals(
     @Nullable String error) {
 
   /** Whether there is new trouble with the source, which should not wait for the next round. */
-boolean worsensFrom(Vitals earlier) { return reach != earlier.reach && (reach == Reach.DOUBTED || reach == Reach.LOST); }
+  boolean worsensFrom(Vitals earlier) {
+    return reach != earlier.reach && (reach == Reach.DOUBTED || reach == Reach.LOST);
+  }
 
-/** Work goes only to the fittest kind of node that the cluster has. */
+  /** Work goes only to the fittest kind of node that the cluster has. */
   public enum Fitness {
     FIT,
     /** Its heap is enough to stand by, but hardly for a role. */

@@ -4,6 +4,8 @@ import dev.tidemark.cluster.Bulletin;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives the copy fewer reads while the source is slower than it is without the copy, and more again
@@ -12,6 +14,7 @@ import java.util.List;
  * threads.
  */
 public final class Throttle {
+  private static final Logger LOG = LoggerFactory.getLogger(Throttle.class);
   private static final long ROUND_MILLIS = 1000;
   private static final long LATENCY_SLACK_MICROS = 10_000;
   private static final long BUSY_SLACK = 8;
@@ -75,6 +78,9 @@ public final class Throttle {
     boolean slow = latency.endRound(blameless);
     boolean crowded = busy.endRound(blameless);
     boolean strained = slow || crowded;
+    if (strained && slots == limit && limit > 1) {
+      LOG.info("copying slows down, as {}", slow ? "commits take longer" : "writers pile up");
+    }
     roundsAtFloor = strained && slots == 1 ? roundsAtFloor + 1 : 0;
     bulletin.setReaderSlots(
         strained ? Math.max(1, slots * 2 / 3) : Math.min(limit, slots + Math.ceilDiv(limit, 10)));

@@ -38,7 +38,7 @@ final class Duties {
   private static final String RELAY = "relay";
   private static final int OFFICE_CONNECTIONS = 3;
   private static final long QUIET_READ_MILLIS = 5000;
-private static final long LOAD_INTERVAL_MILLIS = 1000;
+  private static final long LOAD_INTERVAL_MILLIS = 1000;
   private static final int FAILURES_UNTIL_STUCK = 3;
   private static final long STUCK_MILLIS = 60_000;
 
@@ -60,6 +60,7 @@ private static final long LOAD_INTERVAL_MILLIS = 1000;
   private Map<Integer, Integer> shardLoads = Map.of();
   private int relayLoad;
   private long sampledMillis;
+  private long rowsRead;
   private long stuckUntilMillis;
 
   Duties(
@@ -70,7 +71,8 @@ private static final long LOAD_INTERVAL_MILLIS = 1000;
     budgets = new Budgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
     staff = new Staff(onBug);
     lifeline = new Lifeline(source, self);
-    relayGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS); officeGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
+    relayGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
+    officeGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
     readerGate = lifeline.newGate(QUIET_READ_MILLIS);
     reading =
         new Reading(
@@ -200,6 +202,11 @@ private static final long LOAD_INTERVAL_MILLIS = 1000;
     }
     if (office != null) {
       office.bulletin().setError(officeError(office));
+    }
+    if (reading.rowsRead() != rowsRead) {
+      // A long scan is one call, and must not be doubted while its rows arrive.
+      rowsRead = reading.rowsRead();
+      lifeline.answered();
     }
     int probes = lifeline.probes(nowMillis);
     return new Vitals(

@@ -113,8 +113,8 @@ final class Gate implements Source {
     Pass pass = admit();
     try {
       long startedMillis = Clock.nowMillis();
-Session session = source.connect(owner);
-lifeline.connected(startedMillis);
+      Session session = source.connect(owner);
+      lifeline.connected(startedMillis);
       pass.closer = session::close;
       return new GatedSession(session, pass);
     } catch (RuntimeException e) {
@@ -129,8 +129,8 @@ lifeline.connected(startedMillis);
     Pass pass = admit();
     try {
       long startedMillis = Clock.nowMillis();
-LogTail tail = source.tail(owner);
-lifeline.connected(startedMillis);
+      LogTail tail = source.tail(owner);
+      lifeline.connected(startedMillis);
       pass.closer = tail::close;
       return new GatedTail(tail, pass);
     } catch (RuntimeException e) {

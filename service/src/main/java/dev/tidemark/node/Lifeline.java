@@ -1,11 +1,11 @@
 package dev.tidemark.node;
-import java.util.concurrent.atomic.AtomicLong;
 
 import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lifeline {
   /** Three times as long as the relay and the coordinator go without an answer when all is well. */
-static final long PROOF_LASTS_MILLIS = 600;
+  static final long PROOF_LASTS_MILLIS = 600;
 
-private static final long SHORTEST_PROBE_MILLIS = 1000;
-private static final long LONGEST_PROBE_MILLIS = 2500;
+  private static final long SHORTEST_PROBE_MILLIS = 1000;
+  private static final long LONGEST_PROBE_MILLIS = 2500;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Source source;
@@ -28,7 +28,7 @@ private static final long LONGEST_PROBE_MILLIS = 2500;
   private volatile long refusedMillis = NEVER;
   private volatile long doubtedMillis = NEVER;
   private final AtomicLong quickestConnectMillis = new AtomicLong(LONGEST_PROBE_MILLIS);
-private @Nullable Thread probe;
+  private @Nullable Thread probe;
   private long probeStartedMillis;
   private boolean probing;
   private int probes;
@@ -52,11 +52,11 @@ private @Nullable Thread probe;
   }
 
   void connected(long startedMillis) {
-quickestConnectMillis.accumulateAndGet(Clock.nowMillis() - startedMillis, Math::min);
-answered();
-}
+    quickestConnectMillis.accumulateAndGet(Clock.nowMillis() - startedMillis, Math::min);
+    answered();
+  }
 
-void refused() {
+  void refused() {
     refusedMillis = Clock.nowMillis();
   }
 
@@ -91,7 +91,8 @@ void refused() {
   private void connectOnce() {
     try {
       long startedMillis = Clock.nowMillis();
-source.connect(owner).close(); connected(startedMillis);
+      source.connect(owner).close();
+      connected(startedMillis);
     } catch (SourceException e) {
       refused();
     }
@@ -100,8 +101,9 @@ source.connect(owner).close(); connected(startedMillis);
   /** How many probes have ended or run out of time. For the control thread. */
   int probes(long nowMillis) {
     if (probing && probe != null) {
-      long timeoutMillis = Math.clamp(3 * quickestConnectMillis.get(), SHORTEST_PROBE_MILLIS, LONGEST_PROBE_MILLIS);
-boolean late = probe.isAlive() && nowMillis - probeStartedMillis > timeoutMillis;
+      long timeoutMillis =
+          Math.clamp(3 * quickestConnectMillis.get(), SHORTEST_PROBE_MILLIS, LONGEST_PROBE_MILLIS);
+      boolean late = probe.isAlive() && nowMillis - probeStartedMillis > timeoutMillis;
       if (late) {
         refused();
       }

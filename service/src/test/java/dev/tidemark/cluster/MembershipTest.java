@@ -137,7 +137,7 @@ class MembershipTest {
       cluster.run(1000);
     }
     assertThat(cluster.disconnected).containsOnly(victim.id);
-victim.reachesSource = true;
+    victim.reachesSource = true;
     cluster.millisUntil(assignment -> assignment.readers().containsKey(victim.id));
   }
 
