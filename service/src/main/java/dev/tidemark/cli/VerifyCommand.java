@@ -31,7 +31,7 @@ final class VerifyCommand implements Callable<Integer> {
     Config config = configOption.load();
     List<Finding> findings;
     try (Control control = new Control(config)) {
-      // Passing one mark first fails early if no node runs, and lets new tables show up.
+      // Passing one mark first fails early if no node runs.
       control.apply(List.of(), request.timeout());
       Pipeline pipeline = control.pipeline();
       RateCap pace = new RateCap(config.source()::maxReadBytesPerSecond);
@@ -43,9 +43,8 @@ final class VerifyCommand implements Callable<Integer> {
               pace,
               config.node().spillDirectory());
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
-      findings =
-          new Verifier(access, request.timeout(), budgetBytes)
-              .verify(control.tables(request.tables()));
+      Verifier verifier = new Verifier(access, request.timeout(), budgetBytes);
+      findings = request.tables().isEmpty() ? verifier.verifyAll(config::includes) : verifier.verify(control.tables(request.tables()));
     }
     PrintWriter out = spec.commandLine().getOut();
     long exact = 0;

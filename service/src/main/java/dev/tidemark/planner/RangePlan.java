@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class RangePlan {
   private static final int SURVEY_FROM_CHUNKS = 4;
   private static final long DEFAULT_ROW_BYTES = 256;
+  private static final long HUGE_ROW_BYTES = 2 << 20;
 
   private final Claims claims;
   private final long chunkBytes;
@@ -60,9 +61,7 @@ final class RangePlan {
       return 1;
     }
     long rowBytes = rowBytes(table);
-    // Rows that are chunks by themselves can exceed a slot's memory, so they go one read at a time.
-    boolean huge = rowBytes > Math.max(chunkBytes, 1 << 20);
-    long allowed = huge ? 1 - claims.inFlight(Long.MAX_VALUE) : room;
+    long allowed = hasHugeRows(table) ? 1 - claims.inFlight(Long.MAX_VALUE) : room;
     List<List<String>> bounds = table.regions().orElse(List.of());
     boolean whole = !ordered || outgrown(table, uncovered, bounds);
     Collection<List<Chunk>> ranges = free(table, uncovered, allowed);
@@ -74,6 +73,11 @@ final class RangePlan {
     }
     issued += ranges.size();
     return ranges.size();
+  }
+
+  /** Such rows can exceed a slot's share of memory, so they must be read by one slot at a time. */
+  boolean hasHugeRows(CopyView table) {
+    return rowBytes(table) > HUGE_ROW_BYTES;
   }
 
   private long rowBytes(CopyView table) {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies tables in rounds, until each has a finding. */
@@ -42,7 +43,7 @@ public final class Verifier {
   private static final Duration FIRST_PATIENCE = Duration.ofMillis(500);
 
   private static final int MAX_TALLIES = 64;
-  private static final Duration NAP = Duration.ofMillis(100);
+  private static final Duration NAP = Duration.ofMillis(250);
 
   /**
    * All that verifying needs from outside.
@@ -79,6 +80,24 @@ public final class Verifier {
     this.access = access;
     this.timeout = timeout;
     this.budgetBytes = budgetBytes;
+  }
+
+  /** Verifies every captured table, and names any included one that is not captured in time. */
+  public List<Finding> verifyAll(Predicate<TableName> included) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      Set<TableName> absent = new HashSet<>();
+      try (Session session = access.control().connect()) {
+        session.list().stream().map(Session.Listing::name).filter(included).forEach(absent::add);
+      }
+      List<Placement> tables = access.control().tables(List.of());
+      tables.forEach(table -> absent.remove(table.table()));
+      if (absent.isEmpty() || System.nanoTime() > deadlineNanos) {
+        absent.forEach(name -> conclude(new Finding.Unverified(name, whyNotLive(List.of()))));
+        return verify(tables);
+      }
+      LockSupport.parkNanos(NAP.toNanos());
+    }
   }
 
   /** In order of name. */

@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A planner and three reader nodes on one thread and one clock, copying one table. */
-final class Rig implements Runs {
+final class Crew implements Runs {
   static final long CHUNK_BYTES = 4096;
   private static final int SLOTS = 2;
   private static final int TICK_MILLIS = 10;
@@ -44,7 +44,7 @@ final class Rig implements Runs {
   private Planner planner;
   private long nextOffset;
 
-  Rig(List<Integer> chunkColumns, Path spills) {
+  Crew(List<Integer> chunkColumns, Path spills) {
     this.spills = spills;
     copy = new FakeCopy(chunkColumns);
     List.of("a", "b", "c").forEach(name -> nodes.put(name, new Node(name)));
@@ -130,7 +130,7 @@ final class Rig implements Runs {
 
     Node(String name) {
       this.name = name;
-      Ports ports = new Ports(only(Source.class), this, copy, Rig.this, copy, copy, random);
+      Ports ports = new Ports(only(Source.class), this, copy, Crew.this, copy, copy, random);
       Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
       while (slots.size() < SLOTS) {
         slots.add(new Slot(ports, desk, () -> limits, _ -> {}, Runnable::run));
