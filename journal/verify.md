@@ -1,0 +1,24 @@
+# Verifying from outside the merger
+
+## The problem
+`verify` must prove output = source while both change, for 4,000 tables or one huge one, and must
+notice a topic that was damaged after it was written.
+
+## Options
+- *Read chunks between marks, and let the merger compare digests.* The starting design. It never looks
+  at the topic, so it proves only that the merger agrees with itself.
+- *Sort both sides on disk.* Exact, but a right table of 1 TB would need 2 TB of disk.
+- *Chosen:* records carry their transaction id, so the topic can be cut to any token. One pass sums
+  hashes into buckets, and reads the source and the settled part of the topic side by side. Only if
+  a bucket differs does a second pass keep rows, and only that bucket's.
+
+## The barrier is needed only to condemn
+A commit that is logged but invisible can be inside a copied row, where no token can take it out.
+Waiting for every older transaction would let one long transaction block every run. So a match counts
+at once, and only a difference has to be confirmed under a token that is past a barrier.
+
+## Resnapshot mends what verify reports
+At first a repair skipped records that were not its own, and stopped at the last `seq` it knew. A
+forged record would then fail `verify` for ever while `resnapshot` found nothing to do. Both now read
+through `LaneReplay`, and a repair takes any flaw for lost output. `VerifyIT` forges a record, appends
+junk and deletes a topic's head, and checks the report and the cure.
