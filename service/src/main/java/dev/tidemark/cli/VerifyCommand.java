@@ -44,7 +44,10 @@ final class VerifyCommand implements Callable<Integer> {
               config.node().spillDirectory());
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
       Verifier verifier = new Verifier(access, request.timeout(), budgetBytes);
-      findings = request.tables().isEmpty() ? verifier.verifyAll(config::includes) : verifier.verify(control.tables(request.tables()));
+      findings =
+          request.tables().isEmpty()
+              ? verifier.verifyAll(config::includes)
+              : verifier.verify(control.tables(request.tables()));
     }
     PrintWriter out = spec.commandLine().getOut();
     long exact = 0;

@@ -95,6 +95,14 @@ final class Ledger {
     earlySeq = Math.max(earlySeq, byTime);
   }
 
+  /**
+   * Moves seq past the next few, which stray records may bear, so that no consumer skips the next
+   * truncate. The step is small enough for a later {@link #jump} to clear it.
+   */
+  void skipStrays() {
+    seq += 100 * SEQS_PER_MILLI;
+  }
+
   void release(Ending ending) {
     if (held != null) {
       held.accept(ending);

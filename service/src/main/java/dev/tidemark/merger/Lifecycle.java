@@ -224,6 +224,7 @@ final class Lifecycle {
 
   private static void outputLost(LaneState lane) {
     if (lane.canTruncate()) {
+      lane.ledger.skipStrays();
       lane.tryToEmpty();
       lane.freeze();
     } else {

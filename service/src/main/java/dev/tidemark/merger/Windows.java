@@ -84,7 +84,8 @@ final class Windows implements AutoCloseable {
   void branch(long read, long scan) {
     Window trunk = open.get(scan);
     if (trunk != null) {
-      open.computeIfAbsent(read, _ -> new Window(read, trunk.range(), trunk.fromPos(), shard.pos(), null));
+      open.computeIfAbsent(
+          read, _ -> new Window(read, trunk.range(), trunk.fromPos(), shard.pos(), null));
     }
   }
 

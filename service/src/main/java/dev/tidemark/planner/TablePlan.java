@@ -120,7 +120,8 @@ final class TablePlan {
             || table.regions().map(List::isEmpty).orElse(false);
     return unordered
         && table.readable()
-        && !table.retracting() && !ranges.hasHugeRows(table)
+        && !table.retracting()
+        && !ranges.hasHugeRows(table)
         && (table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes || !table.scans().isEmpty())
         && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
   }

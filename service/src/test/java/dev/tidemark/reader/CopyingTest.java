@@ -202,7 +202,8 @@ class CopyingTest {
 
   private static String busiest(Crew crew) {
     return Collections.max(
-        crew.nodes.keySet(), Comparator.comparingLong(node -> crew.nodes.get(node).desk.rowsRead()));
+        crew.nodes.keySet(),
+        Comparator.comparingLong(node -> crew.nodes.get(node).desk.rowsRead()));
   }
 
   private static void finish(Crew crew) {

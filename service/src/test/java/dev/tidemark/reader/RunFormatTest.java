@@ -2,6 +2,7 @@ package dev.tidemark.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.staging.Runs;
@@ -17,9 +18,11 @@ class RunFormatTest {
   @Test
   void readsWhatAnEarlierReleaseWrote() {
     Map<String, Long> rows = new TreeMap<>();
-    RunFormat.readRows(HexFormat.of().parseHex(ROWS), (image, count) -> rows.put(image.text(), count));
+    RunFormat.readRows(
+        HexFormat.of().parseHex(ROWS), (image, count) -> rows.put(image.text(), count));
     assertThat(rows).isEqualTo(Map.of("one", 200_000L, "two", -1L));
-    assertThat(RunFormat.blocksOf(HexFormat.of().parseHex(INDEX), 5)).containsExactly(new Runs.Address(3, 300, -7));
+    assertThat(RunFormat.blocksOf(HexFormat.of().parseHex(INDEX), 5))
+        .containsExactly(new Runs.Address(3, 300, -7));
   }
 
   @Test
@@ -34,6 +37,7 @@ class RunFormatTest {
   void refusesADamagedBlock() {
     byte[] block = HexFormat.of().parseHex(ROWS);
     block[5] ^= 1;
-    assertThatThrownBy(() -> RunFormat.readRows(block, (_, _) -> {})).isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(() -> RunFormat.readRows(block, (_, _) -> {}))
+        .isInstanceOf(DamagedDataException.class);
   }
 }

@@ -1,9 +1,6 @@
 package dev.tidemark.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
@@ -12,10 +9,13 @@ import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.junit.jupiter.api.Test;
 
 class ScanIT {
   private static final int ROWS = 150_000;
@@ -37,7 +37,8 @@ class ScanIT {
                 .build();
         var consumer =
             new KafkaConsumer<>(
-                Map.<String, Object>of("bootstrap.servers", rig.bootstrap(), "allow.auto.create.topics", false),
+                Map.<String, Object>of(
+                    "bootstrap.servers", rig.bootstrap(), "allow.auto.create.topics", false),
                 new ByteArrayDeserializer(),
                 new ByteArrayDeserializer())) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
@@ -50,7 +51,8 @@ class ScanIT {
       // The checker has read the table once too, and a connection reports its reads as it ends.
       rig.killNodes();
       String count = "SELECT seq_tup_read FROM pg_stat_user_tables WHERE relname = 'heap'";
-      rig.watch().await("all reads are counted", () -> Long.parseLong(server.query(count)) >= 2 * ROWS);
+      rig.watch()
+          .await("all reads are counted", () -> Long.parseLong(server.query(count)) >= 2 * ROWS);
       assertThat(Long.parseLong(server.query(count)) - ROWS).isLessThan(ROWS * 5 / 4);
     }
   }
@@ -58,7 +60,9 @@ class ScanIT {
   private static long stagedBlocks(KafkaConsumer<?, ?> consumer) {
     String topic = Rig.NAME + "._runs";
     List<TopicPartition> partitions =
-        IntStream.range(0, consumer.partitionsFor(topic).size()).mapToObj(index -> new TopicPartition(topic, index)).toList();
+        IntStream.range(0, consumer.partitionsFor(topic).size())
+            .mapToObj(index -> new TopicPartition(topic, index))
+            .toList();
     return consumer.endOffsets(partitions).values().stream().mapToLong(Long::longValue).sum();
   }
 }
