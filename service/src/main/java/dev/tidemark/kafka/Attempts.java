@@ -1,7 +1,9 @@
 package dev.tidemark.kafka;
 
+import java.util.Comparator;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,16 @@ final class Attempts {
     if (error != Errors.CONCURRENT_TRANSACTIONS) {
       link.refresh();
     }
+  }
+
+  /** When one partition of a request is refused, the others say that they were not attempted. */
+  static Errors cause(@Nullable AbstractResponse response) {
+    return response == null
+        ? Errors.NETWORK_EXCEPTION
+        : response.errorCounts().keySet().stream()
+            .filter(error -> error != Errors.NONE)
+            .min(Comparator.comparing(error -> error == Errors.OPERATION_NOT_ATTEMPTED))
+            .orElse(Errors.NONE);
   }
 
   static boolean passes(Errors error) {

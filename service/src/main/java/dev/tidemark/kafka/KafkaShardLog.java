@@ -1,15 +1,19 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
 import dev.tidemark.output.Output;
 import dev.tidemark.progress.ProgressJson;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Placement;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +39,13 @@ final class KafkaShardLog implements ShardLog {
   private long earlierFullReportOffset = NONE;
 
   KafkaShardLog(
-      int shard, String node, Clients clients, Topics topics, Scans scans, KafkaStaging store) {
+      int shard,
+      String node,
+      Clients clients,
+      Topics topics,
+      Scans scans,
+      KafkaStaging store,
+      Catalog catalog) {
     this.shard = shard;
     this.topics = topics;
     this.scans = scans;
@@ -43,7 +53,10 @@ final class KafkaShardLog implements ShardLog {
     try {
       Transactions transactions =
           new Transactions(
-              link, topics.names().transactionalId(shard), clients.transactionTimeoutMillis());
+              link,
+              topics.names().transactionalId(shard),
+              clients.transactionTimeoutMillis(),
+              () -> written(catalog));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL));
       sender =
           new Sender(
@@ -169,6 +182,22 @@ final class KafkaShardLog implements ShardLog {
     sender.close();
     staging.close();
     journal.close();
+  }
+
+  /** Every partition that an owner of this shard can have written to. */
+  private Set<TopicPartition> written(Catalog catalog) {
+    Set<TopicPartition> partitions = new HashSet<>();
+    for (Topic topic : List.of(Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY)) {
+      partitions.add(partition(topic));
+    }
+    for (Catalog.Route route : catalog.routes()) {
+      Placement placement = route.placement();
+      int lane = placement.shards().indexOf(shard);
+      if (lane >= 0) {
+        partitions.add(new TopicPartition(placement.topic(), placement.partition(lane)));
+      }
+    }
+    return partitions;
   }
 
   private void recreateTopics() {

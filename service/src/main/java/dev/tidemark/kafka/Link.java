@@ -2,6 +2,7 @@ package dev.tidemark.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,6 +115,15 @@ final class Link implements AutoCloseable {
 
   @Nullable Node anyBroker() {
     return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
+  }
+
+  /** Connects if need be. If this is false, a request would not have left. */
+  boolean reaches(Node broker) {
+    try {
+      return NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, requestTimeoutMillis);
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Null if there is no such broker or no answer came; the request may then still take effect. */

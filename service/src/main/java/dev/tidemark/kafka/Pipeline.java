@@ -92,7 +92,7 @@ public final class Pipeline implements AutoCloseable {
 
   /** Fences the shard's earlier owners. */
   public ShardLog openShard(int shard, String node) {
-    return new KafkaShardLog(shard, node, clients, topics, scans, staging);
+    return new KafkaShardLog(shard, node, clients, topics, scans, staging, catalog);
   }
 
   public StagingWriter stagingWriter() {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * partition has one batch in flight, so a retry cannot reorder anything.
  */
 final class Sender implements AutoCloseable {
+  /** After this long with no work it takes an empty turn, which settles the last commit. */
+  private static final int IDLE_MILLIS = 500;
+
   private sealed interface Job {}
 
   private record Write(Draft draft) implements Job {}
@@ -112,9 +115,10 @@ final class Sender implements AutoCloseable {
     }
   }
 
+  @SuppressWarnings("WaitNotInLoop") // Waking early only makes an empty turn.
   private synchronized List<Job> take() throws InterruptedException {
-    while (jobs.isEmpty()) {
-      wait();
+    if (jobs.isEmpty()) {
+      wait(IDLE_MILLIS);
     }
     List<Job> taken = new ArrayList<>();
     boolean commits = waitingCommits > 0;

@@ -75,21 +75,29 @@ final class TopicMaker {
     return found;
   }
 
-  /** Brokers hear of a topic a moment after the controller has made it. */
   Map<String, TopicDescription> awaitAll(List<String> names) {
+    return await(names, names.size());
+  }
+
+  void awaitNone(List<String> names) {
+    await(names, 0);
+  }
+
+  /** Brokers hear of a change a moment after the controller has made it. */
+  private Map<String, TopicDescription> await(List<String> names, int count) {
     long startNanos = System.nanoTime();
     while (true) {
       Map<String, TopicDescription> found = describe(names);
-      if (found.size() == names.size()) {
+      if (found.size() == count) {
         return found;
       }
       if (System.nanoTime() - startNanos > SPREAD_NANOS) {
-        throw new PipelineException("Kafka does not show the new topic " + names.getFirst());
+        throw new PipelineException("Kafka does not show the change to " + names.getFirst());
       }
       try {
         Thread.sleep(20);
       } catch (InterruptedException e) {
-        throw PipelineException.of("create topics", e);
+        throw PipelineException.of("wait for topics", e);
       }
     }
   }

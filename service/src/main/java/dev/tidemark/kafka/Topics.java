@@ -136,6 +136,7 @@ final class Topics {
         .forEach((name, result) ->
             Futures.failsWith(UnknownTopicOrPartitionException.class, "delete " + name, result));
     knownLayout = null;
+    maker().awaitNone(topics);
   }
 
   Collection<Node> brokers() {

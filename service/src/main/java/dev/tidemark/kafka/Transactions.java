@@ -1,67 +1,91 @@
 package dev.tidemark.kafka;
 
+import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.common.Node;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One epoch of a transactional id: a run of transactions, of which at most one is open.
  *
- * <p>It speaks the protocol in which the client names its partitions, which every broker since 2.8
- * accepts. There, a late copy of a commit request could commit the next transaction half way. So a
- * commit request that got no answer is never sent again: the epoch ends, and the next one finds out
- * from the checkpoint what happened.
+ * <p>It speaks the protocol in which the client names its partitions. There, a late copy of a
+ * commit request could commit the next transaction half way. So a commit request that got no answer
+ * is never sent again: the epoch ends, and the next one learns from the checkpoint what happened.
+ *
+ * <p>Kafka can lose {@link Markers}. No transaction begins before the last has all of its markers,
+ * so only the last can lack any, and the coordinator still knows how that one ended. Fencing makes
+ * it forget, so lost commits are made good before the fence; what is open after it was aborted.
  */
 final class Transactions {
+  private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
+
+  /** Markers that take longer than this may have been lost, so the coordinator is asked. */
+  private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Link link;
   private final String id;
+  private final TransactionCoordinator coordinator;
+  private final Markers markers;
   private final long producerId;
   private final short epoch;
   private final Set<TopicPartition> joined = new HashSet<>();
   private final Map<TopicPartition, Integer> sequences = new HashMap<>();
-  private @Nullable Node coordinator;
+  private List<TopicPartition> unsettled = List.of();
 
-  /** Fences earlier epochs, and returns once their last transaction is settled everywhere. */
-  Transactions(Link link, String id, int timeoutMillis) {
+  /**
+   * Fences earlier epochs, and returns once their last transaction is settled everywhere.
+   *
+   * @param partitions gives all that they can have written to
+   */
+  Transactions(Link link, String id, int timeoutMillis, Supplier<Set<TopicPartition>> partitions) {
     this.link = link;
     this.id = id;
-    InitProducerIdRequestData request =
+    coordinator = new TransactionCoordinator(link, id);
+    markers = new Markers(link);
+    var earlier = state();
+    boolean used = earlier.errorCode() == Errors.NONE.code();
+    if (used) {
+      commitIfLost(markers.missing(partitions.get(), earlier.producerId()));
+    }
+    var request =
         new InitProducerIdRequestData()
             .setTransactionalId(id)
             .setTransactionTimeoutMs(timeoutMillis);
-    Attempts attempts = link.attempts("fence " + id);
-    while (true) {
-      if (ask(new InitProducerIdRequest.Builder(request), attempts)
-          instanceof InitProducerIdResponse response) {
-        if (response.error() == Errors.NONE) {
-          producerId = response.data().producerId();
-          epoch = response.data().producerEpoch();
-          return;
+    var granted =
+        (InitProducerIdResponse)
+            coordinator.insist(
+                new InitProducerIdRequest.Builder(request),
+                Errors.NONE,
+                link.attempts("fence " + id));
+    producerId = granted.data().producerId();
+    epoch = granted.data().producerEpoch();
+    if (used) {
+      for (Markers.Open open : markers.missing(partitions.get(), earlier.producerId())) {
+        // A later epoch is a successor's. The producer id changes when its epochs run out.
+        if (open.producerId() != producerId || open.epoch() < epoch) {
+          end(open, false);
         }
-        retry(response.error(), attempts);
-      } else {
-        retry(Errors.NETWORK_EXCEPTION, attempts);
       }
     }
   }
@@ -72,17 +96,14 @@ final class Transactions {
 
   /** Brings partitions into the open transaction, or opens one. */
   void join(Collection<TopicPartition> partitions, Runnable recreateTopics) {
+    settle();
     List<TopicPartition> fresh = partitions.stream().filter(one -> !joined.contains(one)).toList();
-    Attempts attempts = link.attempts("write for " + id).ifTopicIsMissing(recreateTopics);
-    while (!fresh.isEmpty()) {
-      AbstractResponse response =
-          ask(AddPartitionsToTxnRequest.Builder.forClient(id, producerId, epoch, fresh), attempts);
-      Errors error = response == null ? Errors.NETWORK_EXCEPTION : cause(response);
-      if (error == Errors.NONE) {
-        joined.addAll(fresh);
-        return;
-      }
-      retry(error, attempts);
+    if (!fresh.isEmpty()) {
+      coordinator.insist(
+          AddPartitionsToTxnRequest.Builder.forClient(id, producerId, epoch, fresh),
+          Errors.NONE,
+          link.attempts("write for " + id).ifTopicIsMissing(recreateTopics));
+      joined.addAll(fresh);
     }
   }
 
@@ -103,52 +124,81 @@ final class Transactions {
             .setCommitted(true);
     Attempts attempts = link.attempts("commit for " + id);
     while (!joined.isEmpty()) {
-      AbstractResponse response = ask(new EndTxnRequest.Builder(request, false), attempts);
+      AbstractResponse response =
+          coordinator.ask(new EndTxnRequest.Builder(request, false), attempts);
+      Errors error = Attempts.cause(response);
       if (response == null) {
-        throw attempts.fatal(Errors.NETWORK_EXCEPTION);
-      }
-      Errors error = cause(response);
-      if (error == Errors.NONE) {
+        throw attempts.fatal(error);
+      } else if (error == Errors.NONE) {
+        unsettled = List.copyOf(joined);
         joined.clear();
       } else {
-        retry(error, attempts);
+        coordinator.failed(error, attempts);
       }
     }
   }
 
-  private @Nullable AbstractResponse ask(AbstractRequest.Builder<?> request, Attempts attempts) {
-    while (coordinator == null) {
-      FindCoordinatorRequestData query =
-          new FindCoordinatorRequestData()
-              .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
-              .setKey(id);
-      if (link.call(link.anyBroker(), new FindCoordinatorRequest.Builder(query))
-          instanceof FindCoordinatorResponse response) {
-        var found = response.coordinators().getFirst();
-        if (found.errorCode() == Errors.NONE.code()) {
-          coordinator = new Node(found.nodeId(), found.host(), found.port());
-        } else {
-          attempts.failed(Errors.forCode(found.errorCode()));
+  /** Returns once the last commit has reached all its partitions. */
+  void settle() {
+    Attempts attempts = link.attempts("complete a commit for " + id);
+    long startNanos = System.nanoTime();
+    while (!unsettled.isEmpty()) {
+      Set<Markers.Open> open = markers.missing(unsettled, producerId);
+      open.removeIf(one -> one.epoch() != epoch);
+      unsettled = open.stream().map(Markers.Open::partition).toList();
+      if (!open.isEmpty()) {
+        attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+        // A successor may be writing the same markers, which a new epoch would be safe from.
+        if (System.nanoTime() - startNanos > OVERDUE_NANOS && commitIfLost(open)) {
+          throw new PipelineException("Kafka lost part of a commit for " + id + ", now made good");
         }
-      } else {
-        attempts.failed(Errors.NETWORK_EXCEPTION);
       }
     }
-    return link.call(coordinator, request);
   }
 
-  private void retry(Errors error, Attempts attempts) {
-    if (error != Errors.CONCURRENT_TRANSACTIONS) {
-      coordinator = null;
+  /** What was open both before and after the coordinator called its commit complete is lost. */
+  private boolean commitIfLost(Set<Markers.Open> before) {
+    if (before.isEmpty()) {
+      return false;
     }
-    attempts.failed(error);
+    boolean lost = false;
+    var state = state();
+    if (state.transactionState().equals("CompleteCommit")) {
+      List<TopicPartition> suspects = before.stream().map(Markers.Open::partition).toList();
+      for (Markers.Open open : markers.missing(suspects, state.producerId())) {
+        if (before.contains(open)) {
+          end(open, true);
+          lost = true;
+        }
+      }
+    }
+    return lost;
   }
 
-  /** When one partition of a request is refused, the others say that they were not attempted. */
-  private static Errors cause(AbstractResponse response) {
-    return response.errorCounts().keySet().stream()
-        .filter(error -> error != Errors.NONE)
-        .min(Comparator.comparing(error -> error == Errors.OPERATION_NOT_ATTEMPTED))
-        .orElse(Errors.NONE);
+  private void end(Markers.Open open, boolean commit) {
+    LOG.warn(
+        "Kafka lost {} marker in {}; writing it",
+        commit ? "a commit" : "an abort",
+        open.partition());
+    markers.write(open, commit);
+  }
+
+  /** Waits while the coordinator is sending markers. */
+  private DescribeTransactionsResponseData.TransactionState state() {
+    var request = new DescribeTransactionsRequestData().setTransactionalIds(List.of(id));
+    Attempts attempts = link.attempts("look up " + id);
+    while (true) {
+      var response =
+          (DescribeTransactionsResponse)
+              coordinator.insist(
+                  new DescribeTransactionsRequest.Builder(request),
+                  Errors.TRANSACTIONAL_ID_NOT_FOUND,
+                  attempts);
+      var state = response.data().transactionStates().getFirst();
+      if (!state.transactionState().startsWith("Prepare")) {
+        return state;
+      }
+      attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+    }
   }
 }

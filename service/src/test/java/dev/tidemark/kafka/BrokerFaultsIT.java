@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.journal.Catalog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
@@ -82,6 +83,12 @@ class BrokerFaultsIT {
               .mapToObj(index ->
                   new Lane(Samples.capture(Samples.placement("p", "t" + index, 0), Format.JSON), 0))
               .toList();
+      pipeline
+          .catalog()
+          .add(
+              lanes.stream()
+                  .map(lane -> new Catalog.Route(1, lane.capture().placement()))
+                  .toList());
       pipeline.createTopics(lanes.stream().map(lane -> lane.capture().placement()).toList());
       assertThat(pipeline.check()).isEmpty();
       CompletableFuture<Void> writer =
