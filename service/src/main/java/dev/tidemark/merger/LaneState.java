@@ -39,6 +39,7 @@ final class LaneState {
       TableState state,
       long generation,
       boolean following,
+      long followedToPos,
       boolean written,
       boolean approved,
       boolean paused,
@@ -55,6 +56,7 @@ final class LaneState {
           TableState.PENDING,
           0,
           false,
+          0,
           false,
           false,
           false,
@@ -76,6 +78,9 @@ final class LaneState {
 
   /** Whether the relation's changes belong to this table. */
   boolean following;
+
+  /** Once it has stopped following, the position through which it missed no change; else zero. */
+  private long followedToPos;
 
   /** Whether any lane may have emitted rows. Set by marks alone, so that lanes agree on it. */
   boolean written;
@@ -105,6 +110,7 @@ final class LaneState {
     state = saved.state();
     generation = saved.generation();
     following = saved.following();
+    followedToPos = saved.followedToPos();
     written = saved.written();
     approved = saved.approved();
     paused = saved.paused();
@@ -119,6 +125,22 @@ final class LaneState {
     }
   }
 
+  /** Tells consumers of a gap if changes under this name went by unseen, as in a swap of tables. */
+  void follow() {
+    if (followedToPos != 0) {
+      gap = new LaneProgress.Gap(followedToPos, shard.pos());
+    }
+    following = true;
+    followedToPos = 0;
+  }
+
+  void unfollow() {
+    if (following) {
+      followedToPos = shard.pos() - 1;
+    }
+    following = false;
+  }
+
   Saved save() {
     return new Saved(
         placement,
@@ -126,6 +148,7 @@ final class LaneState {
         state,
         generation,
         following,
+        followedToPos,
         written,
         approved,
         paused,

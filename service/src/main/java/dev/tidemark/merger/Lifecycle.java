@@ -100,16 +100,16 @@ final class Lifecycle {
         if (!lane.awaitsOperator()) {
           lane.fail(reason, true);
         }
-        lane.following = false;
+        lane.unfollow();
       }
       case Description.Usable _, Description.Refused _ -> {
         invalidate(lane);
-        lane.following = false;
+        lane.unfollow();
       }
       case Description.Dropped _ -> {
         lane.tryToEmpty();
         lane.freeze();
-        lane.following = false;
+        lane.unfollow();
       }
     }
   }
@@ -149,7 +149,7 @@ final class Lifecycle {
     }
     lane.dropCopy();
     lane.setCapture(next);
-    lane.following = true;
+    lane.follow();
     lane.approved = false;
     lane.ledger.schema(lane.lane());
     lane.beginCopy(
@@ -165,7 +165,7 @@ final class Lifecycle {
     lane.agreeOnWritten(retire.written());
     if (!retire.dropped() || empty(lane)) {
       lane.enter(TableState.RETIRED);
-      lane.following = false;
+      lane.unfollow();
     }
   }
 
@@ -216,7 +216,7 @@ final class Lifecycle {
       Capture old = lane.capture();
       lane.dropCopy();
       lane.setCapture(new Capture(old.shape(), lane.placement, old.settings(), List.of()));
-      lane.following = false;
+      lane.unfollow();
       lane.beginCopy(Copy.Mode.RETRACT, 0, lane.ledger.save().digest().rows());
     }
     return !lane.written;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param frozen what a repair subtracts; null outside one
  * @param retry whether a failure ends by itself once the source accepts the table
  * @param waiting whether the copy waits for transactions that were open when it started
- * @param gap the latest stretch of the log that was lost
+ * @param gap the latest stretch of the log that was lost, or in which the table was not followed
  * @param map a {@link dev.tidemark.chunk.CopyMap}; empty outside a copy or a repair
  */
 public record LaneProgress(

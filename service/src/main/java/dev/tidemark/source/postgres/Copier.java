@@ -33,7 +33,7 @@ final class Copier {
           }
           images.accept(image);
         } else if (type == 'E') {
-          throw wire.readError();
+          throw blame(wire.readError(), table);
         }
       }
       wire.skip(wire.bodyBytesLeft());
@@ -46,14 +46,18 @@ final class Copier {
     }
   }
 
+  private static RuntimeException blame(SourceException error, TableName table) {
+    return Wire.isBadText(error)
+        ? new TableException(
+            table
+                + " holds text that cannot be converted to UTF-8; correct it, or put its column in exclude_columns")
+        : error;
+  }
+
   /** Leaves the connection fit for the mark that reports why the read stopped. */
   private void abandon() {
     try {
-      database.cancel();
-      while (wire.next() != 'Z') {
-        // Rows that were already on their way.
-      }
-      wire.skip(wire.bodyBytesLeft());
+      wire.interrupt();
     } catch (SourceException broken) {
       database.close();
     }

@@ -59,6 +59,7 @@ final class Database implements AutoCloseable {
     properties.setProperty("preferQueryMode", replication ? "simple" : "extendedForPrepared");
     if (replication) {
       properties.setProperty("replication", "database");
+      properties.putIfAbsent("socketFactory", GulpingSockets.class.getName());
     }
     Database database;
     try {
@@ -149,7 +150,7 @@ final class Database implements AutoCloseable {
   }
 
   Wire wire() {
-    return new Wire(connection, this::failure);
+    return new Wire(connection, this);
   }
 
   void cancel() {
@@ -187,7 +188,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private SourceException failure(Exception cause) {
+  SourceException failure(Exception cause) {
     return new SourceException("PostgreSQL at " + address + ": " + firstLine(cause), cause);
   }
 

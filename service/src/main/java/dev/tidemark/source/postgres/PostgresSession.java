@@ -17,24 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One ordinary connection. Outside a snapshot, each statement is its own transaction. */
 final class PostgresSession implements Session {
-  /** Other users can choose any {@code application_name}, so the role must match too. */
-  private static final String OURS =
-      "usename = session_user AND datname = current_database() AND pid <> pg_backend_pid()";
-
   private final Database database;
   private final Installation installation;
   private final Names names;
   private final SourceOptions options;
-  private final Publication publication;
   private final String identity;
   private @Nullable Copier copier;
+  private @Nullable Sentry sentry;
 
   PostgresSession(Database database, Installation installation, SourceOptions options) {
     this.database = database;
     this.installation = installation;
     this.options = options;
     names = installation.names();
-    publication = new Publication(database, installation, options);
     identity = database.identity();
   }
 
@@ -46,8 +41,8 @@ final class PostgresSession implements Session {
   /** The slot is left to the tail, because making one waits for open transactions. */
   @Override
   public void setUp() {
-    new ServerChecks(database, names, options, installation.role()).enforce();
-    installation.ensure(database);
+    new ServerChecks(idle(), names, options, installation.role()).enforce();
+    installation.ensure(idle());
   }
 
   /** Uses statistics only: asking for a table's real size would wait behind DDL. */
@@ -64,34 +59,35 @@ final class PostgresSession implements Session {
         """
             .formatted(Inventory.TABLES);
     List<Listing> tables =
-        database.query(
-            sql,
-            row -> {
-              long measuredBytes = row.getLong(4) * 8192;
-              long measuredRows = row.getLong(5);
-              long rows = Math.max(0, Math.max(measuredRows, row.getLong(6)));
-              long rowBytes = measuredRows > 0 ? measuredBytes / measuredRows : 100;
-              TableName name = new TableName(row.getString(1), row.getString(2));
-              long bytes = Math.max(measuredBytes, rows * rowBytes);
-              return new Listing(name, row.getLong(3), bytes, rows, row.getLong(7));
-            });
+        idle()
+            .query(
+                sql,
+                row -> {
+                  long measuredBytes = row.getLong(4) * 8192;
+                  long measuredRows = row.getLong(5);
+                  long rows = Math.max(0, Math.max(measuredRows, row.getLong(6)));
+                  long rowBytes = measuredRows > 0 ? measuredBytes / measuredRows : 100;
+                  TableName name = new TableName(row.getString(1), row.getString(2));
+                  long bytes = Math.max(measuredBytes, rows * rowBytes);
+                  return new Listing(name, row.getLong(3), bytes, rows, row.getLong(7));
+                });
     tables.sort(Comparator.comparing(Listing::name));
     return tables;
   }
 
   @Override
   public List<Description> capture(List<TableName> tables) {
-    return publication.capture(tables);
+    return new Publication(idle(), installation, options).capture(tables);
   }
 
   @Override
   public void release(List<TableName> tables) {
-    publication.release(tables);
+    new Publication(idle(), installation, options).release(tables);
   }
 
   @Override
   public Token token() {
-    return PostgresSnapshot.parseToken(database.text("SELECT pg_current_snapshot()::text"));
+    return PostgresSnapshot.parseToken(idle().text("SELECT pg_current_snapshot()::text"));
   }
 
   @Override
@@ -100,19 +96,19 @@ final class PostgresSession implements Session {
       throw new IllegalArgumentException("a mark is over " + Messages.MAX_PAYLOAD_BYTES + " bytes");
     }
     Object array = marks.toArray(byte[][]::new);
-    return database.number(names.sql("SELECT @name@.mark(?)"), array);
+    return idle().number(names.sql("SELECT @name@.mark(?)"), array);
   }
 
   @Override
   public Snapshot snapshot(Shape shape) {
-    return PostgresSnapshot.begin(database, copier(), names, options, shape, "");
+    return PostgresSnapshot.begin(idle(), copier(), names, options, shape, "");
   }
 
   @Override
   public Optional<Snapshot> join(Shape shape, String shared) {
     String adopt = "SET TRANSACTION SNAPSHOT " + Names.literal(shared);
     try {
-      return Optional.of(PostgresSnapshot.begin(database, copier(), names, options, shape, adopt));
+      return Optional.of(PostgresSnapshot.begin(idle(), copier(), names, options, shape, adopt));
     } catch (SourceException e) {
       // The ways in which the supported versions say that its transaction has ended.
       if (Set.of("22023", "42704", "55000").contains(Database.state(e))) {
@@ -124,44 +120,38 @@ final class PostgresSession implements Session {
 
   @Override
   public OptionalLong headroomBytes() {
-    return new Slot(database, names).headroomBytes();
+    return new Slot(idle(), names).headroomBytes();
   }
 
-  /**
-   * Ends the connection rather than cancel its statement: a backend that is writing to a frozen
-   * reader ignores a cancel. Only an exclusive lock conflicts with a read.
-   */
   @Override
   public int yieldToWriters() {
-    String sql =
-        """
-        SELECT count(*) FILTER (WHERE NOT ours AND working),
-          count(CASE WHEN ours AND blocking THEN pg_terminate_backend(pid) END)
-        FROM (
-          SELECT pid, starts_with(application_name, ?) AND %s AS ours,
-            pid <> pg_backend_pid() AND coalesce(state = 'active', backend_xmin IS NOT NULL) AS working,
-            pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks
-                    WHERE NOT granted AND mode = 'AccessExclusiveLock' AND locktype = 'relation')
-              AS blocking
-          FROM pg_stat_activity
-          WHERE usename IS NOT NULL AND coalesce(backend_type, 'client backend') = 'client backend'
-        ) connections
-        """
-            .formatted(OURS);
-    return (int) database.number(sql, names.applicationPrefix());
+    if (sentry == null) {
+      sentry = new Sentry(database, names);
+    }
+    return sentry.watch();
   }
 
   @Override
   public void disconnect(String owner) {
-    database.find(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND "
-            + OURS,
-        names.application(owner));
+    idle()
+        .find(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND "
+                + "pid <> pg_backend_pid() AND "
+                + Sentry.OUR_ROLE,
+            names.application(owner));
   }
 
   @Override
   public void close() {
     database.close();
+  }
+
+  /** The connection, ready for a statement. */
+  private Database idle() {
+    if (sentry != null) {
+      sentry.pause();
+    }
+    return database;
   }
 
   private Copier copier() {

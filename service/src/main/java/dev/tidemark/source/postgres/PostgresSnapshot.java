@@ -17,9 +17,11 @@ import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code REPEATABLE READ} transaction that holds the ordinary read lock on one table. */
@@ -33,11 +35,18 @@ final class PostgresSnapshot implements Snapshot {
   private final long relation;
   private final List<Attribute> attributes;
   private final Token token;
+  private final Predicate<List<Integer>> lostIndex;
   private boolean preferIndexes;
   private boolean closed;
 
   private PostgresSnapshot(
-      Database database, Copier copier, Shape shape, List<Attribute> attributes, Token token) {
+      Database database,
+      Copier copier,
+      Shape shape,
+      Shape now,
+      List<Attribute> attributes,
+      Token token) {
+    lostIndex = columns -> isIndexed(shape, columns) && !isIndexed(now, columns);
     this.database = database;
     this.copier = copier;
     this.name = shape.name();
@@ -82,7 +91,12 @@ final class PostgresSnapshot implements Snapshot {
         throw new TableException(refused.reason());
       }
       return new PostgresSnapshot(
-          database, copier, shape, definition.captured(options), found.token());
+          database,
+          copier,
+          shape,
+          definition.shape(options),
+          definition.captured(options),
+          found.token());
     } catch (SourceException e) {
       rollBack(database);
       throw switch (Database.state(e)) {
@@ -120,6 +134,10 @@ final class PostgresSnapshot implements Snapshot {
 
   @Override
   public Optional<List<String>> boundAfter(List<Integer> columns, Range range, long rows) {
+    if (lostIndex.test(columns)) {
+      // Every chunk would now cost a scan, so the rest of the range is best read in one.
+      return Optional.empty();
+    }
     RangeSql sql = over(columns);
     preferIndexes(true);
     long nulls =
@@ -204,6 +222,11 @@ final class PostgresSnapshot implements Snapshot {
           "SET LOCAL enable_seqscan = %s; SET LOCAL enable_sort = %1$s".formatted(!prefer));
       preferIndexes = prefer;
     }
+  }
+
+  private static boolean isIndexed(Shape shape, List<Integer> columns) {
+    return shape.indexes().stream()
+        .anyMatch(index -> Collections.indexOfSubList(index, columns) == 0);
   }
 
   private static boolean readsAlike(Shape now, Shape wanted) {

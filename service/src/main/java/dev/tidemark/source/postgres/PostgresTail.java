@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.OptionalLong;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,10 +15,6 @@ import org.slf4j.LoggerFactory;
 final class PostgresTail implements LogTail {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresTail.class);
 
-  /** After a read smaller than this, the socket is left to fill for a moment. */
-  private static final int GULP_BYTES = 16 << 10;
-
-  private static final long GULP_NANOS = 1_000_000;
   private static final int POLL_BYTES = 1 << 20;
   private static final Duration PING = Duration.ofSeconds(2);
 
@@ -102,7 +97,7 @@ final class PostgresTail implements LogTail {
       bytes += wire.bodyBytesLeft();
       switch (type) {
         case 'd' -> delivered |= receive(listener);
-        case 'E' -> throw wire.readError();
+        case 'E' -> throw explain(wire.readError());
         case 'c', 'C' -> throw new SourceException("PostgreSQL is shutting down");
         default -> {}
       }
@@ -145,14 +140,7 @@ final class PostgresTail implements LogTail {
     return slot.create();
   }
 
-  /**
-   * The server sends each message on its own. If this side is always waiting, each send must wake
-   * it, which costs the server's one decoding process more than decoding does.
-   */
   private boolean await(long deadlineNanos) {
-    if (wire.lastReadBytes() < GULP_BYTES) {
-      LockSupport.parkNanos(GULP_NANOS);
-    }
     int millis = (int) Math.max(1, (deadlineNanos - System.nanoTime()) / 1_000_000);
     if (wire.await(millis)) {
       silentMillis = 0;
@@ -176,6 +164,14 @@ final class PostgresTail implements LogTail {
       report(0, false);
     }
     return false;
+  }
+
+  private static SourceException explain(SourceException error) {
+    return Wire.isBadText(error)
+        ? new SourceException(
+            "the log holds text that cannot be converted to UTF-8; correct the row, then drop Tidemark's replication slot to pass over it",
+            error)
+        : error;
   }
 
   /** Runs beside the listener, which may block for longer than the server would wait. */

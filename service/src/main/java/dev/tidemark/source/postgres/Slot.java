@@ -48,7 +48,7 @@ record Slot(Database database, Names names) {
   long create() {
     LOG.info("Creating the replication slot {}, once open transactions end", names.object());
     database.setSilenceMillis(0);
-    database.execute("SET lock_timeout = 0; SET client_connection_check_interval = '1s'");
+    database.execute("SET lock_timeout = 0");
     long start =
         database.number(
             "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot(?, 'pgoutput')",

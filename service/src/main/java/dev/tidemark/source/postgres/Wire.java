@@ -15,7 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Set;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
@@ -34,18 +34,18 @@ final class Wire {
   static final int BUFFER_BYTES = 256 << 10;
 
   private static final int NAME_LIMIT_BYTES = 1024;
+  private static final long CANCEL_NANOS = 2_000_000_000;
 
   private final Socket socket;
-  private final Function<Exception, SourceException> failure;
+  private final Database database;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private final ByteBuffer numbers = ByteBuffer.wrap(buffer);
   private int position;
   private int limit;
   private int bodyBytesLeft;
-  private int lastReadBytes;
 
-  Wire(Connection connection, Function<Exception, SourceException> failure) {
-    this.failure = failure;
+  Wire(Connection connection, Database database) {
+    this.database = database;
     try {
       Field stream = QueryExecutorBase.class.getDeclaredField("pgStream");
       stream.setAccessible(true);
@@ -53,7 +53,7 @@ final class Wire {
           ((PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor()))
               .getSocket();
     } catch (SQLException e) {
-      throw failure.apply(e);
+      throw database.failure(e);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of the PostgreSQL driver hides its socket", e);
     }
@@ -70,7 +70,7 @@ final class Wire {
     try {
       socket.getOutputStream().write(message.array());
     } catch (IOException e) {
-      throw failure.apply(e);
+      throw database.failure(e);
     }
   }
 
@@ -87,10 +87,6 @@ final class Wire {
   /** Whether some of the next message has been read from the socket. */
   boolean hasBuffered() {
     return limit - position > bodyBytesLeft;
-  }
-
-  int lastReadBytes() {
-    return lastReadBytes;
   }
 
   /** Waits for the first byte of the next message. */
@@ -110,7 +106,7 @@ final class Wire {
         socket.setSoTimeout(Database.SILENCE_MILLIS);
       }
     } catch (IOException e) {
-      throw failure.apply(e);
+      throw database.failure(e);
     }
   }
 
@@ -169,8 +165,16 @@ final class Wire {
     }
   }
 
-  /** Reads the body of an error message. */
+  static boolean isBadText(SourceException error) {
+    return Set.of("22021", "22P05").contains(Database.state(error));
+  }
+
   SourceException readError() {
+    return database.failure(readReport());
+  }
+
+  /** Reads the body of an error or a notice. */
+  SQLException readReport() {
     Map<Integer, String> fields = new HashMap<>();
     for (int field = readByte(); field != 0; field = readByte()) {
       fields.put(field, readString());
@@ -178,18 +182,30 @@ final class Wire {
     String state = fields.getOrDefault((int) 'C', "");
     // Data exceptions quote the value.
     String message = state.startsWith("22") ? "error " + state : fields.get((int) 'M');
-    return failure.apply(new SQLException(message, state));
+    return new SQLException(message, state);
+  }
+
+  /** Cancels the running statement, and passes over what it has sent. */
+  void interrupt() {
+    database.cancel();
+    long deadlineNanos = System.nanoTime() + CANCEL_NANOS;
+    while (next() != 'Z') {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw database.failure(new IOException("a request to cancel was lost"));
+      }
+    }
+    skip(bodyBytesLeft);
   }
 
   private int take(int count) {
     if (count > bodyBytesLeft) {
-      throw failure.apply(new IOException("a field runs past the end of its message"));
+      throw database.failure(new IOException("a field runs past the end of its message"));
     }
     if (limit - position < count) {
       try {
         fill(count);
       } catch (IOException e) {
-        throw failure.apply(e);
+        throw database.failure(e);
       }
     }
     bodyBytesLeft -= count;
@@ -202,11 +218,11 @@ final class Wire {
     limit -= position;
     position = 0;
     while (limit < count) {
-      lastReadBytes = socket.getInputStream().read(buffer, limit, BUFFER_BYTES - limit);
-      if (lastReadBytes < 0) {
+      int read = socket.getInputStream().read(buffer, limit, BUFFER_BYTES - limit);
+      if (read < 0) {
         throw new EOFException("the server closed the connection");
       }
-      limit += lastReadBytes;
+      limit += read;
     }
   }
 }

@@ -78,11 +78,11 @@ END $$;
 
 -- True if the table is published whole, false if it has a filter, null if it is not published.
 CREATE OR REPLACE FUNCTION @name@.published(relation oid) RETURNS boolean
-LANGUAGE plpgsql STABLE AS $$
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   RETURN (SELECT to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL
-          FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
-          WHERE r.prrelid = relation AND p.pubname = '@name@');
+          FROM pg_publication_rel r WHERE r.prrelid = relation
+            AND (SELECT pubname FROM pg_publication WHERE oid = r.prpubid) = '@name@');
 END $$;
 
 -- Whether a collation is known to order text by its bytes.
@@ -101,7 +101,8 @@ END $$;
 -- lock on the table. "recent" is true of every column that this transaction has touched.
 CREATE OR REPLACE FUNCTION @name@.describe(relation oid) RETURNS json
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
-SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off AS $$
+SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
+SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
 BEGIN
   RETURN (SELECT json_build_object(
     'relation', c.oid::bigint, 'schema', n.nspname, 'table', c.relname,
@@ -207,7 +208,8 @@ END $$;
 -- the types of its columns at any depth. "changed" says that stored values now read differently.
 CREATE OR REPLACE FUNCTION @name@.spread(catalog_id oid, object_id oid, changed boolean)
 RETURNS void LANGUAGE plpgsql
-SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off AS $$
+SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
+SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
 DECLARE
   classes CONSTANT oid := 'pg_class'::regclass;
   types CONSTANT oid := 'pg_type'::regclass;

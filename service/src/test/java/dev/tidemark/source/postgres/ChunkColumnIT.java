@@ -92,6 +92,16 @@ class ChunkColumnIT {
     assertThat(shape.indexes()).containsExactly(List.of(0, 1), List.of(1), List.of(3));
   }
 
+  @Test
+  void stopsCuttingOnceTheIndexIsDropped() {
+    database.execute(
+        "CREATE TABLE t AS SELECT generate_series(1, 100) AS id", "CREATE INDEX i ON t (id)");
+    Shape shape = database.capture("t");
+    assertThat(walk(shape, List.of(0), 10)).isEqualTo(10);
+    database.execute("DROP INDEX i");
+    assertThat(walk(shape, List.of(0), 10)).isOne();
+  }
+
   /** The statistics are from when the table had one row. */
   @ParameterizedTest
   @ValueSource(

@@ -57,6 +57,18 @@ class HarmlessIT {
   }
 
   @Test
+  void goesOnEndingReadsWhenTheNodeThatAskedIsFrozenToo() {
+    database.execute("CREATE TABLE t (id int)");
+    Shape shape = database.capture("t");
+    database.closeLater(database.source().connect("frozen")).yieldToWriters();
+    Snapshot frozen = database.session().snapshot(shape);
+
+    database.execute("TRUNCATE t");
+
+    assertThatThrownBy(frozen::extent).isInstanceOf(SourceException.class);
+  }
+
+  @Test
   void neverEndsTheApplicationsOwnConnections() {
     database.execute("CREATE TABLE t (id int)");
     Client holder = database.client().execute("BEGIN", "SELECT FROM t");

@@ -37,7 +37,11 @@ class SetUpIT {
   void anOrdinaryRoleCapturesOverTlsOnceTheScriptHasRun() throws Exception {
     try (PostgresServer server = PostgresServer.start();
         TestDatabase secured = new TestDatabase(server)) {
-      Path certificate = TestCertificate.requireTlsAndScram(server, "capture");
+      Path certificate =
+          TestCertificate.install(
+              server,
+              "hostssl all capture 127.0.0.1/32 scram-sha-256",
+              "hostnossl all postgres 127.0.0.1/32 trust");
       TableName table = new TableName("sch.ema", HOSTILE);
       String quoted = Names.quote(table);
       secured.execute(
@@ -71,6 +75,8 @@ class SetUpIT {
               .containsOnlyKeys(Image.of(List.of(HOSTILE)));
           assertThat(snapshot.sample(List.of(0), 1)).containsExactly(bound);
         }
+        secured.execute("INSERT INTO " + quoted + " SELECT generate_series(1, 200000)");
+        assertThat(log.events(session).size()).isEqualTo(200_000);
         assertThat(secured.query("SELECT count(*) FROM pg_stat_ssl WHERE ssl")).isEqualTo("2");
         assertThat(session.yieldToWriters()).isZero();
         secured.execute("DROP TABLE " + quoted);

@@ -1,7 +1,5 @@
 package dev.tidemark.source.postgres;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tidemark.testing.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,8 +14,8 @@ import java.util.List;
 final class TestCertificate {
   private TestCertificate() {}
 
-  /** Admits the role only over TLS with SCRAM, and returns the certificate's file. */
-  static Path requireTlsAndScram(PostgresServer server, String role) throws Exception {
+  /** Replaces pg_hba.conf with these lines, and returns the certificate's file. */
+  static Path install(PostgresServer server, String... admissions) throws Exception {
     Path data = server.dataDirectory();
     Path store = data.resolve("store.p12");
     List<String> command = new ArrayList<>();
@@ -25,16 +23,14 @@ final class TestCertificate {
     command.addAll(List.of("-genkeypair", "-alias", "server", "-keyalg", "RSA"));
     command.addAll(List.of("-dname", "CN=test", "-ext", "san=ip:127.0.0.1"));
     command.addAll(List.of("-storepass", "throwaway", "-keystore", store.toString()));
-    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    if (new ProcessBuilder(command).start().waitFor() != 0) {
+      throw new IOException("keytool failed");
+    }
     char[] password = "throwaway".toCharArray();
     KeyStore keys = KeyStore.getInstance(store.toFile(), password);
     write(server, "server.key", "PRIVATE KEY", keys.getKey("server", password).getEncoded());
     write(server, "server.crt", "CERTIFICATE", keys.getCertificate("server").getEncoded());
-    Files.write(
-        data.resolve("pg_hba.conf"),
-        List.of(
-            "hostssl all " + role + " 127.0.0.1/32 scram-sha-256",
-            "hostnossl all postgres 127.0.0.1/32 trust"));
+    Files.write(data.resolve("pg_hba.conf"), List.of(admissions));
     server.configure("ssl = on", "password_encryption = 'scram-sha-256'");
     server.restart();
     return data.resolve("server.crt");

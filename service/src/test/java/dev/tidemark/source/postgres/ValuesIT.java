@@ -160,6 +160,10 @@ class ValuesIT {
                   shape.relation(), shape.layout(), null, Image.of(List.of("€é"))));
       assertThat(western.read(shape)).containsOnlyKeys(Image.of(List.of("€é")));
       assertThat(shape.columns().getFirst().order()).isEqualTo(Column.Order.NONE);
+
+      western.execute("INSERT INTO t VALUES (convert_from('\\x81', 'WIN1252'))");
+      assertThatThrownBy(() -> western.read(shape)).isInstanceOf(TableException.class);
+      assertThatThrownBy(western::events).hasMessageContaining("cannot be converted to UTF-8");
     }
   }
 }

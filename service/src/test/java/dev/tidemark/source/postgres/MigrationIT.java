@@ -1,0 +1,137 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every kind of schema change ends exact with no operator, on real nodes under writes. */
+class MigrationIT {
+  /** Each runs in a schema of its own, which {@link #TABLES} has filled. */
+  private static final List<String> MIGRATIONS =
+      List.of(
+          "ALTER TABLE t ADD c text",
+          "ALTER TABLE t ADD c int DEFAULT 5",
+          "ALTER TABLE t ADD c float DEFAULT random()",
+          "ALTER TABLE t DROP note",
+          "ALTER TABLE t RENAME note TO remark",
+          "ALTER TABLE t ALTER n TYPE numeric(20, 2)",
+          "ALTER TABLE t ALTER id TYPE int USING 9000 - id",
+          "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
+          "ALTER TYPE mood ADD VALUE 'meh' BEFORE 'sad'",
+          "CLUSTER t USING t_id_idx",
+          "TRUNCATE t; INSERT INTO t VALUES (1, 1)",
+          "ALTER TABLE t RENAME TO u",
+          """
+          CREATE TABLE u (LIKE t INCLUDING ALL); ALTER TABLE u REPLICA IDENTITY FULL;
+          INSERT INTO u SELECT id, n + 1 FROM t WHERE id % 2 = 0;
+          ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t
+          """,
+          "DROP TABLE t",
+          """
+          CREATE TABLE whole (LIKE t) PARTITION BY RANGE (id);
+          ALTER TABLE whole ATTACH PARTITION t DEFAULT; ALTER TABLE whole ADD c int DEFAULT 1
+          """,
+          "CREATE TABLE child () INHERITS (t); ALTER TABLE child REPLICA IDENTITY FULL;"
+              + " INSERT INTO child VALUES (1, 1)",
+          "ALTER TABLE t REPLICA IDENTITY NOTHING; DELETE FROM t WHERE id % 7 = 0;"
+              + " ALTER TABLE t REPLICA IDENTITY FULL");
+
+  private static final String TABLES =
+      """
+      CREATE TYPE mood AS ENUM ('sad', 'glad');
+      CREATE TABLE t (id int, n bigint, m mood, note text);
+      ALTER TABLE t REPLICA IDENTITY FULL; CREATE INDEX ON t (id);
+      INSERT INTO t SELECT n / 2, 0, 'sad', md5((n / 2)::text) FROM generate_series(1, 6000) n
+      """;
+
+  enum When {
+    COPYING,
+    LIVE,
+    DOWN
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void endsExact(When when) {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(2).set("copy.chunk_mb", 0.02).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      rig.checker()
+          .rebase(() -> inEachSchema(server, index -> "CREATE SCHEMA s" + index + ";" + TABLES));
+      rig.set("source.max_read_mb_s", when == When.COPYING ? 0.7 : 1000);
+      try (Writer writer =
+          new Writer(
+              server,
+              step ->
+                  "UPDATE s%d.t SET n = n + 1, id = id + 1500 WHERE id = %d"
+                      .formatted(step % MIGRATIONS.size(), step * 31 % 3000))) {
+        rig.startNodes();
+        if (when == When.COPYING) {
+          rig.watch()
+              .await(
+                  "most tables are partly copied", () -> partlyCopied(rig) > MIGRATIONS.size() / 2);
+        } else {
+          rig.assertExact();
+        }
+        if (when == When.DOWN) {
+          rig.killNodes();
+        }
+
+        rig.checker().rebase(() -> inEachSchema(server, MIGRATIONS::get));
+
+        writer.awaitMore(200);
+        rig.startNodes();
+        rig.assertExact();
+      }
+    }
+  }
+
+  @Test
+  void onlyAChangeOfRowsCostsACopyOrStopsItsTable() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("source.on_schema_change", "stop").build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      rig.checker().rebase(() -> server.execute(TABLES));
+      rig.startNodes();
+      rig.assertExact();
+
+      server.execute("ALTER TABLE t ADD c text", "UPDATE t SET c = 'new' WHERE id < 10");
+      assertThat(rig.assertExact().recopies()).isZero();
+
+      rig.checker().rebase(() -> server.execute("ALTER TABLE t DROP note"));
+      rig.watch()
+          .await("the table stops", () -> lanes(rig).getFirst().state() == TableState.FAILED);
+      rig.watch().awaitCaughtUp();
+      assertThat(lanes(rig).getFirst().toString()).contains("FAILED", "resnapshot");
+      rig.run("resnapshot", "public.t").succeeded();
+      rig.watch().awaitCaughtUp();
+      assertThat(rig.assertExact().recopies()).isOne();
+    }
+  }
+
+  private static long partlyCopied(Rig rig) {
+    return lanes(rig).stream()
+        .filter(lane -> lane.state() == TableState.COPYING && lane.copiedRows() > 0)
+        .count();
+  }
+
+  private static List<LaneProgress> lanes(Rig rig) {
+    return rig.watch().shards().stream().flatMap(shard -> shard.lanes().stream()).toList();
+  }
+
+  private static void inEachSchema(
+      PostgresServer server, java.util.function.IntFunction<String> sql) {
+    server.execute(
+        IntStream.range(0, MIGRATIONS.size())
+            .mapToObj(index -> "SET search_path = s" + index + ";" + sql.apply(index))
+            .toArray(String[]::new));
+  }
+}
