@@ -83,20 +83,22 @@ final class KafkaRuns implements Runs {
     }
   }
 
-  /** Best effort: what a failure leaves, the next call takes. */
+  /** Best effort. It also makes the topic, which a write would first wait seconds to hear of. */
   @Override
   public CompletableFuture<Void> clear(int shard) {
     Map<TopicPartition, RecordsToDelete> ends = new HashMap<>();
     for (int index = 0; index < PARTITIONS_PER_SHARD; index++) {
       ends.put(partition(shard, index), RecordsToDelete.beforeOffset(-1));
     }
-    Runnable delete =
+    Runnable empty =
         () -> {
           if (topics.exists(topic)) {
             Futures.await("clear " + topic, clients.admin().deleteRecords(ends).all());
+          } else {
+            create();
           }
         };
-    return CompletableFuture.runAsync(delete, Thread::startVirtualThread).exceptionally(_ -> null);
+    return CompletableFuture.runAsync(empty, Thread::startVirtualThread).exceptionally(_ -> null);
   }
 
   private TopicPartition partition(int shard, int spread) {
