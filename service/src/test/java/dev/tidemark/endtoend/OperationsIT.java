@@ -81,8 +81,8 @@ class OperationsIT {
       assertThat(verify.code()).isEqualTo(1);
       assertThat(verify.out()).contains("public.still differs", "forged", "9 of 10 tables");
       assertThat(rig.checker().check(Programs.PATIENCE).findings())
-          .isNotEmpty()
-          .allMatch(finding -> finding.startsWith("public.still: "));
+          .anyMatch(finding -> finding.matches("public.still: exact at .* 1 rows differ.*"))
+          .allMatch(finding -> finding.matches("public.still: .*|and \\d+ more"));
     }
   }
 

@@ -3,11 +3,14 @@ package dev.tidemark.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.load.Client;
+import dev.tidemark.load.Database;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.TableState;
+import dev.tidemark.row.Image;
 import dev.tidemark.testing.MarkTrap;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
@@ -15,6 +18,7 @@ import dev.tidemark.testing.Stopwatch;
 import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestSource;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,9 +65,10 @@ class FullDiskIT {
   @ParameterizedTest
   @EnumSource
   void followingGoesOnWhileNoReaderCanSpill(TestSource.Kind kind) {
-    Table tie = new Table("tie", RowShape.WIDE, Layout.TIE, 40_000, 0.1);
+    Table tie = new Table("tie", RowShape.WIDE, Layout.DISTINCT, 0, 0);
     Table small = new Table("small", RowShape.ORDER, Layout.KEYED, 1_000, 1);
     try (Rig rig = Rig.on(kind).tables(tie, small).nodes(2).build()) {
+      fillWithATie(rig, tie);
       AtomicBoolean limited = new AtomicBoolean();
       new MarkTrap() {
         @Override
@@ -85,8 +90,30 @@ class FullDiskIT {
       Instant began = Instant.now();
       rig.nodes().forEach(node -> limitFiles(node, "unlimited"));
       rig.watch().await("the tie is live", () -> rig.watch().isIn(tie, TableState.LIVE));
-      Stopwatch.print("every reader's spill disk is full, until 90 MB are copied", kind, began);
+      Stopwatch.print("every reader's spill disk is full, until 80 MB are copied", kind, began);
       assertThat(rig.assertExact().recopies()).isZero();
+    }
+  }
+
+  /**
+   * The tie is larger than a node's memory for reads. It is a small part of the rows, or the table
+   * would be read in one scan, whose runs go to Kafka and not to the disk.
+   */
+  private static void fillWithATie(Rig rig, Table table) {
+    String document = "x".repeat(2_000);
+    try (Client client = Database.at(rig.source().url()).connect()) {
+      for (long first = 0; first < 320_000; first += 40_000) {
+        client.fill(
+            table,
+            first,
+            first + 40_000,
+            number -> {
+              boolean tied = number % 8 == 0;
+              String id = tied ? "160000" : Long.toString(number);
+              String text = tied ? number + document : "";
+              return Image.of(List.of(id, "1", "2027-01-05 00:00:00+00", text));
+            });
+      }
     }
   }
 

@@ -1,0 +1,45 @@
+# How the output is judged
+
+**Problem.** Comparing the final state cannot see a count that is wrong for a while, two errors that
+cancel, or a change that is lost and later covered by a chunk. The promises hold at every position,
+so the judge has to as well, on runs with millions of rows.
+
+## Options
+
+| option | why not, or why |
+|---|---|
+| Read the log through Tidemark's own source adapter | A table missing from the publication, or a value decoded wrongly, would be wrong on both sides. |
+| Trust the writers' record of what they did | It has no log order, and a commit whose answer was lost has no known outcome. It serves only to show that acknowledged commits are in the log. |
+| Judge while the run goes on, in memory | The source runs ahead by as much as an outage lasts, so the buffer has no bound. |
+| **Record both sides to disk as 64-bit row hashes, then judge table by table** | Chosen. Memory follows the largest table. |
+
+On PostgreSQL the checker uses `test_decoding` and not `pgoutput`. It needs no publication, which
+could break a keyless table's deletes, and it is a second decoder on the server's side too.
+
+## Judging a copy without knowing what is covered
+
+The first plan was to follow the marks and rebuild the covered part, which would have repeated the
+merge's geometry and its mistakes. It is not needed. A record may touch only a covered row, so a
+touched row must equal the source, and must stay equal until the copy ends. The same rule judges a
+first copy and a repair, whose untouched rows are frozen and not zero.
+
+## Placing writes in a window
+
+Sleeping and hoping places nothing, and hooks would put test code into the reader. Marks are visible
+on the wire, so a proxy holds the reader's connection there. The test then reads the token out of the
+high mark and asserts that it saw the first delete and not the second.
+
+## Wrong guesses
+
+- A low mark's range can be much wider than the chunk that follows it, so "the read that holds the
+  pile" was not one read until the pile had a table to itself.
+- A reader held for 3 s is raced by another, which won and left the hot window unused. The test now
+  holds the racers too.
+- A tie that is most of its table is read in one scan, whose runs go to Kafka. The full-disk test
+  for readers waited for a spill that never came, until its tie was made a small part of the table.
+- Stopping mergers by setting `max.message.bytes` to 1 on the progress topic also refused the
+  broker's own transaction markers, which wedged the shards for good. At 90 bytes the markers fit.
+- The progress topic is trimmed, and may begin with partial reports. The checker follows it from the
+  start, and skips a shard's reports until its first full one.
+- `seq` in `early` jumps after a lost journal, with no truncate there to announce it. The checker
+  allows one such jump for each jump at a truncate in the table's own topic.
