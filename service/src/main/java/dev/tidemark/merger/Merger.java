@@ -57,12 +57,17 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   @Override
   public void accept(Entry entry) {
     switch (entry) {
-      case Entry.Begin begin -> shard.transaction = begin;
+      case Entry.Begin begin -> {
+        shard.transaction = begin;
+        if (damaged) {
+          heal();
+        }
+      }
       case Entry.Row row -> {
         changes++;
         apply(row.relation(), lane -> Follower.row(lane, row));
       }
-      case Entry.Commit _ -> commit();
+      case Entry.Commit _ -> release();
       case Entry.Marked marked -> mark(marked.mark());
       case Entry.Truncate truncate -> apply(truncate.relation(), Lifecycle::truncate);
       case Entry.Altered altered ->
@@ -130,6 +135,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** Whether something has happened since the last report that others are waiting to hear. */
   public boolean isEventful() {
     return eventful;
+  }
+
+  /** Whether lanes may be out of step with their topics until the next transaction begins. */
+  public boolean isDamaged() {
+    return damaged;
   }
 
   /** Whether the next commit must save the state, as a replay might not lead to it. */
@@ -262,13 +272,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       lane.touched = true;
       touched.add(lane);
     }
-  }
-
-  private void commit() {
-    if (damaged) {
-      heal();
-    }
-    release();
   }
 
   private void heal() {

@@ -76,7 +76,9 @@ public final class ShardRunner implements AutoCloseable {
   /** Does a slice of work, waiting briefly if there is none. */
   public void step(long nowMillis) {
     planIfDue(nowMillis);
-    if (playback.isAtRest() && nowMillis >= committedMillis + COMMIT_MILLIS) {
+    if (playback.isAtRest()
+        && !merger.isDamaged()
+        && nowMillis >= committedMillis + COMMIT_MILLIS) {
       commit(playback.here(), nowMillis);
     }
     boolean commitSoon = nowMillis < committedMillis + COMMIT_MILLIS;

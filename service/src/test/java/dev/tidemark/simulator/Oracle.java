@@ -100,7 +100,9 @@ final class Oracle {
   void reported(ShardProgress report) {
     world.trace(report);
     for (LaneProgress lane : report.lanes()) {
-      mirror(new LaneId(lane.placement().table(), lane.lane())).progress = lane;
+      Mirror mirror = mirror(new LaneId(lane.placement().table(), lane.lane()));
+      mirror.progress = lane;
+      require(lane.seq() >= mirror.seq, "progress has gone back: %s", lane);
       world.count("state " + lane.state());
       if (lane.gap() != null) {
         world.count("gap");

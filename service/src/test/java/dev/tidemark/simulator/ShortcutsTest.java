@@ -51,7 +51,10 @@ class ShortcutsTest {
         "true",
         "merger/Lifecycle",
         "low.generation() == lane.generation",
-        "true");
+        "true",
+        "merger/Follower",
+        "copy.repair() && !high.repair()",
+        "false");
 
     private final List<String> edits;
 

@@ -22,6 +22,7 @@ import dev.tidemark.table.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A reader that nobody asked for, as a node that was taken for dead can be. It follows the protocol
@@ -34,7 +35,7 @@ record StrayReader(Simulation simulation, Host host, Placement placement) {
     List<LaneProgress> lanes = pipeline.lanes(placement);
     if (relation.isPresent()
         && !lanes.isEmpty()
-        && lanes.getFirst().state() == TableState.COPYING
+        && Set.of(TableState.COPYING, TableState.LIVE).contains(lanes.getFirst().state())
         && lanes.getFirst().relation() == relation.get().id
         && lanes.getFirst().layout() == relation.get().layout()) {
       try (Session session = new SimulatedSource(simulation.database, host).connect("stray")) {
@@ -55,6 +56,7 @@ record StrayReader(Simulation simulation, Host host, Placement placement) {
                 Chunk.of(Range.ALL),
                 new Chunk(Range.ALL, 0, middle),
                 new Chunk(Range.ALL, middle, RowHasher.LIMIT)));
+    world.sleep(world.random.nextInt(world.chance(0.5) ? 10 : 1500));
     session.mark(List.of(new Mark.Low(placement, generation, read, Range.ALL).encode()));
     try (Tally tally = new Tally(new RowHasher(shape.key()), 1 << 20, simulation.spills)) {
       Token token;
