@@ -136,7 +136,11 @@ final class Clients implements AutoCloseable {
   }
 
   Compression compression() {
-    return Compression.of(option(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4")).build();
+    String type = option(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+    int zstdLevel = Integer.parseInt(option(ProducerConfig.COMPRESSION_ZSTD_LEVEL_CONFIG, "1"));
+    return type.equals("zstd")
+        ? Compression.zstd().level(zstdLevel).build()
+        : Compression.of(type).build();
   }
 
   int transactionTimeoutMillis() {

@@ -123,7 +123,7 @@ final class KafkaProgress implements ProgressView, AutoCloseable {
             latest.add(ProgressJson.decode(record.value()));
           }
         } catch (OffsetOutOfRangeException e) {
-          // A trim always leaves a full report first, so nothing that was skipped is missed.
+          // What a trim leaves has a full report at or near its start, which makes up for the rest.
           consumer.seekToBeginning(e.partitions());
         }
       }

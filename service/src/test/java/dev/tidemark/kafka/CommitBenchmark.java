@@ -36,7 +36,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class CommitBenchmark {
   private static final int SHARDS = 16;
   private static final long COMMIT_NANOS = 20_000_000;
-  private static final long WARM_NANOS = 10_000_000_000L;
+  private static final long WARM_NANOS = 5_000_000_000L;
 
   private CommitBenchmark() {}
 
