@@ -28,6 +28,27 @@ A stock broker allows no classic session under 6 s, and under the newer protocol
 sets it, to 45 s. No client setting gets near the target. The group would also not have covered
 reader slots or nodes that are cut off from the source.
 
+## Under a heavy load
+At commit 06d3cb0, with 4,000 tables in a shared topic and 1 GB heaps, the load was asked for 60,000
+writes/s. Other work held the machine at a load average of 80 to 170, and the store took only 13,000
+to 70,000 a second, typically 35,000. With no fault the worst lag was 1.7 s. One run each:
+
+| victim | roles moved after kill -9, SIGSTOP, SIGTERM | worst lag |
+|---|---|---|
+| a merger | 0.91, 0.76, 0.01 s | 3.86, 2.15, 1.28 s |
+| the relay | 0.62, 0.79, 0.02 s | 3.30, 3.62, 2.53 s |
+| the coordinator | 0.95, 1.13, 0.17 s | 2.49, 2.84, 1.95 s |
+
+Detection did not suffer, and no live node was suspected, but three of the nine missed 3 s. The rest
+of the time went to the successor's start and catching up, on a machine with no core to spare. This
+run neither shows nor rules out the target on an idle one.
+
+## A node that is cut off from the source
+The first version waited 1 s before doubting, gave a test connection 2 s, and passed each step on
+with the next regular beat and decree. Recovery took 5 to 10 s (load average 100 to 190). With 0.6 s,
+a timeout of three times the node's quickest connect, and no waiting for rounds, `NodeFaultsIT` took
+1.8 to 2.6 s on both sources (load average near 50, so part of the gain may be the quieter machine).
+
 ## What makes a one-second timeout safe
 The usual objection is that a stalled broker makes every node look dead. So the clock on which
 silence is measured advances only when the listener's own writes come back promptly through the same

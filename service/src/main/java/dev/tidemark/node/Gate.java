@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,31 +113,27 @@ final class Gate implements Source {
   @Override
   public Session connect(String owner) {
     Pass pass = admit();
-    try {
-      long startedMillis = Clock.nowMillis();
-      Session session = source.connect(owner);
-      lifeline.connected(startedMillis);
-      pass.closer = session::close;
-      return new GatedSession(session, pass);
-    } catch (RuntimeException e) {
-      lifeline.refused();
-      pass.close();
-      throw e;
-    }
+    return new GatedSession(
+        open(pass, () -> source.connect(owner), Session::close, lifeline::refused), pass);
   }
 
+  /** A failure is only a doubt: the log may be busy or not set up, as any node would find. */
   @Override
   public LogTail tail(String owner) {
     Pass pass = admit();
+    return new GatedTail(
+        open(pass, () -> source.tail(owner), LogTail::close, lifeline::doubt), pass);
+  }
+
+  private <T> T open(Pass pass, Supplier<T> connect, Consumer<T> close, Runnable onFailure) {
+    long startedMillis = Clock.nowMillis();
     try {
-      long startedMillis = Clock.nowMillis();
-      LogTail tail = source.tail(owner);
+      T connection = connect.get();
+      pass.closer = () -> close.accept(connection);
       lifeline.connected(startedMillis);
-      pass.closer = tail::close;
-      return new GatedTail(tail, pass);
+      return connection;
     } catch (RuntimeException e) {
-      // The log may be busy or not yet set up, which another node would find too.
-      lifeline.doubt();
+      onFailure.run();
       pass.close();
       throw e;
     }
