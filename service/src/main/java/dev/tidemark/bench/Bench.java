@@ -108,8 +108,13 @@ public record Bench(
           "[tables.\"%s\"]\npartitions = %s\n"
               .formatted(table.tableName(), scenario.number("partitions")));
     }
+    if (scenario.number("chunk_mb") > 0) {
+      toml.append("[copy]\nchunk_mb = " + scenario.number("chunk_mb") + "\n");
+    }
+    toml.append("[kafka.properties]\n");
+    toml.append("\"compression.type\" = \"" + scenario.text("compression") + "\"\n");
     if (scenario.text("flush").equals("off")) {
-      toml.append("[kafka.properties]\n\"topic.flush.messages\" = \"" + Long.MAX_VALUE + "\"\n");
+      toml.append("\"topic.flush.messages\" = \"" + Long.MAX_VALUE + "\"\n");
     }
     return toml.toString();
   }

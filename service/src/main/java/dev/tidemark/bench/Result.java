@@ -68,6 +68,30 @@ public record Result(
         .writeValueAsString(this);
   }
 
+  /** The main figures, for people. */
+  public String summary() {
+    StringBuilder line = new StringBuilder(scenario).append(": ");
+    if (rows > 0) {
+      line.append(rowsPerSecond).append(" rows/s, ");
+    }
+    if (changes > 0) {
+      line.append(changesPerSecond).append(" changes/s, ");
+    }
+    if (lag != null) {
+      line.append("lag ")
+          .append(new JsonMapper().writeValueAsString(lag).replace("\"", ""))
+          .append(", ");
+    }
+    return line
+        + "%s s; CPU s: nodes %s, source %s, broker %s; %s"
+            .formatted(
+                seconds,
+                cpuSeconds.nodes(),
+                cpuSeconds.source(),
+                cpuSeconds.broker(),
+                exact ? "exact" : "NOT EXACT " + verdict.findings());
+  }
+
   static double rounded(double value) {
     return Math.round(value * 100) / 100.0;
   }

@@ -38,7 +38,8 @@ final class PostgresLog implements SourceLog {
                      ON a.attrelid = c.oid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])
                    WHERE i.indrelid = c.oid AND i.indisprimary),
              ARRAY(SELECT ARRAY[attname::text, format_type(atttypid, atttypmod)] FROM pg_attribute
-                   WHERE attrelid = c.oid AND NOT attisdropped)
+                   WHERE attrelid = c.oid AND NOT attisdropped),
+             c.relpages
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE c.relkind = 'r' AND c.relpersistence = 'p'
         AND n.nspname NOT IN ('pg_catalog', 'information_schema')
@@ -51,7 +52,7 @@ final class PostgresLog implements SourceLog {
   private volatile Connection replication;
   private volatile boolean closed;
 
-  private record Listed(Scope.Captured table, String quotedName, Columns columns) {}
+  private record Listed(Scope.Captured table, String quotedName, Columns columns, long pages) {}
 
   PostgresLog(String url, Scope scope) throws IOException {
     this.url = URI.create(url);
@@ -80,29 +81,28 @@ final class PostgresLog implements SourceLog {
   @Override
   public void baseline(Writes rows) {
     try (Connection _ = replication;
-        Connection connection = connect(false);
+        Connection connection = joinSnapshot();
         Statement statement = connection.createStatement()) {
+      PostgresBaseline baseline = new PostgresBaseline(rows);
+      for (Listed listed : list(statement)) {
+        baseline.add(listed.table(), listed.quotedName(), listed.pages());
+      }
+      baseline.read(this::joinSnapshot);
+    } catch (SQLException e) {
+      throw new IllegalStateException("the checker cannot read its baseline", e);
+    }
+  }
+
+  private Connection joinSnapshot() throws SQLException {
+    Connection connection = connect(false);
+    try (Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       statement.execute("SET TRANSACTION SNAPSHOT '" + created.getSnapshotName() + "'");
-      statement.setFetchSize(10_000);
-      for (Listed listed : list(statement)) {
-        try (ResultSet result = statement.executeQuery("TABLE ONLY " + listed.quotedName())) {
-          List<String> columns = new ArrayList<>();
-          while (columns.size() < result.getMetaData().getColumnCount()) {
-            columns.add(result.getMetaData().getColumnLabel(columns.size() + 1));
-          }
-          while (result.next()) {
-            long sum = 0;
-            for (int index = 0; index < columns.size(); index++) {
-              sum += listed.table().cell(columns.get(index), result.getString(index + 1));
-            }
-            rows.write(listed.table().name(), RowIdentity.NONE, RowIdentity.row(sum));
-          }
-        }
-      }
+      return connection;
     } catch (SQLException e) {
-      throw new IllegalStateException("the checker cannot read its baseline", e);
+      connection.close();
+      throw e;
     }
   }
 
@@ -177,7 +177,12 @@ final class PostgresLog implements SourceLog {
           for (String[] column : (String[][]) result.getArray(5).getArray()) {
             types.put(column[0], column[1]);
           }
-          tables.add(new Listed(table, result.getString(3), new Columns(table.key(key), types)));
+          tables.add(
+              new Listed(
+                  table,
+                  result.getString(3),
+                  new Columns(table.key(key), types),
+                  result.getLong(6)));
         }
       }
     }

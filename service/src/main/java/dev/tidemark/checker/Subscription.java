@@ -7,7 +7,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -31,6 +34,13 @@ final class Subscription implements AutoCloseable {
   private final Thread thread = Thread.ofPlatform().name("checker-kafka").unstarted(this::run);
   private final ReentrantLock sinkLock = new ReentrantLock(true);
   private final Map<TopicPartition, Long> awaited = new ConcurrentHashMap<>();
+  private final ExecutorService sinkThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("checker-sink").daemon().factory());
+
+  /** The sink works on one batch while the next is fetched. */
+  private CompletableFuture<Void> sinking = CompletableFuture.completedFuture(null);
+
   private volatile boolean closed;
   private volatile @Nullable RuntimeException failure;
 
@@ -132,19 +142,28 @@ final class Subscription implements AutoCloseable {
     }
     List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
     consumer.poll(Duration.ofMillis(50)).forEach(batch::add);
-    try (Hold _ = hold()) {
-      sink.accept(batch);
-    }
-    awaited
+    Map<TopicPartition, Long> reached = new HashMap<>(awaited);
+    reached
         .entrySet()
         .removeIf(end ->
-            assigned.contains(end.getKey())
-                && consumer.position(end.getKey(), CALL) >= end.getValue());
+            !assigned.contains(end.getKey())
+                || consumer.position(end.getKey(), CALL) < end.getValue());
+    sinking.join();
+    sinking =
+        CompletableFuture.runAsync(
+            () -> {
+              try (Hold _ = hold()) {
+                sink.accept(batch);
+              }
+              reached.forEach(awaited::remove);
+            },
+            sinkThread);
   }
 
   @Override
   public void close() {
     closed = true;
     Deadline.join(thread);
+    sinkThread.close();
   }
 }

@@ -41,6 +41,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--list", description = "Prints the scenarios and their settings.")
   private boolean list;
 
+  @Option(names = "--brief", description = "Prints one short line for each scenario, and no steps.")
+  private boolean brief;
+
   @Option(
       names = "--postgres-bin",
       paramLabel = "DIR",
@@ -89,9 +92,9 @@ final class BenchCommand implements Callable<Integer> {
                       "%s %5.1f s: %s%n",
                       scenario.name(), (System.nanoTime() - startNanos) / 1e9, step);
       Result result =
-          new Bench(directory, source(), jvmOptions, log)
+          new Bench(directory, source(), jvmOptions, brief ? _ -> {} : log)
               .run(scenario, seed != null ? seed : new Random().nextInt(Integer.MAX_VALUE));
-      out.println(result.json());
+      out.println(brief ? result.summary() : result.json());
       exact &= result.exact();
     }
     return exact ? 0 : 1;
