@@ -29,4 +29,4 @@ copy of a marker cannot touch its next transaction.
 
 One case is left: the old owner commits, and a marker is lost, in the moment between the successor's
 look and its fence. The successor would take that commit for an abort, and the lane would have a hole
-in its `seq`, which consumers and `verify` see.
+or a repeat in its `seq`, which consumers and `verify` see.
