@@ -35,6 +35,9 @@ public record Bench(
       log.accept("setting up in " + testbed.directory());
       SourceServer server = testbed.start(source);
       Data data = new Data(Database.at(server.url()), scenario, seed);
+      if (scenario.number("brokers") > 1) {
+        testbed.replicate(scenario.number("brokers"));
+      }
       Config config =
           testbed.configure(data.prefix() + "bench", toml(scenario, server.url(), data));
       if (server.process().isEmpty()) {
@@ -80,7 +83,7 @@ public record Bench(
                 cluster,
                 watch,
                 startNodes,
-                () -> Cpu.used(cluster, server.process()))) {
+                () -> Cpu.used(testbed, server.process()))) {
       return measurement.run();
     }
   }
@@ -89,6 +92,7 @@ public record Bench(
     StringBuilder toml =
         new StringBuilder(
             """
+            shards = %6$s
             [source]
             url = %2$s
             include = ["public.%1$s*"]
@@ -102,7 +106,8 @@ public record Bench(
                     new JsonMapper().writeValueAsString(url),
                     scenario.number("connections"),
                     scenario.text("format"),
-                    scenario.text("topics")));
+                    scenario.text("topics"),
+                    scenario.number("shards")));
     for (Table table : data.bigTables()) {
       toml.append(
           "[tables.\"%s\"]\npartitions = %s\n"

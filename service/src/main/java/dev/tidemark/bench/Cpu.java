@@ -1,6 +1,6 @@
 package dev.tidemark.bench;
 
-import dev.tidemark.local.LocalCluster;
+import dev.tidemark.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +20,13 @@ public record Cpu(double nodes, double source, double broker, double bench) {
   /** The place in {@code /proc/PID/stat} of the ticks of ended children, counted after the name. */
   private static final int CHILD_TICKS_FIELD = 13;
 
-  static Cpu used(LocalCluster cluster, Optional<ProcessHandle> source) {
+  static Cpu used(Testbed testbed, Optional<ProcessHandle> source) {
     return new Cpu(
-        seconds(cluster.nodes().stream().flatMap(node -> ProcessHandle.of(node.pid()).stream())),
+        seconds(
+            testbed.cluster().nodes().stream()
+                .flatMap(node -> ProcessHandle.of(node.pid()).stream())),
         source.map(Cpu::familySeconds).orElse(0.0),
-        seconds(cluster.broker().flatMap(broker -> ProcessHandle.of(broker.pid())).stream()),
+        seconds(testbed.brokers().flatMap(broker -> ProcessHandle.of(broker.pid()).stream())),
         seconds(Stream.of(ProcessHandle.current())));
   }
 

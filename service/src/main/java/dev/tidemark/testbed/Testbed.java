@@ -1,6 +1,7 @@
 package dev.tidemark.testbed;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.local.Broker;
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.Ports;
@@ -10,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -20,7 +23,8 @@ import java.util.stream.Stream;
 public final class Testbed implements AutoCloseable {
   private final Path directory;
   private final LocalCluster cluster;
-  private final String bootstrap = Ports.freeAddress();
+  private final List<Broker> replicated = new CopyOnWriteArrayList<>();
+  private String bootstrap = Ports.freeAddress();
   private final Thread onExit = new Thread(this::abandon);
   private final Deque<Runnable> undoing = new ConcurrentLinkedDeque<>();
   private volatile boolean succeeded;
@@ -59,13 +63,23 @@ public final class Testbed implements AutoCloseable {
     return source;
   }
 
-  /** Writes the configuration, whose other sections follow that of an embedded broker. */
+  /** Starts this many brokers, to be used in place of the embedded one. */
+  public void replicate(int brokers) {
+    replicated.addAll(Broker.startCluster(directory.resolve("kafka"), brokers));
+    bootstrap = replicated.getFirst().bootstrap();
+  }
+
+  public Stream<JavaProcess> brokers() {
+    return Stream.concat(cluster.broker().stream(), replicated.stream().map(Broker::process));
+  }
+
+  /** Writes the configuration: the name, these sections, and where Kafka is. */
   public Config configure(String name, String sections) {
     try {
       Files.writeString(
           configFile(),
-          "name = \"%s\"\n[kafka]\nbootstrap = \"%s\"\nembedded = true\n%s"
-              .formatted(name, bootstrap, sections));
+          "name = \"%s\"\n%s\n[kafka]\nbootstrap = \"%s\"\nembedded = %b\n"
+              .formatted(name, sections, bootstrap, replicated.isEmpty()));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -75,7 +89,10 @@ public final class Testbed implements AutoCloseable {
   /** Starts the broker while this thread does other work, and returns when both are done. */
   public void startBrokerDuring(Config config, Runnable work) {
     CompletableFuture<Void> broker =
-        CompletableFuture.runAsync(() -> cluster.startBroker(config), Thread.ofPlatform()::start);
+        !replicated.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : CompletableFuture.runAsync(
+                () -> cluster.startBroker(config), Thread.ofPlatform()::start);
     try {
       work.run();
     } finally {
@@ -130,7 +147,7 @@ public final class Testbed implements AutoCloseable {
 
   private void remove() {
     cluster.nodes().forEach(JavaProcess::kill);
-    cluster.broker().ifPresent(JavaProcess::kill);
+    brokers().forEach(JavaProcess::kill);
     try {
       undoAll();
     } finally {
