@@ -151,7 +151,8 @@ public record Scenario(String name, Map<String, String> settings) {
   }
 
   private void validate() {
-    List.of("rate", "heap_mb", "partitions", "connections", "chunk_mb", "shards").forEach(this::number);
+    List.of("rate", "heap_mb", "partitions", "connections", "chunk_mb", "shards")
+        .forEach(this::number);
     List.of("nodes", "brokers", "changes", "seconds")
         .forEach(key -> require(number(key) > 0, key + " must be above 0"));
     require(text("flush").matches("on|off"), "flush must be on or off");
