@@ -30,14 +30,20 @@ stay near the keyed rate, the scan must be several times faster than the output,
 - **A repair is a scan with more pieces**: stretches of the earlier output, with negative counts.
 
 ## Figures
-3 million rows of about 190 bytes, PostgreSQL 18, three nodes, 11 slots, `json`, at b504a08. The 32-core
-machine had a load average of 130 to 165 from other work, so only the ratios mean anything.
+3 million rows of about 190 bytes, PostgreSQL 18, three warm nodes, 11 slots, `json`. Other work kept
+the 32-core machine at a load average of 60 to 165, so the times are rough and even the ratios are noisy.
 
-| | to live | of which before the first row | node CPU |
-|---|---|---|---|
-| keyed | 6.95, 6.94 s | 0.8 s | 21, 18 s |
-| no index | 13.2 (first use), 9.8 s | 7.1, 3.2 s | 33, 22 s |
-| tie | 8.9, 10.6 s | 3.3, 4.9 s | 22, 20 s |
+| seconds until live | keyed | no index | tie | share of the keyed rate |
+|---|---|---|---|---|
+| b504a08, load 130 to 165 | 6.9 | 9.8 | 10.6 | 71%, 65% |
+| 7c4aac0, load 60 to 85 | 3.8, 5.7 | 8.2, 6.5 | 8.2 | 46% to 88% |
+| 7c4aac0, load 145 to 160 | 5.7 | 6.7 | 6.0 | 84%, 94% |
 
-That is 65% to 78% of the keyed rate once warm. The folds keep up with the merger; the loss is the
-scan before the first row.
+Nodes used 14 to 18 s of CPU for the keyed table and 19 to 23 s for the others. A trace of the last
+row showed 1.3 to 1.6 s of scanning, and folds that kept ahead of the merger. If a keyed copy of this
+table takes 2.5 s, the scan may take 1.1 s before the share falls below 70%.
+
+Two things that the trace and the broker's files showed:
+- The first scan waited 2 s for the `_runs` topic to be taken for missing. It is now made beforehand.
+- 23 pieces on 11 slots left one slot reading alone for a quarter of the scan. The number of pieces
+  is now a multiple of the slots. This was not timed again.

@@ -22,3 +22,9 @@ At first a repair skipped records that were not its own, and stopped at the last
 forged record would then fail `verify` for ever while `resnapshot` found nothing to do. Both now read
 through `LaneReplay`, and a repair takes any flaw for lost output. `VerifyIT` forges a record, appends
 junk and deletes a topic's head, and checks the report and the cure.
+
+That test showed one more fault. The forged record had the `seq` that the healing truncate was given
+next, so a consumer that skips what it has passed would have missed the truncate. It now jumps ahead.
+
+## Figures
+4,000 tables of 100 rows in shared topics took 17 s at a load average of 100 (7c4aac0, PostgreSQL 18).

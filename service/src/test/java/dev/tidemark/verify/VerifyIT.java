@@ -78,13 +78,17 @@ class VerifyIT {
   }
 
   @Test
-  void provesSharedTopicsAndLanesThoughCommitsBecomeVisibleLate() {
+  void provesSharedTopicsLanesAndFormatsThoughCommitsBecomeVisibleLate() {
     Table laned = new Table("laned", RowShape.SCAN, Layout.REPEATING_HEAP, 30_000, 1);
     try (Rig rig =
         Rig.on(Kind.STORE)
             .storeOptions("--visibility-delay-millis", "30")
             .tables(Tidewater.tables(30, 20_000))
             .tables(laned)
+            .tables(new Table("columns", RowShape.ORDER, Layout.KEYED, 30_000, 1))
+            .tables(new Table("envelopes", RowShape.ORDER, Layout.KEYED, 10_000, 1))
+            .set("tables.\"public.columns\".format", "arrow")
+            .set("tables.\"public.envelopes\".format", "debezium")
             .set("output.topics", "shared")
             .set("tables.\"public.laned\".partitions", 3)
             .set("copy.chunk_mb", 0.1)
@@ -94,10 +98,13 @@ class VerifyIT {
       rig.startLoad(3_000);
       rig.startNodes();
       rig.assertExact();
-      assertThat(rig.run("verify").succeeded().out()).startsWith("Exact: 31 tables, ");
+      assertThat(rig.run("verify").succeeded().out()).startsWith("Exact: 33 tables, ");
       rig.run("resnapshot", "--all").succeeded();
       assertThat(rig.run("verify", "public.laned").succeeded().out())
           .startsWith("Exact: 1 table, ");
+      assertThat(rig.watch().shards().stream().flatMap(shard -> shard.lanes().stream()))
+          .as("no repair fell back on a truncate")
+          .allMatch(lane -> lane.firstSeq() == 1);
       rig.assertExact();
     }
   }
