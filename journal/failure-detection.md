@@ -43,6 +43,21 @@ Detection did not suffer, and no live node was suspected, but three of the nine 
 of the time went to the successor's start and catching up, on a machine with no core to spare. This
 run neither shows nor rules out the target on an idle one.
 
+## Many nodes
+Processes started by `up` on one machine, with 100 tables and at most 1,000 writes/s. The second run
+had 40 nodes with 256 MB and the rest with 32 MB. It aimed at 1,000, but only 308 had started in the
+two minutes that it had, as other work held the load average over 200.
+
+| nodes | an idle node's share of a core (lower quartile) | threads | memory (PSS) |
+|---|---|---|---|
+| 40 | 1.5% | 17 | 83 MB |
+| 308 | 1.6% | 17 | 57 MB |
+
+A decree was 795 bytes. Then 100 nodes were killed at once: the coordinator, the relay, one deputy
+and the owners of five shards among them. One election followed, and every role had moved after
+2.7 s. The worst lag was 7.6 s, against up to 5.7 s before the kill on that machine. Neither run
+checked the output. 1,000 nodes have run only in `MembershipTest`, in simulated time.
+
 ## A node that is cut off from the source
 The first version waited 1 s before doubting, gave a test connection 2 s, and passed each step on
 with the next regular beat and decree. Recovery took 5 to 10 s (load average 100 to 190). With 0.6 s,
