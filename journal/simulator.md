@@ -1,0 +1,41 @@
+# The simulator
+
+## The problem
+The merge rule had a small model, but the model has no Kafka, no checkpoints, no schema changes and
+no restores. Tests on real processes take seconds for each fault, and cannot repeat a race.
+
+## Options
+- *Roles as event handlers.* Easy to simulate, but a reader blocks on JDBC, so production code would
+  be bent out of shape.
+- *A thread per role, handed over one at a time.* Deterministic, but each hand-over is a context
+  switch, and a seed has tens of thousands.
+- *Chosen: the JDK's own continuations*, reached by reflection in test code only. Blocking code runs
+  unchanged and every call to the source or Kafka is a point where anything may happen. A seed takes
+  about 30 ms of CPU.
+
+## What it found
+Each of these had passed review, and the tests on real processes that existed then.
+
+| seeds | fault | cause | fix |
+|---|---|---|---|
+| 158, 302 | `pos` fell with no truncate | After a restore, an empty table got no truncate record. | Always emit one. |
+| 380 | Two records with one `seq` | After lost data, `seq` jumped by a fixed step, so two attempts overlapped. | Jump by the clock. This is the merge's only use of time. |
+| 287 | A negative count | An old relay's last write landed after the new one had compared histories, and hid a restore. | Batches name the source's run and the head that their relay checked. |
+| 1494 | A lost insert | After a journal loss, a checkpoint said to refill windows from too late a place. | Keep the place of the loss. |
+| 4663, 4884 | Wrong counts after a takeover | Windows were refilled with rows of the history before a restore. | Refill only from the present epoch. |
+| 4555 | A negative count | A restored source's new slot began exactly at the journal's head. | Vouch only for what is sent again. |
+| 1204 | A negative count | A restored log brought back old start and high marks. | A start mark names its epoch. |
+| 1006, 6430 | A table failed, or never healed | A gap hid a chunk from one lane of a `debezium` table. | Marks tell lanes whether any of them has rows. |
+| 9430 | Two early records with one `seq` | A journal loss took a table's start with it. | New tables of that shard begin with a jump. |
+
+Our wrong guess was that the merge rule would be where the bugs are. None was. All lay in recovery,
+and most needed two faults at once.
+
+Other failures were the simulator's own: it read the wrong chunk column, and did not expand counts
+for `debezium` when output was read back (3274, 4648, 6580).
+
+## Shortcuts
+All nine of the model's shortcuts are planted by editing a copy of the source, so production code has
+no switches for them. Accepting a high mark of an old generation was at first not caught in 3,000
+seeds: two other checks covered for it, and no simulated reader was late enough. The planted version
+now removes all three checks, and stray readers also start on live tables.

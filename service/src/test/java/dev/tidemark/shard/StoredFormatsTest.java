@@ -1,0 +1,163 @@
+package dev.tidemark.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.journal.Batch;
+import dev.tidemark.journal.BatchBuilder;
+import dev.tidemark.journal.BatchParser;
+import dev.tidemark.journal.Cursor;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.merger.CopyView;
+import dev.tidemark.merger.Merger;
+import dev.tidemark.merger.MergerState;
+import dev.tidemark.row.Image;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Token;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.Settings;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What release 0.1 stored in the journal and in checkpoints must always be readable. */
+class StoredFormatsTest {
+  private static final Path SAMPLES = Path.of("src/test/resources/formats");
+  private static final Placement PLACEMENT =
+      new Placement(new TableName("public", "t"), "p.public.t", false, List.of(0));
+  private static final Column COLUMN =
+      new Column("id", "bigint", Column.Kind.INTEGER, Column.Order.NUMBER, true, List.of());
+  private static final Shape SHAPE =
+      new Shape(PLACEMENT.table(), 7, 9, List.of(COLUMN), List.of(), List.of(List.of(0)));
+  private static final Capture CAPTURE =
+      new Capture(SHAPE, PLACEMENT, new Settings(Format.JSON, false, false, false), List.of(0));
+  private static final Token TOKEN = new Token(50, List.of(48L));
+  private static final Range LOWER = new Range(List.of(), List.of("5"));
+  private static final Slice ROW = Image.of(List.of("8"));
+  private static final Batch.Lineage LINEAGE = new Batch.Lineage(1, 2, 3, 4);
+
+  /** The first six leave a copy under way, with a covered part and an open window. */
+  private static final List<Mark> MARKS =
+      List.of(
+          new Mark.Start(CAPTURE, 1, 0, false, 1000, 10),
+          new Mark.Heartbeat(TOKEN, 100),
+          new Mark.Regions(PLACEMENT, 100, List.of(List.of("5"))),
+          new Mark.Low(PLACEMENT, 100, 1, Range.ALL),
+          new Mark.High(
+              PLACEMENT, 100, 1, TOKEN, Chunk.of(LOWER), List.of(Staged.NOTHING), false, false),
+          new Mark.Pause(PLACEMENT, true),
+          new Mark.PauseAll(false),
+          new Mark.GiveUp(PLACEMENT, 1),
+          new Mark.Stale(PLACEMENT, 100, SHAPE),
+          new Mark.OutputLost(PLACEMENT, 100),
+          new Mark.Resnapshot(PLACEMENT),
+          new Mark.Refuse(PLACEMENT, 100, "why", true),
+          new Mark.Retire(PLACEMENT, 100, true, true));
+
+  @TempDir Path spills;
+
+  @Test
+  void aSavedBatchIsReadWhole() throws IOException {
+    List<Entry> entries = new ArrayList<>(List.of(new Entry.Begin(100, 40, 5)));
+    MARKS.forEach(mark -> entries.add(new Entry.Marked(entries.size(), mark)));
+    entries.add(new Entry.Row(20, 7, 9, null, ROW));
+    entries.add(new Entry.Truncate(21, 7));
+    entries.add(new Entry.Altered(22, 7, new Description.Usable(SHAPE), true));
+    entries.add(new Entry.Commit());
+    Batch expected = new Batch(LINEAGE, 90, Cursor.after(95), Cursor.after(100), 6, entries);
+
+    assertThat(BatchParser.parse(sample("journal-batch-1.bin"))).isEqualTo(expected);
+    assertThat(BatchParser.parse(Slice.of(batch()))).isEqualTo(expected);
+  }
+
+  @Test
+  void aSavedCheckpointResumesItsCopy() throws IOException {
+    Checkpoint saved = Checkpoint.decode(sample("checkpoint-1.bin"));
+
+    assertThat(saved).isEqualTo(checkpoint());
+    try (Merger merger = merger(saved.merger())) {
+      CopyView copy = merger.copies().getFirst();
+      assertThat(copy.uncovered()).containsExactly(Chunk.of(new Range(List.of("5"), List.of())));
+      assertThat(copy.windows()).containsOnlyKeys(1L);
+    }
+  }
+
+  @Test
+  void everyFlippedOrMissingByteIsReported() {
+    byte[] whole = batch();
+    for (int index = 0; index < whole.length; index++) {
+      byte[] flipped = whole.clone();
+      flipped[index] ^= 0x10;
+      for (Slice damaged : List.of(Slice.of(flipped), new Slice(whole, 0, index))) {
+        assertThatThrownBy(() -> BatchParser.parse(damaged))
+            .isInstanceOf(DamagedDataException.class);
+      }
+    }
+  }
+
+  @Test
+  void noiseBehindARightChecksumIsParsedOrReported() {
+    Random random = new Random(1);
+    byte[] body = Envelope.open("a batch", 1, Slice.of(batch())).toArray();
+    int reported = 0;
+    for (int round = 0; round < 5000; round++) {
+      byte[] noisy = body.clone();
+      noisy[random.nextInt(noisy.length)] = (byte) random.nextInt();
+      try {
+        BatchParser.parse(Slice.of(Envelope.seal(1, Slice.of(noisy))));
+      } catch (DamagedDataException e) {
+        reported++;
+      }
+    }
+    assertThat(reported).isGreaterThan(4000);
+  }
+
+  private static byte[] batch() {
+    BatchBuilder batch = new BatchBuilder();
+    batch.begin(100, 40, 5);
+    MARKS.forEach(mark -> batch.mark(MARKS.indexOf(mark) + 1, Slice.of(mark.encode())));
+    batch.row(20, 7, 9, null, ROW);
+    batch.truncate(21, 7);
+    batch.altered(22, 7, new Description.Usable(SHAPE), true);
+    batch.commit();
+    return batch.finish(LINEAGE, 90, Cursor.after(95), Cursor.after(100), 6);
+  }
+
+  private Checkpoint checkpoint() {
+    try (Merger merger = merger(MergerState.EMPTY)) {
+      merger.restart(1, 95);
+      merger.accept(new Entry.Begin(100, 40, 5));
+      MARKS.subList(0, 6).forEach(mark -> merger.accept(new Entry.Marked(1, mark)));
+      merger.accept(new Entry.Row(2, 7, 9, null, ROW));
+      merger.accept(new Entry.Commit());
+      return new Checkpoint(
+          Bookmark.START, new Bookmark(1, 1, 2, Cursor.after(100)), merger.save());
+    }
+  }
+
+  private Merger merger(MergerState state) {
+    return new Merger(0, state, _ -> Optional.empty(), new MutedOutput(), 1 << 20, spills, () -> 0);
+  }
+
+  private static Slice sample(String name) throws IOException {
+    return Slice.of(Files.readAllBytes(SAMPLES.resolve(name)));
+  }
+}
