@@ -1,8 +1,7 @@
 package dev.tidemark.checker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.github.luben.zstd.Zstd;
+import dev.tidemark.bytes.Slice;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -20,6 +19,8 @@ final class ArrowFormat {
   private static final int UTF8 = 5;
   private static final int BOOL = 6;
   private static final int STRUCT = 13;
+  private static final Slice TRUE = Slice.utf8("t");
+  private static final Slice FALSE = Slice.utf8("f");
 
   private final ByteBuffer stream;
   private final FlatTable batch;
@@ -47,20 +48,32 @@ final class ArrowFormat {
         name ->
             Optional.ofNullable(columns.get(name))
                 .orElseThrow(() -> new Malformed("it lacks " + name));
-    List<Received> records = new ArrayList<>();
-    for (int row = 0; row < batch.longOf(0); row++) {
+    Vector seq = column.apply("seq");
+    Vector pos = column.apply("pos");
+    Vector op = column.apply("op");
+    Vector count = column.apply("count");
+    Vector before = column.apply("before");
+    Vector after = column.apply("after");
+    Vector txid = column.apply("txid");
+    Vector ts = column.apply("ts");
+    Vector origin = column.apply("origin");
+    Vector last = column.apply("last");
+    Vector exact = column.apply("exact");
+    int rows = Math.toIntExact(batch.longOf(0));
+    List<Received> records = new ArrayList<>(rows);
+    for (int row = 0; row < rows; row++) {
       Fields fields = new Fields();
-      fields.seq = column.apply("seq").number(row);
-      fields.pos = column.apply("pos").number(row);
-      fields.op = column.apply("op").text(row);
-      fields.count = column.apply("count").number(row);
-      fields.before = column.apply("before").identity(row);
-      fields.after = column.apply("after").identity(row);
-      fields.txid = column.apply("txid").number(row);
-      fields.commitMicros = column.apply("ts").number(row);
-      fields.origin = column.apply("origin").present(row) ? column.apply("origin").text(row) : null;
-      fields.last = column.apply("last").text(row).equals("t");
-      fields.exact = column.apply("exact").text(row).equals("t");
+      fields.seq = seq.number(row);
+      fields.pos = pos.number(row);
+      fields.op = op.text(row).text();
+      fields.count = count.number(row);
+      fields.before = before.identity(row);
+      fields.after = after.identity(row);
+      fields.txid = txid.number(row);
+      fields.commitMicros = ts.number(row);
+      fields.origin = origin.present(row) ? origin.text(row).text() : null;
+      fields.last = last.text(row).equals(TRUE);
+      fields.exact = exact.text(row).equals(TRUE);
       records.add(fields.toReceived());
     }
     return new Decoded(records, key == null, false);
@@ -106,13 +119,15 @@ final class ArrowFormat {
       return present(row) ? values.getLong(Long.BYTES * row) : 0;
     }
 
-    String text(int row) {
+    Slice text(int row) {
       if (type == UTF8) {
         int start = offsets.getInt(Integer.BYTES * row);
         int end = offsets.getInt(Integer.BYTES * (row + 1));
-        return UTF_8.decode(values.slice(start, end - start)).toString();
+        return new Slice(values.array(), values.arrayOffset() + start, end - start);
       }
-      return type == INT64 ? Long.toString(number(row)) : bit(values, row) ? "t" : "f";
+      return type == INT64
+          ? Slice.utf8(Long.toString(number(row)))
+          : bit(values, row) ? TRUE : FALSE;
     }
 
     long identity(int row) {

@@ -37,12 +37,7 @@ final class Consumers implements AutoCloseable {
     connection.put("bootstrap.servers", config.kafka().bootstrap());
     String name = config.name();
     Predicate<String> isProgress = (name + ".progress")::equals;
-    Predicate<String> isOutput =
-        topic ->
-            topic.startsWith(name + ".")
-                && !topic.startsWith(name + "._")
-                && !topic.equals(name + ".schemas")
-                && !isProgress.test(topic);
+    Predicate<String> isOutput = outputOf(name);
     progress =
         new Subscription(
             connection,
@@ -55,6 +50,15 @@ final class Consumers implements AutoCloseable {
       Deliveries raw = new Deliveries(name, false, columns, evidence, findings);
       outputs.add(new Subscription(connection, false, isOutput, raw::add));
     }
+  }
+
+  /** The tables' topics and the early topic. */
+  static Predicate<String> outputOf(String name) {
+    return topic ->
+        topic.startsWith(name + ".")
+            && !topic.startsWith(name + "._")
+            && !topic.equals(name + ".schemas")
+            && !topic.equals(name + ".progress");
   }
 
   void start() {
@@ -87,8 +91,7 @@ final class Consumers implements AutoCloseable {
   }
 
   /** These lie beyond open transactions, which a committed reader therefore waits for. */
-  private static Map<TopicPartition, Long> ends(Admin admin, Subscription output)
-      throws IOException {
+  static Map<TopicPartition, Long> ends(Admin admin, Subscription output) throws IOException {
     try {
       List<String> topics =
           admin.listTopics().names().get().stream().filter(output::matches).toList();

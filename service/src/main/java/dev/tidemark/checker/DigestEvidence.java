@@ -72,14 +72,26 @@ final class DigestEvidence implements Evidence {
         }
       }
       if (table.exists() && (rows != source.rows || identities != source.identities)) {
-        findings.add(
-            table.name(),
-            "the digests differ: %d rows in the source, %d in the output"
-                .formatted(source.rows, rows));
+        findings.add(table.name(), differ(source.rows, rows));
       }
       totals = totals.plus(new Totals(rows, 1, 0));
     }
     return totals;
+  }
+
+  static String differ(long sourceRows, long outputRows) {
+    return "the digests differ: %d rows in the source, %d in the output"
+        .formatted(sourceRows, outputRows);
+  }
+
+  /** Adds what was received to each table's balance, and reports records out of order. */
+  void addOutputTo(Balances balances, Findings findings) {
+    outputs.forEach((lane, sum) -> {
+      balances.addOutput(lane.table(), sum.rows, sum.identities);
+      if (sum.disorder != null) {
+        findings.add(lane.table(), sum.disorder);
+      }
+    });
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tidemark.checker;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.bytes.Slice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,12 @@ final class RowIdentity {
     return KOMI.hashCharsToLong(name);
   }
 
-  static long cell(long column, CharSequence text) {
-    return mix(column, KOMI.hashCharsToLong(text));
+  static long cell(long column, String text) {
+    return cell(column, Slice.utf8(text));
+  }
+
+  static long cell(long column, Slice text) {
+    return mix(column, KOMI.hashBytesToLong(text.array(), text.offset(), text.length()));
   }
 
   static long row(long sumOfCells) {

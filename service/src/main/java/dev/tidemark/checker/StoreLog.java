@@ -1,6 +1,5 @@
 package dev.tidemark.checker;
 
-import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.store.client.LogHandler;
 import dev.tidemark.store.client.LogReader;
@@ -112,8 +111,12 @@ final class StoreLog implements SourceLog {
 
   @Override
   public Map<String, Columns> tables() throws IOException {
+    return columns(call(StoreLog::definitions), scope);
+  }
+
+  static Map<String, Columns> columns(List<TableDefinition> definitions, Scope scope) {
     Map<String, Columns> columns = new TreeMap<>();
-    for (TableDefinition definition : call(StoreLog::definitions)) {
+    for (TableDefinition definition : definitions) {
       TableSpec spec = definition.spec();
       Scope.Captured table = scope.table(spec.schema(), spec.name());
       if (table != null) {
@@ -135,7 +138,7 @@ final class StoreLog implements SourceLog {
     };
   }
 
-  private static List<TableDefinition> definitions(StoreClient client) {
+  static List<TableDefinition> definitions(StoreClient client) {
     return client.describe(client.list().stream().map(Reply.Listing::relation).toList());
   }
 
@@ -147,18 +150,8 @@ final class StoreLog implements SourceLog {
     }
   }
 
-  /** An image is a run of cells, each its length plus one and then its text, or zero for NULL. */
   private static long identity(Scope.Captured table, TableSpec spec, @Nullable Slice image) {
-    if (image == null) {
-      return RowIdentity.NONE;
-    }
-    long sum = 0;
-    ByteReader cells = new ByteReader(image);
-    for (int column = 0; cells.hasMore(); column++) {
-      Slice cell = cells.readSized();
-      sum += table.cell(spec.columns().get(column).name(), cell == null ? null : cell.text());
-    }
-    return RowIdentity.row(sum);
+    return new StoreImages(table, spec).identity(image);
   }
 
   @Override

@@ -30,6 +30,7 @@ final class Subscription implements AutoCloseable {
 
   private final Map<String, Object> properties;
   private final Predicate<String> topics;
+  private volatile Predicate<TopicPartition> share = _ -> true;
   private final Consumer<List<ConsumerRecord<byte[], byte[]>>> sink;
   private final Thread thread = Thread.ofPlatform().name("checker-kafka").unstarted(this::run);
   private final ReentrantLock sinkLock = new ReentrantLock(true);
@@ -61,6 +62,12 @@ final class Subscription implements AutoCloseable {
     thread.setDaemon(true);
   }
 
+  /** Leaves the other partitions to other consumers. Call it before {@link #start}. */
+  Subscription only(Predicate<TopicPartition> partitions) {
+    share = partitions;
+    return this;
+  }
+
   void start() {
     if (thread.getState() == Thread.State.NEW) {
       thread.start();
@@ -73,7 +80,7 @@ final class Subscription implements AutoCloseable {
 
   /** Waits until the sink has had all that lies below these offsets. */
   void readTo(Map<TopicPartition, Long> ends, Deadline deadline) throws TimeoutException {
-    awaited.putAll(ends);
+    ends.keySet().stream().filter(share).forEach(at -> awaited.put(at, ends.get(at)));
     while (!awaited.isEmpty()) {
       requireAlive();
       deadline.pause(
@@ -129,6 +136,7 @@ final class Subscription implements AutoCloseable {
             infos.forEach(info -> partitions.add(new TopicPartition(topic, info.partition())));
           }
         });
+    partitions.removeIf(share.negate());
     if (!partitions.equals(consumer.assignment())) {
       consumer.assign(partitions);
     }

@@ -40,6 +40,12 @@ final class LoadCommand implements Callable<Integer> {
       description = "Size of the three hard cases: 1 is full, 0 is none.")
   private double hardCases = 1;
 
+  @Option(names = "--giants", description = "Tables whose starting rows the store generates.")
+  private int giants;
+
+  @Option(names = "--giant-rows", description = "Rows in all giants together; 200 bytes each.")
+  private long giantRows = 100_000_000;
+
   @Option(names = "--rate", description = "Rows changed each second; 0 only fills the tables.")
   private long rate = 60_000;
 
@@ -51,7 +57,13 @@ final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (tableCount < 0 || rows < 0 || !(hardCases >= 0) || rate < 0 || seconds < 0) {
+    if (tableCount < 0
+        || rows < 0
+        || !(hardCases >= 0)
+        || giants < 0
+        || giantRows < 0
+        || rate < 0
+        || seconds < 0) {
       throw new ParameterException(
           spec.commandLine(), "sizes, --rate and --seconds must not be negative");
     }
@@ -59,9 +71,13 @@ final class LoadCommand implements Callable<Integer> {
     if (hardCases > 0) {
       tables.addAll(Tidewater.hardCases(hardCases));
     }
+    if (giants > 0 && !url.startsWith("store://")) {
+      throw new ParameterException(spec.commandLine(), "--giants needs a store:// source");
+    }
+    tables.addAll(Tidewater.giants(giants, giantRows));
     if (tables.isEmpty()) {
       throw new ParameterException(
-          spec.commandLine(), "--tables and --hard-cases cannot both be 0");
+          spec.commandLine(), "--tables, --hard-cases and --giants cannot all be 0");
     }
     PrintWriter err = spec.commandLine().getErr();
     Load load = new Load(Database.at(url), tables, seed);

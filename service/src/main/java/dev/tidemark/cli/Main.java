@@ -39,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StoreCommand.class,
       DemoCommand.class,
       LoadCommand.class,
+      AuditCommand.class,
       BenchCommand.class,
       BrokerCommand.class,
       CompletionCommand.class,

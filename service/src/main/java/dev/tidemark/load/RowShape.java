@@ -4,6 +4,7 @@ import static dev.tidemark.load.Field.optional;
 import static dev.tidemark.load.Field.required;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.store.protocol.RowGenerator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -43,7 +44,18 @@ public enum RowShape {
   WIDE(
       required("status", Field.Type.INTEGER),
       required("created_at", Field.Type.TIMESTAMP),
-      required("document", Field.Type.TEXT));
+      required("document", Field.Type.TEXT)),
+  /** Ten columns and about 200 bytes. The store computes the starting rows, and uses no disk. */
+  GENERATED(
+      required("depot_id", Field.Type.INTEGER),
+      required("customer_id", Field.Type.INTEGER),
+      required("tracking", Field.Type.TEXT),
+      required("status", Field.Type.TEXT),
+      required("amount", Field.Type.MONEY),
+      required("insured", Field.Type.BOOLEAN),
+      required("created_at", Field.Type.TIMESTAMP),
+      required("address", Field.Type.TEXT),
+      optional("note", Field.Type.TEXT));
 
   /** The place of {@code id}, the column that is indexed unless the table is a heap. */
   public static final int ID = 0;
@@ -101,6 +113,9 @@ public enum RowShape {
 
   /** The row with this id whose other values follow from {@code content}. */
   Slice build(RowBuilder row, long id, long content) {
+    if (this == GENERATED) {
+      return new RowGenerator(content).row(id);
+    }
     row.begin(content);
     row.number(id).end();
     if (this == ORDER) {
@@ -133,7 +148,7 @@ public enum RowShape {
         row.oneOf(AWKWARD).endOrNull(3);
         row.oneOf(AWKWARD).hex(row.below(24)).endOrNull(2);
       }
-      case NARROW -> {}
+      case NARROW, GENERATED -> {}
       case WIDE -> {
         row.timestamp().end();
         for (int line = 0; line < 32; line++) {

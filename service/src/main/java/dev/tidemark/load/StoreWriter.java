@@ -8,6 +8,7 @@ import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.Commit;
 import dev.tidemark.store.protocol.Condition;
 import dev.tidemark.store.protocol.Edit;
+import dev.tidemark.store.protocol.GeneratedRows;
 import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.protocol.TableSpec;
@@ -47,6 +48,9 @@ final class StoreWriter implements Client {
 
   @Override
   public void fill(Table table, long from, long to, LongFunction<Slice> rows) {
+    if (table.shape() == RowShape.GENERATED) {
+      return;
+    }
     long relation = relation(table);
     transaction.clear();
     for (long number = from; number < to; number++) {
@@ -150,6 +154,17 @@ final class StoreWriter implements Client {
   }
 
   private static TableSpec spec(Table table) {
+    if (table.shape() == RowShape.GENERATED) {
+      GeneratedRows.Access access =
+          switch (table.layout()) {
+            case KEYED -> GeneratedRows.Access.KEYED;
+            case DISTINCT -> GeneratedRows.Access.KEYLESS_INDEXED;
+            case HEAP -> GeneratedRows.Access.KEYLESS;
+            default -> throw new LoadException("generated rows are all distinct", null);
+          };
+      return new GeneratedRows(table.name().hashCode(), table.rows())
+          .table("public", table.name(), access);
+    }
     List<ColumnSpec> columns =
         table.shape().fields().stream()
             .map(field -> new ColumnSpec(field.name(), type(field.type()), field.nullable()))

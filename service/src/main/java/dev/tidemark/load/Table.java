@@ -40,6 +40,10 @@ public record Table(String name, RowShape shape, Layout layout, long rows, doubl
 
   /** The ids of the first rows lie in {@code [0, ids())}. */
   long ids() {
+    if (shape == RowShape.GENERATED) {
+      // The store numbers them from one.
+      return rows + 1;
+    }
     return Math.max(1, layout.crowded() ? rows / 10 : layout.repeating() ? rows / 6 : rows);
   }
 }

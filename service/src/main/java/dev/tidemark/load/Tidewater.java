@@ -64,4 +64,15 @@ public final class Tidewater {
         new Table(
             "hard_hot", RowShape.LEDGER, Layout.REPEATING, Math.round(200_000 * scale), 0.25));
   }
+
+  /** Tables of equal size that share a fifth of the writes. Every other one is keyless. */
+  public static List<Table> giants(int count, long totalRows) {
+    List<Table> tables = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      Layout layout = index % 2 == 0 ? Layout.KEYED : Layout.DISTINCT;
+      tables.add(
+          new Table("giant_" + index, RowShape.GENERATED, layout, totalRows / count, 0.25 / count));
+    }
+    return List.copyOf(tables);
+  }
 }
