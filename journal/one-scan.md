@@ -32,6 +32,8 @@ stay near the keyed rate, the scan must be several times faster than the output,
 ## Figures
 3 million rows of about 190 bytes, PostgreSQL 18, three warm nodes, 11 slots, `json`. Other work kept
 the 32-core machine at a load average of 60 to 165, so the times are rough and even the ratios are noisy.
+During the last row, and perhaps the end of the one before, an unrelated job was also writing to the
+same PostgreSQL server.
 
 | seconds until live | keyed | no index | tie | share of the keyed rate |
 |---|---|---|---|---|

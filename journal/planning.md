@@ -38,6 +38,6 @@ hash covers only the key, so a hot key's many images would all collide in one.
 
 ## Marks of small tables are not batched
 4,000 tables of 100 rows were read in 12 s by 11 slots, on cold nodes at a load average of 100 (7c4aac0,
-PostgreSQL 18, shared topics). A table took 29 ms: 16 to stage on a broker that flushes every write, 7
+PostgreSQL 18, which an unrelated job may still have been using; shared topics). A table took 29 ms: 16 to stage on a broker that flushes every write, 7
 for the snapshot and the read, and 3 for each mark. Batching marks could save a fifth at most, and
 would tie the fates of several tables together.
