@@ -53,8 +53,9 @@ class ChunkColumnIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"C, '', true", "en-x-icu, '', false", "en-x-icu, COLLATE \"C\", true"})
-  void textIsCutByItsBytesInAnyCollation(String collation, String index, boolean served) {
+  @CsvSource({"false, '', true", "true, '', false", "true, COLLATE \"C\", true"})
+  void textIsCutByItsBytesInAnyCollation(boolean language, String index, boolean served) {
+    String collation = language ? TestDatabase.languageCollation(SERVER) : "C";
     RandomValues values = new RandomValues(2);
     database.execute(
         "CREATE TABLE t (c text COLLATE " + Names.quote(collation) + ")",

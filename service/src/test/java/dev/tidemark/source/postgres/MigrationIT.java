@@ -99,18 +99,29 @@ class MigrationIT {
   void onlyAChangeOfRowsCostsACopyOrStopsItsTable() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("source.on_schema_change", "stop").build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
-      rig.checker().rebase(() -> server.execute(TABLES));
+      rig.checker()
+          .rebase(() ->
+              server.execute(
+                  TABLES, "CREATE TABLE u AS TABLE t", "ALTER TABLE u REPLICA IDENTITY FULL"));
+      rig.set("source.exclude", List.of("public.u"));
       rig.startNodes();
-      rig.assertExact();
+      rig.run("status", "--wait-live", "180").succeeded();
+      assertThat(lanes(rig)).hasSizeLessThan(2);
+      rig.killNodes();
+      rig.set("source.exclude", List.of("public.none"));
+      rig.startNodes();
+      assertThat(rig.assertExact().tables()).isEqualTo(2);
 
       server.execute("ALTER TABLE t ADD c text", "UPDATE t SET c = 'new' WHERE id < 10");
       assertThat(rig.assertExact().recopies()).isZero();
 
       rig.checker().rebase(() -> server.execute("ALTER TABLE t DROP note"));
       rig.watch()
-          .await("the table stops", () -> lanes(rig).getFirst().state() == TableState.FAILED);
+          .await(
+              "the table stops",
+              () -> lanes(rig).stream().anyMatch(lane -> lane.state() == TableState.FAILED));
       rig.watch().awaitCaughtUp();
-      assertThat(lanes(rig).getFirst().toString()).contains("FAILED", "resnapshot");
+      assertThat(lanes(rig).toString()).contains("FAILED", "resnapshot", "LIVE");
       rig.run("resnapshot", "public.t").succeeded();
       rig.watch().awaitCaughtUp();
       assertThat(rig.assertExact().recopies()).isOne();

@@ -80,6 +80,14 @@ final class TestDatabase implements AutoCloseable {
     return log;
   }
 
+  /**
+   * English where the server has ICU, else the only other one that Tidemark does not take for C.
+   */
+  static String languageCollation(PostgresServer server) {
+    return server.query(
+        "SELECT max(collname) FROM pg_collation WHERE collname IN ('en-x-icu', 'C.utf8')");
+  }
+
   void forgetLog() {
     log = null;
   }

@@ -90,11 +90,14 @@ class WorkloadIT {
   }
 
   @Test
+  @Tag("long")
   void aTextKeyInALanguageCollationIsCopiedInPartsThroughARestart() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("copy.chunk_mb", 0.01).build()) {
       create(
           rig,
-          "(id text COLLATE \"en-x-icu\" PRIMARY KEY, n int); INSERT INTO t SELECT"
+          "(id text COLLATE "
+              + Names.quote(TestDatabase.languageCollation(server(rig)))
+              + " PRIMARY KEY, n int); INSERT INTO t SELECT"
               + " translate(md5(n::text), 'abc1', 'Äb -'), 0 FROM generate_series(1, 100000) n");
       try (Writer _ =
           new Writer(
@@ -113,7 +116,27 @@ class WorkloadIT {
   }
 
   @Test
-  void rowsAtTheLimitPassThroughSmallHeaps() {
+  @Tag("long")
+  void aCopyEndsThoughItsTableGrowsFasterThanItIsRead() {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .set("source.max_read_mb_s", 0.5)
+            .set("copy.chunk_mb", 0.02)
+            .build()) {
+      create(rig, "(id serial PRIMARY KEY, filler text)");
+      String insert = "INSERT INTO t (filler) SELECT repeat('x', 1000) FROM generate_series(1, 2)";
+      try (Writer writer = new Writer(server(rig), _ -> insert)) {
+        writer.awaitMore(500);
+        rig.startNodes();
+        rig.assertExact();
+      }
+    }
+  }
+
+  @Test
+  @Tag("long")
+  void rowsAtTheLimitPassThroughOneNode() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(512).build()) {
       create(rig, "AS SELECT 1 AS id, repeat('x', 32000000) AS big");
       rig.startNodes();
@@ -128,6 +151,7 @@ class WorkloadIT {
   }
 
   @Test
+  @Tag("long")
   void oneCommitMayBeLargerThanTheHeap() {
     commitAtOnce(400_000, 800);
   }
@@ -165,6 +189,11 @@ class WorkloadIT {
           .execute(
               "INSERT INTO t SELECT n, repeat('x', %d) FROM generate_series(1, %d) n"
                   .formatted(width, rows));
+      long committedNanos = System.nanoTime();
+      rig.watch().awaitCaughtUp();
+      System.out.println(
+          "After the commit, all shards took "
+              + Duration.ofNanos(System.nanoTime() - committedNanos));
       assertThat(rig.assertExact().rows()).isEqualTo(rows);
     }
   }

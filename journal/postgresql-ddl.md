@@ -1,0 +1,34 @@
+# Following DDL in PostgreSQL
+
+## The problem
+`ADD COLUMN … DEFAULT`, `ALTER COLUMN … USING` and renaming an enum label change what rows look like
+and log no row. `SchemaChangeIT` runs 50 statements and holds what the log says about each against
+reads from before and after it.
+
+## Options
+- **Poll the catalog.** Too late: changes made after the DDL are emitted before the poll. Useless
+  while every node is down.
+- **A trigger with a table of known definitions.** It could compare old and new exactly. But two
+  DDL transactions would wait on one row, and above `READ COMMITTED` one of them could fail. It
+  would also put rows into other people's `FOR ALL TABLES` publications on every DDL. Not built.
+- **A trigger with no state (chosen).** It logs the new definition and a cause. Whether a column is
+  new is guessed from its catalog row's `xmin`. The guess errs only towards a needless copy; the two
+  known cases are in docs/schema-changes.md.
+
+## What it took
+- `pgoutput` streams a message under the top transaction's id, so a DDL that is rolled back to a
+  savepoint inside a large transaction would still be announced. The message names its own
+  subtransaction, which the trigger finds in `pg_locks`.
+- No event trigger fires for commands on event triggers. So each mark compares the `xmin` of the
+  triggers' and the publication's catalog rows with those seen when the slot was made. That catches
+  a trigger that was disabled and enabled again while no node ran. Nobody can say where in the log
+  that happened, so the slot is replaced, and the ordinary repair after a gap does the rest.
+- The planner's generic plans for the catalog queries scanned whole catalogs. With 4,000 tables,
+  describing all of them took 9.8 s and an `ALTER TABLE` 5 ms. With hash and merge joins off and
+  one lookup rewritten, 1.3 s and 0.6 to 1 ms (71d19ee; `PostgresCosts tables`, on a shared machine
+  at load averages of 107 and 74, so only the order of magnitude holds).
+
+## A wrong guess
+We took "copied again" to cover a swap of two tables. The checker found that writes to the incoming
+table, between the swap and its capture, were in neither its topic nor `early`, and nothing said so.
+They cannot be had, as the table was not yet published. The lane now reports that stretch as a gap.
