@@ -11,6 +11,9 @@
 
   <modules>
     <module>service</module>
+    <module>client</module>
+    <module>examples</module>
+    <module>compatibility</module>
   </modules>
 
   <properties>
@@ -18,6 +21,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <kafka.version>4.4.0</kafka.version>
     <jackson.version>3.3.0</jackson.version>
+    <!-- The server that tests run. Others are linux-arm64v8, darwin-amd64 and darwin-arm64v8. -->
+    <postgres.platform>linux-amd64</postgres.platform>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- Test classes run side by side in this many JVMs per core, and in at least one. -->
     <unit.forks>0.25C</unit.forks>
@@ -63,6 +68,14 @@
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.14.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-jar-plugin</artifactId>
+          <version>3.4.2</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.8.1</version>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>

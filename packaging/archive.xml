@@ -23,6 +23,7 @@
         <include>LICENSE</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>examples/src/main/**</include>
         <include>packaging/alerts.yml</include>
         <include>packaging/example.toml</include>
         <include>packaging/tidemark.service</include>
@@ -34,6 +35,14 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <scope>runtime</scope>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>client</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <scope>provided</scope>
+      <includes>
+        <include>dev.tidemark:tidemark-client</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -10,11 +10,6 @@
   <artifactId>tidemark</artifactId>
   <name>Tidemark service</name>
 
-  <properties>
-    <!-- The server that tests run. Others are linux-arm64v8, darwin-amd64 and darwin-arm64v8. -->
-    <postgres.platform>linux-amd64</postgres.platform>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>org.apache.kafka</groupId>
@@ -137,7 +132,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
-        <version>3.4.2</version>
         <configuration>
           <archive>
             <manifest>
@@ -145,10 +139,22 @@
             </manifest>
           </archive>
         </configuration>
+        <executions>
+          <!-- The rig, for the other modules' tests. -->
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>dev/tidemark/testing/**</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
           <execution>
             <phase>prepare-package</phase>
@@ -181,6 +187,15 @@
     <!-- Adds target/tidemark-VERSION.tar.gz. -->
     <profile>
       <id>release</id>
+      <dependencies>
+        <!-- Only so that the archive can carry it. -->
+        <dependency>
+          <groupId>dev.tidemark</groupId>
+          <artifactId>tidemark-client</artifactId>
+          <version>${project.version}</version>
+          <scope>provided</scope>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -2,17 +2,17 @@ package dev.tidemark.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.arrow.ArrowCodec;
 import dev.tidemark.table.Placement;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Deque;
-import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** One table's committed records as lines of JSON, lane after lane. For one thread. */
 public final class TableTail {
@@ -67,7 +67,7 @@ public final class TableTail {
           record -> {
             nextOffsets[current] = record.offset() + 1;
             if (isOwn(record)) {
-              lines.accept(text(record));
+              print(record.value(), lines);
             }
             return true;
           });
@@ -83,22 +83,14 @@ public final class TableTail {
     return name != null && Arrays.equals(name.value(), table);
   }
 
-  /** A tombstone is JSON's null. A binary record is given whole, with its numeric headers. */
-  private static String text(ConsumerRecord<byte[], byte[]> record) {
-    byte[] value = record.value();
+  /** A tombstone is JSON's null. An arrow record gives a line for each of its rows. */
+  private static void print(byte @Nullable [] value, Consumer<String> lines) {
     if (value == null || value.length == 0) {
-      return "null";
+      lines.accept("null");
+    } else if (value[0] == '{') {
+      lines.accept(new String(value, UTF_8));
+    } else {
+      ArrowCodec.toJson(Slice.of(value), lines);
     }
-    if (value[0] == '{') {
-      return new String(value, UTF_8);
-    }
-    StringJoiner fields = new StringJoiner(",", "{", "}");
-    for (String name : List.of("seq", "last_seq", "pos")) {
-      Header header = record.headers().lastHeader(name);
-      if (header != null) {
-        fields.add('"' + name + "\":" + new String(header.value(), UTF_8));
-      }
-    }
-    return fields.add("\"arrow\":\"" + Base64.getEncoder().encodeToString(value) + '"').toString();
   }
 }

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -39,6 +40,10 @@ public record TopicAccess(Rig rig) {
   }
 
   public void forEach(String topic, Consumer<JsonNode> records) {
+    forEachRecord(topic, record -> records.accept(JsonMapper.shared().readTree(record.value())));
+  }
+
+  public void forEachRecord(String topic, Consumer<ConsumerRecord<String, String>> records) {
     Map<String, Object> properties =
         Map.of("bootstrap.servers", rig.bootstrap(), "isolation.level", "read_committed");
     try (var consumer =
@@ -51,9 +56,7 @@ public record TopicAccess(Rig rig) {
       consumer.seekToBeginning(partitions);
       Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
       while (partitions.stream().anyMatch(at -> consumer.position(at) < ends.get(at))) {
-        consumer
-            .poll(Duration.ofMillis(100))
-            .forEach(record -> records.accept(JsonMapper.shared().readTree(record.value())));
+        consumer.poll(Duration.ofMillis(100)).forEach(records);
       }
     }
   }

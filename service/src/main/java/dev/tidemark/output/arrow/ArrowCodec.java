@@ -17,11 +17,12 @@ import dev.tidemark.table.Shape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The arrow format: one record for each segment or run of changes. See docs/formats.md. */
 public final class ArrowCodec implements Codec {
@@ -74,17 +75,20 @@ public final class ArrowCodec implements Codec {
   @Override
   public Consumer<Slice> decoder(Consumer<Emission> sink) {
     Map<Integer, ArrowCodec> byColumns = new HashMap<>(Map.of(columns.size(), this));
-    return value -> {
-      List<Emission> rows;
-      try {
-        rows = read(new ByteReader(value), byColumns);
-      } catch (IndexOutOfBoundsException
-          | ArithmeticException
-          | java.util.NoSuchElementException e) {
-        throw new DamagedDataException("an arrow record points outside itself", e);
-      }
-      rows.forEach(sink);
-    };
+    return value -> guarded(() -> read(new ByteReader(value), byColumns)).forEach(sink);
+  }
+
+  /** Gives each row of a record as the json format has it. The record itself names its columns. */
+  public static void toJson(Slice value, Consumer<String> lines) {
+    guarded(() -> JsonRows.of(new ByteReader(value))).forEach(lines);
+  }
+
+  private static <T> T guarded(Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (IndexOutOfBoundsException | ArithmeticException | NoSuchElementException e) {
+      throw new DamagedDataException("an arrow record points outside itself", e);
+    }
   }
 
   private List<Emission> read(ByteReader in, Map<Integer, ArrowCodec> byColumns) {
@@ -97,11 +101,7 @@ public final class ArrowCodec implements Codec {
     if (!Messages.next(new ByteReader(writer.schema)).equals(foundSchema)) {
       throw new DamagedDataException("an arrow record does not have its table's shape");
     }
-    Iterator<byte[]> buffers = Bodies.read(in.read(layout.bodyBytes()), layout).iterator();
-    Vector[] vectors = new Vector[writer.flattened.size()];
-    Arrays.setAll(
-        vectors, index -> new Vector(writer.flattened.get(index).type(), layout.rows(), buffers));
-    RowVectors found = new RowVectors(vectors);
+    RowVectors found = new RowVectors(Vector.readAll(writer.flattened, layout, in));
     ImageBuilder image = new ImageBuilder();
     ByteWriter scratch = new ByteWriter(32);
     List<Emission> rows = new ArrayList<>();

@@ -1,11 +1,14 @@
 package dev.tidemark.output.arrow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -88,10 +91,7 @@ final class Messages {
 
   /** Damage throws {@link IndexOutOfBoundsException} or {@link ArithmeticException}. */
   static Layout readBatch(Slice message) {
-    ByteBuffer flat =
-        ByteBuffer.wrap(message.array(), message.offset(), message.length())
-            .slice()
-            .order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer flat = bufferOf(message);
     int root = follow(flat, FlatWriter.ROOT);
     int batch = follow(flat, field(flat, root, 2));
     long[] nodes = pairs(flat, follow(flat, field(flat, batch, 1)));
@@ -101,6 +101,39 @@ final class Messages {
         pairs(flat, follow(flat, field(flat, batch, 2))),
         field(flat, batch, 3) != batch,
         flat.getLong(field(flat, root, 3)));
+  }
+
+  /** The fields of a schema message. Damage throws as in {@link #readBatch}. */
+  static List<Field> readSchema(Slice message) {
+    ByteBuffer flat = bufferOf(message);
+    int schema = follow(flat, field(flat, follow(flat, FlatWriter.ROOT), 2));
+    return readFields(flat, field(flat, schema, 1), true);
+  }
+
+  private static List<Field> readFields(ByteBuffer flat, int from, boolean outer) {
+    int links = follow(flat, from);
+    List<Field> fields = new ArrayList<>();
+    for (int index = 1; index <= flat.getInt(links); index++) {
+      int table = follow(flat, links + Integer.BYTES * index);
+      int name = follow(flat, field(flat, table, 0));
+      int code = flat.get(field(flat, table, 2));
+      fields.add(
+          new Field(
+              UTF_8.decode(flat.slice(name + Integer.BYTES, flat.getInt(name))).toString(),
+              Arrays.stream(Field.Type.values())
+                  .filter(type -> type.code == code)
+                  .findAny()
+                  .orElseThrow(),
+              flat.get(field(flat, table, 1)) != 0,
+              outer ? readFields(flat, field(flat, table, 5), false) : List.of()));
+    }
+    return fields;
+  }
+
+  private static ByteBuffer bufferOf(Slice message) {
+    return ByteBuffer.wrap(message.array(), message.offset(), message.length())
+        .slice()
+        .order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Returns where the link to the header goes. */

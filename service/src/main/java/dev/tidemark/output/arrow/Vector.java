@@ -1,5 +1,6 @@
 package dev.tidemark.output.arrow;
 
+import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
@@ -47,13 +48,20 @@ final class Vector {
         };
   }
 
-  /** For reading. Takes its buffers from {@code buffers}. */
-  Vector(Field.Type type, int rows, Iterator<byte[]> buffers) {
+  private Vector(Field.Type type, int rows, Iterator<byte[]> buffers) {
     this.type = type;
     this.rows = rows;
     present = buffers.next();
     values = type.buffers > 1 ? buffers.next() : EMPTY;
     text = type.buffers > 2 ? buffers.next() : EMPTY;
+  }
+
+  /** Reads a batch's body, with a vector for each of the {@link Field#flatten flattened} fields. */
+  static Vector[] readAll(List<Field> fields, Messages.Layout layout, ByteReader in) {
+    Iterator<byte[]> buffers = Bodies.read(in.read(layout.bodyBytes()), layout).iterator();
+    Vector[] vectors = new Vector[fields.size()];
+    Arrays.setAll(vectors, index -> new Vector(fields.get(index).type(), layout.rows(), buffers));
+    return vectors;
   }
 
   void setPresent(int row) {
@@ -122,6 +130,10 @@ final class Vector {
 
   long longAt(int row) {
     return (long) LONG.get(values, Long.BYTES * row);
+  }
+
+  boolean boolAt(int row) {
+    return bit(values, row);
   }
 
   Slice textAt(int row) {

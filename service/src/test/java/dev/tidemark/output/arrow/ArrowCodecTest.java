@@ -61,6 +61,22 @@ class ArrowCodecTest {
     assertThat(rows).isEqualTo(IntStream.range(0, 5_000).mapToObj(id -> expectedRead(id)).toList());
   }
 
+  @Test
+  void aRecordPrintsAsTheJsonFormatsRecords() {
+    Recorder json = new Recorder(Samples.capture(Samples.placement("p", "t", 0), Format.JSON));
+    for (Recorder each : List.of(out, json)) {
+      each.framer.change(
+          new Change(4, 9, image("1", "\"é", "t"), image("-1", null, "f"), 7, 8, null),
+          Ending.MORE);
+      each.framer.change(new Change(5, 9, null, null, 0, 0, Change.Origin.REPAIR), Ending.EXACT);
+      each.framer.rows(
+          6, 10, Samples.segments(3, Samples.images(1_000)).getFirst(), false, Ending.LAST);
+    }
+    List<String> lines = new ArrayList<>();
+    out.records.forEach(record -> ArrowCodec.toJson(record.value(), lines::add));
+    assertThat(lines).isEqualTo(json.values());
+  }
+
   /** A resend must have the same bytes, also from another release. */
   @Test
   void theBytesStayTheSame() {

@@ -1,0 +1,162 @@
+package dev.tidemark.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+
+/**
+ * Reads an Arrow IPC stream of one batch, in the four types that the arrow format uses. Arrow's own
+ * library would make every consumer open up the JDK's internals and manage memory off the heap.
+ */
+final class ArrowRecord {
+  private static final int INT64 = 2;
+  private static final int UTF8 = 5;
+  private static final int BOOL = 6;
+  private static final int STRUCT = 13;
+  private static final int MAX_PLAIN_BYTES = 256 << 20;
+  private static final int MAX_DEPTH = 2;
+
+  // Fields of Arrow's tables Message, Schema, Field and RecordBatch.
+  private static final int HEADER = 2;
+  private static final int BODY_LENGTH = 3;
+  private static final int FIELDS = 1;
+  private static final int NAME = 0;
+  private static final int TYPE = 2;
+  private static final int CHILDREN = 5;
+  private static final int ROWS = 0;
+  private static final int BUFFERS = 2;
+  private static final int COMPRESSION = 3;
+
+  private final ByteBuffer places;
+  private final ByteBuffer body;
+  private final boolean compressed;
+  private long leftBytes = MAX_PLAIN_BYTES;
+
+  private record Column(String name, ByteBuffer present, IntFunction<Object> values) {}
+
+  private ArrowRecord(Flat batch, ByteBuffer body) {
+    places = batch.vector(BUFFERS, 2 * Long.BYTES);
+    compressed = batch.has(COMPRESSION);
+    this.body = body;
+  }
+
+  static List<Json> read(byte[] value, String what) {
+    try {
+      ByteBuffer in = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
+      Flat schema = message(in).table(HEADER);
+      Flat message = message(in);
+      Flat batch = message.table(HEADER);
+      ArrowRecord record = new ArrowRecord(batch, take(in, message.longAt(BODY_LENGTH)));
+      List<Column> columns = record.columns(schema.tables(FIELDS), 0);
+      List<Json> rows = new ArrayList<>();
+      for (int row = 0; row < batch.longAt(ROWS); row++) {
+        Json json = new Json(row(columns, row), what);
+        // This also ends a batch that states more rows than it holds.
+        json.require(json.has("seq"));
+        rows.add(json);
+      }
+      return rows;
+    } catch (IndexOutOfBoundsException
+        | BufferUnderflowException
+        | IllegalArgumentException
+        | ArithmeticException
+        | ZstdException e) {
+      throw Json.damaged(what);
+    }
+  }
+
+  private static Map<String, Object> row(List<Column> columns, int row) {
+    Map<String, Object> members = new LinkedHashMap<>();
+    for (Column column : columns) {
+      if (column.present.limit() == 0 || bit(column.present, row)) {
+        members.put(column.name, column.values.apply(row));
+      }
+    }
+    return Collections.unmodifiableMap(members);
+  }
+
+  private List<Column> columns(List<Flat> fields, int depth) {
+    Objects.checkIndex(depth, MAX_DEPTH);
+    List<Column> columns = new ArrayList<>();
+    for (Flat field : fields) {
+      ByteBuffer present = nextBuffer();
+      columns.add(new Column(field.text(NAME), present, values(field, depth)));
+    }
+    return columns;
+  }
+
+  private IntFunction<Object> values(Flat field, int depth) {
+    int type = field.byteAt(TYPE);
+    if (type == STRUCT) {
+      List<Column> children = columns(field.tables(CHILDREN), depth + 1);
+      return row -> row(children, row);
+    }
+    ByteBuffer values = nextBuffer();
+    return switch (type) {
+      case INT64 -> row -> values.getLong(Long.BYTES * row);
+      case BOOL -> row -> bit(values, row);
+      case UTF8 -> texts(values, nextBuffer());
+      default -> throw new IllegalArgumentException("type " + type);
+    };
+  }
+
+  private static IntFunction<Object> texts(ByteBuffer offsets, ByteBuffer text) {
+    return row -> {
+      int start = offsets.getInt(Integer.BYTES * row);
+      int end = offsets.getInt(Integer.BYTES * (row + 1));
+      Objects.checkFromToIndex(start, end, text.limit());
+      return new String(text.array(), text.arrayOffset() + start, end - start, UTF_8);
+    };
+  }
+
+  /** A compressed buffer that is not empty is its plain length, and then a Zstandard frame. */
+  private ByteBuffer nextBuffer() {
+    ByteBuffer stored = take(body.position(Math.toIntExact(places.getLong())), places.getLong());
+    if (!compressed || stored.limit() == 0) {
+      return stored;
+    }
+    byte[] plain = new byte[(int) Objects.checkIndex(stored.getLong(), leftBytes)];
+    leftBytes -= plain.length;
+    long size =
+        Zstd.decompressByteArray(
+            plain,
+            0,
+            plain.length,
+            stored.array(),
+            stored.arrayOffset() + Long.BYTES,
+            stored.remaining());
+    if (size != plain.length) {
+      throw new IllegalArgumentException("a short buffer");
+    }
+    return ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static Flat message(ByteBuffer in) {
+    if (in.getInt() != -1) {
+      throw new IllegalArgumentException("no Arrow message");
+    }
+    return Flat.root(take(in, in.getInt()));
+  }
+
+  private static ByteBuffer take(ByteBuffer in, long bytes) {
+    ByteBuffer part =
+        in.slice(in.position(), Math.toIntExact(bytes)).order(ByteOrder.LITTLE_ENDIAN);
+    in.position(in.position() + part.limit());
+    return part;
+  }
+
+  private static boolean bit(ByteBuffer bits, int row) {
+    return (bits.get(row / Byte.SIZE) & (1 << (row % Byte.SIZE))) != 0;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.tidemark.client;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Where a subscription stands in every lane.
+ *
+ * <pre>
+ * version: 1 byte | pipeline id | events? | tables | epoch, pos | offsets | lanes | CRC-32C: 4 bytes
+ * </pre>
+ */
+public final class Bookmark {
+  private static final int VERSION = 1;
+
+  private final String pipelineId;
+  final Selection selection;
+  final Place place;
+  final Map<TopicPartition, Long> offsets;
+  final Map<LaneId, Cursor.Saved> lanes;
+
+  Bookmark(
+      String pipelineId,
+      Selection selection,
+      Place place,
+      Map<TopicPartition, Long> offsets,
+      Map<LaneId, Cursor.Saved> lanes) {
+    this.pipelineId = pipelineId;
+    this.selection = selection;
+    this.place = place;
+    this.offsets = offsets;
+    this.lanes = lanes;
+  }
+
+  /**
+   * Reads what {@link #toBytes} wrote.
+   *
+   * @throws SubscriptionException if the bytes are damaged, or are of a later version
+   */
+  public static Bookmark fromBytes(byte[] bytes) {
+    int length = bytes.length - Integer.BYTES;
+    if (length < 1 || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)) {
+      throw Json.damaged("the bookmark");
+    }
+    if (bytes[0] != VERSION) {
+      throw new SubscriptionException(
+          "the bookmark has version " + bytes[0] + "; upgrade the client");
+    }
+    try {
+      return read(new DataInputStream(new ByteArrayInputStream(bytes, 1, length - 1)));
+    } catch (IOException e) {
+      throw Json.damaged("the bookmark");
+    }
+  }
+
+  /** About 120 bytes for each table. It holds no row. */
+  public byte[] toBytes() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (DataOutputStream out = new DataOutputStream(bytes)) {
+      out.writeByte(VERSION);
+      write(out);
+      out.writeInt(checksum(bytes.toByteArray(), bytes.size()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** A pipeline that was destroyed and made again counts from 1, which would pass for resends. */
+  void requireFit(String id, Selection wanted) {
+    if (!id.equals(pipelineId)) {
+      throw new SubscriptionException(
+          "the bookmark is from another pipeline, or one that was destroyed; start with no bookmark and no rows");
+    }
+    if (wanted.wantsEvents() != selection.wantsEvents()) {
+      throw new SubscriptionException("a bookmark cannot move between rows and events");
+    }
+  }
+
+  private void write(DataOutputStream out) throws IOException {
+    out.writeUTF(pipelineId);
+    out.writeBoolean(selection.wantsEvents());
+    out.writeInt(selection.tables().size());
+    for (String table : selection.tables()) {
+      out.writeUTF(table);
+    }
+    out.writeInt(place.epoch());
+    out.writeLong(place.pos());
+    out.writeInt(offsets.size());
+    for (Map.Entry<TopicPartition, Long> offset : offsets.entrySet()) {
+      out.writeUTF(offset.getKey().topic());
+      out.writeInt(offset.getKey().partition());
+      out.writeLong(offset.getValue());
+    }
+    out.writeInt(lanes.size());
+    for (Map.Entry<LaneId, Cursor.Saved> lane : lanes.entrySet()) {
+      Cursor.Saved saved = lane.getValue();
+      out.writeUTF(lane.getKey().table());
+      out.writeInt(lane.getKey().lane());
+      out.writeLong(saved.seq());
+      out.writeLong(saved.earlySeq());
+      out.writeLong(saved.jumpPos());
+      out.writeBoolean(saved.earlyMayJump());
+      out.writeLong(saved.doubtOffset());
+    }
+  }
+
+  private static Bookmark read(DataInputStream in) throws IOException {
+    String pipelineId = in.readUTF();
+    Selection.Mode mode = in.readBoolean() ? Selection.Mode.EVENTS : Selection.Mode.ROWS;
+    Set<String> tables = new HashSet<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      tables.add(in.readUTF());
+    }
+    Place place = new Place(in.readInt(), in.readLong());
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      offsets.put(new TopicPartition(in.readUTF(), in.readInt()), in.readLong());
+    }
+    Map<LaneId, Cursor.Saved> lanes = new HashMap<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      lanes.put(
+          new LaneId(in.readUTF(), in.readInt()),
+          new Cursor.Saved(
+              in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readLong()));
+    }
+    return new Bookmark(pipelineId, new Selection(tables, mode), place, offsets, lanes);
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}

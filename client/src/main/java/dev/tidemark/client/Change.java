@@ -1,0 +1,60 @@
+package dev.tidemark.client;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Take {@code count} copies of {@code before} away, and add {@code count} copies of {@code after}.
+ *
+ * <p>A row maps column names to a {@link Long}, a {@link Boolean}, or a {@link String} with the
+ * source's text. It has no entry for NULL, so equal rows are equal maps, also after a column was
+ * added.
+ *
+ * @param schema the table and its columns, as they were at this change
+ * @param lane zero, unless the table has several partitions. Equal rows have the same lane.
+ * @param seq the record's id within its lane, or within the lane's early records
+ * @param txid with {@code commitMicros}, zero if no source transaction is behind it
+ */
+public record Change(
+    Schema schema,
+    int lane,
+    long seq,
+    long pos,
+    Op op,
+    long count,
+    @Nullable Map<String, Object> before,
+    @Nullable Map<String, Object> after,
+    long txid,
+    long commitMicros,
+    Origin origin) {
+
+  /** What happened. */
+  public enum Op {
+    /** Rows that a copy or a repair found. */
+    READ,
+    INSERT,
+    UPDATE,
+    DELETE,
+    /** Remove every row that came with this change's table and lane. */
+    TRUNCATE
+  }
+
+  /** Why the record exists. */
+  public enum Origin {
+    /** The source made this change, or held these rows. */
+    SOURCE,
+    /** The half of a change that lies in the copied part of the table. */
+    BOUNDARY,
+    /** A correction. */
+    REPAIR
+  }
+
+  /** As {@code schema.table}. */
+  public String table() {
+    return schema.table();
+  }
+
+  boolean isBusinessEvent() {
+    return op != Op.READ && origin == Origin.SOURCE;
+  }
+}

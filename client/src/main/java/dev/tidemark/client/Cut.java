@@ -1,0 +1,19 @@
+package dev.tidemark.client;
+
+import java.util.Map;
+
+/**
+ * A place where every table has had all its changes up to one position, and none beyond it.
+ *
+ * @param epoch rises when the source is restored; positions compare only within an epoch
+ * @param commitMicros the source's time at {@code pos}
+ * @param tables by name
+ */
+public record Cut(int epoch, long pos, long commitMicros, Map<String, TablePosition> tables) {
+  /** Whether there are tables, and each that is still captured equals the source here. */
+  public boolean isExact() {
+    return tables.values().stream().anyMatch(TablePosition::exact)
+        && tables.values().stream()
+            .allMatch(table -> table.exact() || table.state() == TablePosition.State.RETIRED);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.tidemark.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of a table's topic or of early: its lanes, and what is fetched but not delivered.
+ */
+final class Feed {
+  final TopicPartition partition;
+  final boolean early;
+
+  private final Selection selection;
+  private final Map<LaneId, Cursor> cursors = new HashMap<>();
+  private final Deque<Parcel> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private long fetchedTo;
+  private long trimmedTo;
+
+  Feed(TopicPartition partition, boolean early, Selection selection, long offset) {
+    this.partition = partition;
+    this.early = early;
+    this.selection = selection;
+    fetchedTo = offset;
+  }
+
+  void join(Cursor cursor) {
+    if (cursors.put(cursor.claim.id(), cursor) == null) {
+      cursor.doubt(trimmedTo);
+    }
+  }
+
+  void add(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      Parcel parcel = Parcel.of(record);
+      if (selection.includes(parcel.lane().table())) {
+        queue.add(parcel);
+        queuedBytes += parcel.bytes();
+      }
+    }
+    fetchedTo = nextOffset;
+  }
+
+  void trimmed(long startOffset) {
+    fetchedTo = startOffset;
+    if (!early) {
+      trimmedTo = startOffset;
+      cursors.values().forEach(cursor -> cursor.doubt(startOffset));
+    }
+  }
+
+  /** The first record that is no resend. */
+  @Nullable Parcel head() {
+    while (!queue.isEmpty()) {
+      Parcel head = queue.element();
+      Cursor cursor = cursors.get(head.lane());
+      if (cursor == null || head.lastSeq() > cursor.delivered(early)) {
+        return head;
+      }
+      drop();
+    }
+    return null;
+  }
+
+  /** A lane that no report has named yet began beyond the target. */
+  boolean isDue(Parcel head, long targetPos) {
+    Cursor cursor = cursors.get(head.lane());
+    return cursor != null && cursor.isDue(head, early, targetPos);
+  }
+
+  void take(Parcel head, List<Change> changes) {
+    Cursor cursor = requireNonNull(cursors.get(head.lane()));
+    if (early) {
+      cursor.takeEarly(head, changes);
+    } else {
+      cursor.take(head, changes);
+    }
+    drop();
+  }
+
+  boolean owes() {
+    return cursors.values().stream().anyMatch(cursor -> cursor.owes(early));
+  }
+
+  long fetchedTo() {
+    return fetchedTo;
+  }
+
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
+  long resumeOffset() {
+    return queue.isEmpty() ? fetchedTo : queue.element().offset();
+  }
+
+  private void drop() {
+    queuedBytes -= queue.remove().bytes();
+  }
+}

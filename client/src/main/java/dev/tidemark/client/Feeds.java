@@ -1,0 +1,122 @@
+package dev.tidemark.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions and lanes that are being read. Reports add to them. */
+final class Feeds {
+  private static final long BUFFER_BYTES = 32 << 20;
+
+  private final String earlyTopic;
+  private final Topics topics;
+  private final Selection selection;
+  private final Schemas schemas;
+  private final Map<TopicPartition, Feed> feeds = new HashMap<>();
+  private final Map<LaneId, Cursor> cursors = new HashMap<>();
+  private final Map<TopicPartition, Long> savedOffsets;
+  private final Map<LaneId, Cursor.Saved> savedLanes;
+  private boolean skipsPast;
+
+  Feeds(
+      String pipeline,
+      Topics topics,
+      Selection selection,
+      Schemas schemas,
+      @Nullable Bookmark bookmark) {
+    earlyTopic = pipeline + ".early";
+    this.topics = topics;
+    this.selection = selection;
+    this.schemas = schemas;
+    savedLanes = bookmark == null ? Map.of() : bookmark.lanes;
+    // A table that was not selected before may have records below the offsets. Seqs sort them out.
+    savedOffsets =
+        bookmark != null && bookmark.selection.tables().equals(selection.tables())
+            ? bookmark.offsets
+            : Map.of();
+    skipsPast = selection.mode() == Selection.Mode.EVENTS_FROM_NOW && savedLanes.isEmpty();
+  }
+
+  /** Gives each lane its claim, and returns the feeds that have records to deliver. */
+  List<Feed> aim(Target target) {
+    Map<TopicPartition, Long> opened = new HashMap<>();
+    for (Claim claim : target.claims()) {
+      if (!claim.readable()) {
+        throw new SubscriptionException(
+            claim.id().table() + " has the debezium format; this client reads json and arrow");
+      }
+    }
+    for (Claim claim : target.claims()) {
+      Cursor cursor = cursors.computeIfAbsent(claim.id(), unused -> newCursor(claim));
+      cursor.claim = claim;
+      // A topic may not exist before its first record.
+      if (claim.seq() > 0) {
+        open(claim.partition(), false, opened).join(cursor);
+      }
+      if (selection.wantsEvents() && claim.earlySeq() > 0) {
+        int shard = claim.shards().get(claim.id().lane());
+        open(new TopicPartition(earlyTopic, shard), true, opened).join(cursor);
+      }
+    }
+    skipsPast = false;
+    if (!opened.isEmpty()) {
+      topics.read(opened);
+    }
+    // Asking for the head drops resends, which would otherwise keep an idle feed full.
+    feeds.values().forEach(Feed::head);
+    return feeds.values().stream().filter(Feed::owes).toList();
+  }
+
+  Feed of(TopicPartition partition) {
+    return requireNonNull(feeds.get(partition));
+  }
+
+  Cursor of(LaneId lane) {
+    return requireNonNull(cursors.get(lane));
+  }
+
+  /** The partitions that have used their share of the buffer. */
+  Set<TopicPartition> full() {
+    return feeds.values().stream()
+        .filter(feed -> feed.queuedBytes() > BUFFER_BYTES / feeds.size())
+        .map(feed -> feed.partition)
+        .collect(Collectors.toSet());
+  }
+
+  Map<TopicPartition, Long> offsets() {
+    Map<TopicPartition, Long> offsets = new HashMap<>(savedOffsets);
+    feeds.forEach((partition, feed) -> offsets.put(partition, feed.resumeOffset()));
+    return offsets;
+  }
+
+  Map<LaneId, Cursor.Saved> lanes() {
+    Map<LaneId, Cursor.Saved> lanes = new HashMap<>(savedLanes);
+    cursors.forEach((lane, cursor) -> lanes.put(lane, cursor.save()));
+    return lanes;
+  }
+
+  private Cursor newCursor(Claim claim) {
+    Cursor.Saved start =
+        skipsPast
+            ? Cursor.Saved.at(claim.seq(), claim.earlySeq())
+            : Cursor.Saved.at(selection.wantsEvents() ? 0 : claim.firstSeq() - 1, 0);
+    return new Cursor(
+        claim, savedLanes.getOrDefault(claim.id(), start), schemas, selection.wantsEvents());
+  }
+
+  private Feed open(TopicPartition partition, boolean early, Map<TopicPartition, Long> opened) {
+    return feeds.computeIfAbsent(
+        partition,
+        unused -> {
+          long offset = savedOffsets.getOrDefault(partition, 0L);
+          opened.put(partition, offset);
+          return new Feed(partition, early, selection, offset);
+        });
+  }
+}

@@ -1,0 +1,125 @@
+package dev.tidemark.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** One consumer, and an admin client, since that consumer cannot see past open transactions. */
+final class KafkaTopics implements Topics {
+  private final String pipeline;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Admin admin;
+
+  KafkaTopics(String pipeline, Map<String, Object> settings) {
+    this.pipeline = pipeline;
+    Map<String, Object> consuming = new HashMap<>(settings);
+    // A partition that is resumed waits for the fetch under way.
+    consuming.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 25);
+    consuming.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
+    consuming.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    consuming.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+    consuming.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    consuming.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    consuming.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    consumer =
+        new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    try {
+      admin = Admin.create(settings);
+    } catch (RuntimeException e) {
+      consumer.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public Identity identity() {
+    String topic = pipeline + ".schemas";
+    try {
+      TopicDescription found =
+          requireNonNull(await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
+      return new Identity(found.topicId().toString(), found.partitions().size());
+    } catch (UnknownTopicOrPartitionException e) {
+      throw new SubscriptionException(
+          "Kafka has no topic " + topic + "; check the pipeline's name, and that it has started");
+    }
+  }
+
+  @Override
+  public void read(Map<TopicPartition, Long> offsets) {
+    Set<TopicPartition> all = new HashSet<>(consumer.assignment());
+    all.addAll(offsets.keySet());
+    consumer.assign(all);
+    offsets.forEach(consumer::seek);
+  }
+
+  @Override
+  public Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
+    return offsets(partitions, OffsetSpec.latest());
+  }
+
+  @Override
+  public void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver) {
+    consumer.resume(consumer.paused().stream().filter(one -> !paused.contains(one)).toList());
+    consumer.pause(paused);
+    try {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+      records
+          .nextOffsets()
+          .forEach((partition, next) ->
+              receiver.records(partition, records.records(partition), next.offset()));
+    } catch (OffsetOutOfRangeException e) {
+      offsets(e.partitions(), OffsetSpec.earliest())
+          .forEach((partition, start) -> {
+            consumer.seek(partition, start);
+            receiver.trimmed(partition, start);
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    try (admin) {
+      consumer.close();
+    }
+  }
+
+  private Map<TopicPartition, Long> offsets(
+      Collection<TopicPartition> partitions, OffsetSpec which) {
+    Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
+    partitions.forEach(partition -> asked.put(partition, which));
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    await(admin.listOffsets(asked).all())
+        .forEach((partition, found) -> offsets.put(partition, found.offset()));
+    return offsets;
+  }
+
+  private static <T> T await(KafkaFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
+/** Delivers the records up to one target in the order of their positions, and then the cut. */
+final class Round {
+  private static final long BATCH_BYTES = 1 << 20;
+
+  /** A truncate that lets the early seq jump must come before the early record that does. */
+  private static final Comparator<Head> ORDER =
+      Comparator.comparingLong((Head head) -> head.parcel.pos())
+          .thenComparing(head -> head.feed.early)
+          .thenComparing(head -> head.feed.partition.topic())
+          .thenComparingInt(head -> head.feed.partition.partition());
+
+  private final Target target;
+  private final Selection selection;
+  private final Feeds feeds;
+  private final Map<TopicPartition, Long> ends;
+  private final PriorityQueue<Head> due = new PriorityQueue<>(ORDER);
+
+  /** Feeds whose next record is not fetched yet. It could be the earliest, so all wait for it. */
+  private final List<Feed> starved;
+
+  private record Head(Feed feed, Parcel parcel) {}
+
+  Round(
+      Target target,
+      Selection selection,
+      Feeds feeds,
+      List<Feed> owing,
+      Map<TopicPartition, Long> ends) {
+    this.target = target;
+    this.selection = selection;
+    this.feeds = feeds;
+    this.ends = ends;
+    starved = new ArrayList<>(owing);
+  }
+
+  /** Adds about a batch of changes. Returns the cut if they are the last. */
+  Optional<Cut> advance(List<Change> changes) {
+    starved.removeIf(this::place);
+    long bytes = 0;
+    while (isReady() && bytes < BATCH_BYTES) {
+      Head head = due.remove();
+      head.feed.take(head.parcel, changes);
+      bytes += head.parcel.bytes();
+      if (!place(head.feed)) {
+        starved.add(head.feed);
+      }
+    }
+    return starved.isEmpty() && due.isEmpty() ? Optional.of(cut(changes)) : Optional.empty();
+  }
+
+  /** Whether it can go on without a fetch. */
+  boolean isReady() {
+    return starved.isEmpty() && !due.isEmpty();
+  }
+
+  /** Returns false if it takes a fetch to know whether the feed has more for this round. */
+  private boolean place(Feed feed) {
+    Parcel head = feed.head();
+    if (head == null) {
+      return !feed.owes() || feed.fetchedTo() >= ends.getOrDefault(feed.partition, 0L);
+    }
+    if (feed.isDue(head, target.place().pos())) {
+      due.add(new Head(feed, head));
+    }
+    return true;
+  }
+
+  private Cut cut(List<Change> changes) {
+    long pos = target.place().pos();
+    Map<String, List<Cursor>> lanes = new HashMap<>();
+    selection.tables().forEach(table -> lanes.put(table, new ArrayList<>()));
+    for (Claim claim : target.claims()) {
+      Cursor cursor = feeds.of(claim.id());
+      cursor.finish(pos, changes);
+      lanes.computeIfAbsent(claim.id().table(), unused -> new ArrayList<>()).add(cursor);
+    }
+    Map<String, TablePosition> tables = new TreeMap<>();
+    lanes.forEach((table, cursors) -> tables.put(table, position(pos, cursors)));
+    return new Cut(
+        target.place().epoch(), pos, target.commitMicros(), Collections.unmodifiableMap(tables));
+  }
+
+  private static TablePosition position(long pos, List<Cursor> lanes) {
+    boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).claim.shards().size();
+    return new TablePosition(
+        pos,
+        allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos)),
+        lanes.stream()
+            .map(lane -> lane.claim.state())
+            .min(Comparator.naturalOrder())
+            .orElse(TablePosition.State.ABSENT),
+        lanes.stream().flatMap(lane -> lane.schemaAt(pos).stream()).findFirst(),
+        lanes.stream().mapToLong(Cursor::gapPos).filter(gapPos -> gapPos > 0).max(),
+        lanes.stream().flatMap(lane -> lane.claim.error().stream()).findFirst());
+  }
+}

@@ -1,0 +1,24 @@
+package dev.tidemark.client;
+
+import java.util.Set;
+
+/**
+ * What a subscription reads.
+ *
+ * @param tables empty for all
+ */
+record Selection(Set<String> tables, Mode mode) {
+  enum Mode {
+    ROWS,
+    EVENTS,
+    EVENTS_FROM_NOW
+  }
+
+  boolean includes(String table) {
+    return tables.isEmpty() || tables.contains(table);
+  }
+
+  boolean wantsEvents() {
+    return mode != Mode.ROWS;
+  }
+}

@@ -1,0 +1,183 @@
+package dev.tidemark.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline's tables as one stream of changes: each once, in log order, with consistent cuts. It
+ * is for one thread, joins no consumer group and stores nothing in Kafka.
+ *
+ * <pre>{@code
+ * try (Subscription orders = Subscription.to("orders", kafkaProperties).open()) {
+ *   while (true) {
+ *     Batch batch = orders.poll(Duration.ofSeconds(1));
+ *     batch.changes().forEach(this::apply);
+ *     batch.cut().ifPresent(cut -> commit(orders.bookmark()));
+ *   }
+ * }
+ * }</pre>
+ */
+public final class Subscription implements AutoCloseable {
+  private final Topics topics;
+  private final Topics.Identity identity;
+  private final Selection selection;
+  private final Progress progress;
+  private final Schemas schemas = new Schemas();
+  private final Feeds feeds;
+  private final List<TopicPartition> progressPartitions;
+  private final List<TopicPartition> schemaPartitions;
+  private final Map<TopicPartition, Long> fetchedTo = new HashMap<>();
+  private final Topics.Receiver receiver = new Dispatcher();
+
+  /** Offsets that must be fetched before anything more is decided. */
+  private Map<TopicPartition, Long> awaited;
+
+  /** No change beyond this has been delivered. */
+  private Place reached;
+
+  private boolean announced;
+  private @Nullable Round round;
+  private @Nullable SubscriptionException failure;
+
+  /** {@code kafka} holds {@code bootstrap.servers}, and any other settings for Kafka's clients. */
+  public static SubscriptionBuilder to(String pipeline, Map<String, ?> kafka) {
+    return new SubscriptionBuilder(pipeline, kafka);
+  }
+
+  Subscription(String pipeline, Topics topics, Selection selection, @Nullable Bookmark bookmark) {
+    this.topics = topics;
+    this.selection = selection;
+    identity = topics.identity();
+    if (bookmark != null) {
+      bookmark.requireFit(identity.id(), selection);
+    }
+    progress = new Progress(identity.shards(), selection);
+    feeds = new Feeds(pipeline, topics, selection, schemas, bookmark);
+    reached = bookmark == null ? Place.START : bookmark.place;
+    progressPartitions = partitions(pipeline + ".progress");
+    schemaPartitions = partitions(pipeline + ".schemas");
+    progressPartitions.forEach(partition -> fetchedTo.put(partition, 0L));
+    schemaPartitions.forEach(partition -> fetchedTo.put(partition, 0L));
+    topics.read(fetchedTo);
+    // An older report could call for records that a fresh copy has since made needless.
+    awaited = topics.ends(progressPartitions);
+  }
+
+  /**
+   * Returns as soon as there are changes or a cut, and else an empty batch after the timeout.
+   *
+   * @throws MissingRecordsException if records are gone, in place of delivering what follows them
+   * @throws SubscriptionException if the topics hold something else that it cannot read
+   * @throws org.apache.kafka.common.KafkaException if Kafka fails; nothing is lost by polling again
+   */
+  public Batch poll(Duration timeout) {
+    long start = System.nanoTime();
+    List<Change> changes = new ArrayList<>();
+    boolean fetched = false;
+    while (failure == null) {
+      try {
+        Optional<Cut> cut = advance(changes);
+        Duration left = timeout.minusNanos(System.nanoTime() - start);
+        if (cut.isPresent() || !changes.isEmpty() || (fetched && left.isNegative())) {
+          return new Batch(changes, cut);
+        }
+        boolean busy = round != null && round.isReady();
+        topics.poll(busy || left.isNegative() ? Duration.ZERO : left, feeds.full(), receiver);
+        fetched = true;
+      } catch (SubscriptionException e) {
+        failure = e;
+      }
+    }
+    // The bookmark has passed these changes, so they must be delivered.
+    if (!changes.isEmpty()) {
+      return new Batch(changes, Optional.empty());
+    }
+    throw failure;
+  }
+
+  /** The place after all that {@link #poll} has returned. Save it together with those effects. */
+  public Bookmark bookmark() {
+    return new Bookmark(identity.id(), selection, reached, feeds.offsets(), feeds.lanes());
+  }
+
+  @Override
+  public void close() {
+    topics.close();
+  }
+
+  private Optional<Cut> advance(List<Change> changes) {
+    if (round == null && hasAwaited()) {
+      progress
+          .target()
+          .filter(target -> target.place().compareTo(reached) > (announced ? 0 : -1))
+          .ifPresent(this::begin);
+    }
+    if (round == null || !hasAwaited()) {
+      return Optional.empty();
+    }
+    Optional<Cut> cut = round.advance(changes);
+    if (cut.isPresent()) {
+      round = null;
+      announced = true;
+    }
+    return cut;
+  }
+
+  private void begin(Target target) {
+    List<Feed> owing = feeds.aim(target);
+    List<TopicPartition> described = target.shards().stream().map(schemaPartitions::get).toList();
+    List<TopicPartition> asked = new ArrayList<>(described);
+    owing.forEach(feed -> asked.add(feed.partition));
+    // These ends are taken after the reports were read, so they lie beyond all that those name.
+    Map<TopicPartition, Long> ends = topics.ends(asked);
+    awaited = new HashMap<>(ends);
+    awaited.keySet().retainAll(described);
+    round = new Round(target, selection, feeds, owing, ends);
+    reached = target.place();
+  }
+
+  private boolean hasAwaited() {
+    return awaited.entrySet().stream()
+        .allMatch(end -> fetchedTo.getOrDefault(end.getKey(), 0L) >= end.getValue());
+  }
+
+  private List<TopicPartition> partitions(String topic) {
+    return IntStream.range(0, identity.shards())
+        .mapToObj(shard -> new TopicPartition(topic, shard))
+        .toList();
+  }
+
+  private final class Dispatcher implements Topics.Receiver {
+    @Override
+    public void records(
+        TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+      if (fetchedTo.replace(partition, nextOffset) == null) {
+        feeds.of(partition).add(records, nextOffset);
+      } else if (progressPartitions.contains(partition)) {
+        records.forEach(record -> progress.add(partition.partition(), record.value()));
+      } else {
+        records.forEach(record -> schemas.add(record.value()));
+      }
+    }
+
+    @Override
+    public void trimmed(TopicPartition partition, long startOffset) {
+      if (fetchedTo.replace(partition, startOffset) == null) {
+        feeds.of(partition).trimmed(startOffset);
+      } else if (progressPartitions.contains(partition)) {
+        progress.trimmed(partition.partition());
+      } else {
+        throw new SubscriptionException(
+            "records of " + partition + " were deleted, so the tables' columns are not known");
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tidemark.client;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Subscription} reads, and from where. */
+public final class SubscriptionBuilder {
+  private final String pipeline;
+  private final Map<String, Object> kafka;
+  private Set<String> tables = Set.of();
+  private Selection.Mode mode = Selection.Mode.ROWS;
+  private @Nullable Bookmark bookmark;
+
+  SubscriptionBuilder(String pipeline, Map<String, ?> kafka) {
+    this.pipeline = pipeline;
+    this.kafka = Map.copyOf(kafka);
+  }
+
+  /** Names as {@code schema.table}. With none, it reads every table, later ones too. */
+  public SubscriptionBuilder tables(Collection<String> names) {
+    tables = Set.copyOf(names);
+    return this;
+  }
+
+  /**
+   * Delivers each change that the source made since its table's capture began, also during a copy.
+   * Copied rows and corrections are left out, so the changes do not add up to the table.
+   */
+  public SubscriptionBuilder events() {
+    mode = Selection.Mode.EVENTS;
+    return this;
+  }
+
+  /** As {@link #events}, but with no bookmark it passes over what has been emitted so far. */
+  public SubscriptionBuilder eventsFromNow() {
+    mode = Selection.Mode.EVENTS_FROM_NOW;
+    return this;
+  }
+
+  /** Goes on after the last change that was delivered before the bookmark was taken. */
+  public SubscriptionBuilder resumeFrom(Bookmark saved) {
+    bookmark = saved;
+    return this;
+  }
+
+  /** Connects to Kafka. The pipeline must have been started once. */
+  public Subscription open() {
+    return open(new KafkaTopics(pipeline, kafka));
+  }
+
+  Subscription open(Topics topics) {
+    try {
+      return new Subscription(pipeline, topics, new Selection(tables, mode), bookmark);
+    } catch (RuntimeException e) {
+      topics.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.tidemark.client;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** What a subscription needs of Kafka. Only committed records are read. */
+interface Topics extends AutoCloseable {
+  /** {@code id} differs for a pipeline that was destroyed and made again. */
+  record Identity(String id, int shards) {}
+
+  interface Receiver {
+    void records(
+        TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset);
+
+    /** The next offset is gone. Reading goes on at the partition's start. */
+    void trimmed(TopicPartition partition, long startOffset);
+  }
+
+  Identity identity();
+
+  /** Adds partitions to those being read. */
+  void read(Map<TopicPartition, Long> offsets);
+
+  /** The offsets after the last records, those of open transactions included. */
+  Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions);
+
+  void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver);
+
+  @Override
+  void close();
+}

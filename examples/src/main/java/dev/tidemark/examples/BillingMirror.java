@@ -1,0 +1,125 @@
+package dev.tidemark.examples;
+
+import dev.tidemark.client.Batch;
+import dev.tidemark.client.Bookmark;
+import dev.tidemark.client.Change;
+import dev.tidemark.client.Cut;
+import dev.tidemark.client.Schema;
+import dev.tidemark.client.Subscription;
+import dev.tidemark.client.SubscriptionBuilder;
+import dev.tidemark.client.TablePosition;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Keeps a copy of a pipeline's tables in another PostgreSQL database, duplicate rows included. It
+ * commits only at cuts, so a query there never sees half of a source transaction. The table {@code
+ * tidemark_mirror.tables} says which copies are whole, and at what position.
+ */
+public final class BillingMirror {
+  private final Connection database;
+  private final Map<String, MirrorTable> tables = new HashMap<>();
+  private final Map<String, Boolean> recordedExact = new HashMap<>();
+
+  private BillingMirror(Connection database) {
+    this.database = database;
+  }
+
+  public static void main(String[] arguments) throws SQLException {
+    if (arguments.length < 3) {
+      System.err.println("usage: BillingMirror BOOTSTRAP PIPELINE JDBC_URL [TABLE...]");
+      System.exit(2);
+    }
+    SubscriptionBuilder wanted =
+        Subscription.to(arguments[1], Map.of("bootstrap.servers", arguments[0]))
+            .tables(List.of(arguments).subList(3, arguments.length));
+    try (Connection database = DriverManager.getConnection(arguments[2])) {
+      new BillingMirror(database).run(wanted);
+    }
+  }
+
+  private void run(SubscriptionBuilder wanted) throws SQLException {
+    prepare();
+    savedBookmark().ifPresent(wanted::resumeFrom);
+    database.setAutoCommit(false);
+    try (Subscription subscription = wanted.open()) {
+      while (true) {
+        Batch batch = subscription.poll(Duration.ofSeconds(1));
+        for (Change change : batch.changes()) {
+          table(change.schema()).apply(change);
+        }
+        for (MirrorTable table : tables.values()) {
+          table.flush();
+        }
+        if (batch.cut().isPresent()) {
+          commit(batch.cut().get(), subscription.bookmark());
+        }
+      }
+    }
+  }
+
+  /** The lock makes a second mirror wait, and a restarted one outwait its last commit. */
+  private void prepare() throws SQLException {
+    try (Statement statement = database.createStatement()) {
+      statement.execute("SELECT pg_advisory_lock(hashtext('tidemark_mirror'))");
+      statement.execute(
+          """
+          CREATE SCHEMA IF NOT EXISTS tidemark_mirror;
+          CREATE TABLE IF NOT EXISTS tidemark_mirror.cut (
+            single boolean PRIMARY KEY DEFAULT true, pos bigint, source_time timestamptz, bookmark bytea);
+          CREATE TABLE IF NOT EXISTS tidemark_mirror.tables (name text PRIMARY KEY, exact boolean);
+          """);
+    }
+  }
+
+  private Optional<Bookmark> savedBookmark() throws SQLException {
+    try (Statement statement = database.createStatement();
+        ResultSet saved = statement.executeQuery("SELECT bookmark FROM tidemark_mirror.cut")) {
+      return saved.next() ? Optional.of(Bookmark.fromBytes(saved.getBytes(1))) : Optional.empty();
+    }
+  }
+
+  private void commit(Cut cut, Bookmark bookmark) throws SQLException {
+    if (recordedExact.isEmpty()) {
+      // An earlier run may have had tables that this one leaves behind.
+      Sql.run(database, "DELETE FROM tidemark_mirror.tables");
+    }
+    for (Map.Entry<String, TablePosition> entry : cut.tables().entrySet()) {
+      TablePosition position = entry.getValue();
+      if (position.schema().isPresent()) {
+        table(position.schema().get()).conform(position.schema().get());
+      }
+      if (!Objects.equals(recordedExact.put(entry.getKey(), position.exact()), position.exact())) {
+        Sql.run(
+            database,
+            "INSERT INTO tidemark_mirror.tables VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET exact = excluded.exact",
+            entry.getKey(),
+            position.exact());
+      }
+    }
+    Sql.run(
+        database,
+        """
+        INSERT INTO tidemark_mirror.cut VALUES (true, ?, to_timestamp(? / 1e6), ?)
+        ON CONFLICT (single) DO UPDATE
+        SET pos = excluded.pos, source_time = excluded.source_time, bookmark = excluded.bookmark
+        """,
+        cut.pos(),
+        cut.commitMicros(),
+        bookmark.toBytes());
+    database.commit();
+  }
+
+  private MirrorTable table(Schema schema) {
+    return tables.computeIfAbsent(schema.table(), unused -> new MirrorTable(database, schema));
+  }
+}

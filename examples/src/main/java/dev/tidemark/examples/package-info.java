@@ -1,0 +1,8 @@
+/**
+ * Two consumers to copy from. Each saves its bookmark in the same atomic step as the effects of the
+ * changes before it, so a crash at any moment neither loses nor repeats one.
+ */
+@NullMarked
+package dev.tidemark.examples;
+
+import org.jspecify.annotations.NullMarked;
