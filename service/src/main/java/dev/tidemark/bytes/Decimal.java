@@ -1,34 +1,40 @@
 package dev.tidemark.bytes;
 
+import java.util.stream.LongStream;
+
 /** Whole numbers as ASCII digits, with no string in between. */
 public final class Decimal {
   private static final int MAX_BYTES = 20;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(19).toArray();
 
   private Decimal() {}
 
   public static int length(long value) {
-    int length = value < 0 ? 2 : 1;
-    // Counting below zero needs no special case for the least value.
-    long negative = value < 0 ? value : -value;
-    for (long bound = -10; negative <= bound; bound *= 10) {
-      length++;
-      if (bound < Long.MIN_VALUE / 10) {
-        break;
-      }
+    if (value < 0) {
+      return value == Long.MIN_VALUE ? MAX_BYTES : 1 + length(-value);
     }
-    return length;
+    // 1233 / 4096 is just under log10(2), so the guess is the length or one less.
+    int guess = ((Long.SIZE - Long.numberOfLeadingZeros(value | 1)) * 1233) >>> 12;
+    return (value | 1) < POWERS_OF_TEN[guess] ? guess : guess + 1;
   }
 
   public static void write(ByteWriter out, long value) {
     byte[] target = out.reserve(MAX_BYTES);
     int end = out.length() + length(value);
     int at = end;
+    // Counting below zero needs no special case for the least value.
     long negative = value < 0 ? value : -value;
-    do {
-      long rest = negative / 10;
-      target[--at] = (byte) ('0' + (rest * 10 - negative));
+    while (negative <= -10) {
+      long rest = negative / 100;
+      int pair = (int) (rest * 100 - negative);
+      target[--at] = (byte) ('0' + pair % 10);
+      target[--at] = (byte) ('0' + pair / 10);
       negative = rest;
-    } while (negative != 0);
+    }
+    if (negative != 0 || value == 0) {
+      target[--at] = (byte) ('0' - negative);
+    }
     if (value < 0) {
       target[at - 1] = '-';
     }

@@ -4,10 +4,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the json format with a stock parser. */
 final class JsonFormat {
+  /** The default pool of buffers is one queue, over which the decoding threads would fight. */
+  static final JsonMapper PARSERS =
+      new JsonMapper(
+          JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build());
+
   private final List<String> keyColumns;
   private long key = RowIdentity.NONE;
 
@@ -18,7 +25,7 @@ final class JsonFormat {
   static Decoded decode(byte @Nullable [] key, byte[] value, Columns columns) {
     JsonFormat format = new JsonFormat(columns.key());
     Fields fields = new Fields();
-    try (JsonParser in = JsonMapper.shared().createParser(value)) {
+    try (JsonParser in = PARSERS.createParser(value)) {
       Malformed.unless(in.nextToken() == JsonToken.START_OBJECT, "it is no JSON object");
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         in.nextToken();
@@ -44,7 +51,7 @@ final class JsonFormat {
 
   /** The identity of a Kafka key, which is a row of the key's columns. */
   private static long key(byte[] key) {
-    try (JsonParser in = JsonMapper.shared().createParser(key)) {
+    try (JsonParser in = PARSERS.createParser(key)) {
       in.nextToken();
       return new JsonFormat(List.of()).row(in);
     }

@@ -12,11 +12,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Staging: one record for each lane of a chunk, in the partition of the lane's shard. */
 final class KafkaStaging implements StagingWriter {
+  /**
+   * A broker writes a partition's batches one by one, and each that waits ties up one of its eight
+   * request threads. Two keep the partition busy, and leave threads for the output.
+   */
+  private static final int WRITES_PER_SHARD = 2;
+
+  private final Map<Integer, Semaphore> writes = new ConcurrentHashMap<>();
   private final Links links;
   private final Topics topics;
 
@@ -36,8 +45,7 @@ final class KafkaStaging implements StagingWriter {
         batches.put(partition(placement.shards().get(lane)), EncodedBatch.of(record).seal());
       }
     }
-    Map<TopicPartition, Long> offsets =
-        links.use(link -> new Appends(link, null, topics::createFixed).append(batches));
+    Map<TopicPartition, Long> offsets = append(placement.shards().getFirst(), batches);
     List<Staged> staged = new ArrayList<>();
     for (int lane = 0; lane < lanes.size(); lane++) {
       Long offset = offsets.get(partition(placement.shards().get(lane)));
@@ -62,6 +70,20 @@ final class KafkaStaging implements StagingWriter {
           .map(StagingCodec::decode);
     } catch (DamagedDataException e) {
       return Optional.empty();
+    }
+  }
+
+  private Map<TopicPartition, Long> append(int shard, Map<TopicPartition, MemoryRecords> batches) {
+    Semaphore turns = writes.computeIfAbsent(shard, _ -> new Semaphore(WRITES_PER_SHARD, true));
+    try {
+      turns.acquire();
+    } catch (InterruptedException e) {
+      throw PipelineException.of("stage a chunk", e);
+    }
+    try {
+      return links.use(link -> new Appends(link, null, topics::createFixed).append(batches));
+    } finally {
+      turns.release();
     }
   }
 

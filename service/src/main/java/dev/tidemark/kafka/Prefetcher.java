@@ -18,7 +18,7 @@ import java.util.function.Function;
 
 /** Fetches and opens one shard's expected chunks on other threads, as far as memory allows. */
 final class Prefetcher implements StagingReader, AutoCloseable {
-  private static final int MAX_AHEAD = 3;
+  private static final int MAX_AHEAD = 6;
   private static final int MAX_EXPECTED = 1024;
   private static final long UNCLAIMED_NANOS = Duration.ofSeconds(2).toNanos();
 

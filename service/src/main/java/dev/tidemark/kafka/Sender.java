@@ -2,6 +2,7 @@ package dev.tidemark.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +25,8 @@ final class Sender implements AutoCloseable {
   /** After this long with no work it takes an empty turn, which settles the last commit. */
   private static final int IDLE_MILLIS = 500;
 
+  private static final long PUT_OFF_NANOS = Duration.ofMillis(250).toNanos();
+
   private sealed interface Job {}
 
   private record Write(Draft draft) implements Job {}
@@ -37,6 +40,11 @@ final class Sender implements AutoCloseable {
   private final Buffers buffers;
   private final Thread thread;
   private final Deque<Job> jobs = new ArrayDeque<>();
+
+  // Only the sender's thread uses these two.
+  private final List<Runnable> afterCommit = new ArrayList<>();
+  private long committedNanos = System.nanoTime();
+
   private int waitingCommits;
   private long heldBytes;
   private volatile @Nullable Throwable failure;
@@ -132,7 +140,6 @@ final class Sender implements AutoCloseable {
 
   private void turn(List<Job> taken) {
     Map<TopicPartition, Deque<Draft>> queues = new LinkedHashMap<>();
-    List<Runnable> afterCommit = new ArrayList<>();
     for (Job job : taken) {
       switch (job) {
         case Commit(Runnable then) -> afterCommit.add(then);
@@ -144,6 +151,7 @@ final class Sender implements AutoCloseable {
         }
       }
     }
+    boolean endsAtCommit = !taken.isEmpty() && taken.getLast() instanceof Commit;
     taken.clear();
     if (transactions != null) {
       transactions.join(queues.keySet(), recreateTopics);
@@ -151,10 +159,24 @@ final class Sender implements AutoCloseable {
     while (!queues.isEmpty()) {
       sendHeads(queues);
     }
-    if (transactions != null && !afterCommit.isEmpty()) {
-      transactions.commit();
+    if (endsAtCommit && !mayPutOffCommit()) {
+      if (transactions != null) {
+        transactions.commit();
+      }
+      afterCommit.forEach(Runnable::run);
+      afterCommit.clear();
+      committedNanos = System.nanoTime();
     }
-    afterCommit.forEach(Runnable::run);
+  }
+
+  /**
+   * A partition takes no batch from the end of one transaction until the next has begun. While a
+   * backlog waits, the commit behind it therefore stands in for this one, for a limited time.
+   */
+  private synchronized boolean mayPutOffCommit() {
+    return waitingCommits > 0
+        && heldBytes >= 2 * buffers.batchBytes()
+        && System.nanoTime() - committedNanos < PUT_OFF_NANOS;
   }
 
   private void sendHeads(Map<TopicPartition, Deque<Draft>> queues) {

@@ -76,7 +76,9 @@ public record BrokerSettings(
       // Reaches the transaction log, which a power loss could otherwise set back in mid-commit.
       properties.put("log.flush.interval.messages", "1");
     }
-    properties.put("num.network.threads", "4");
+    properties.put("num.network.threads", "8");
+    // These threads wait for the disk, as a lone broker syncs each batch.
+    properties.put("num.io.threads", "24");
     properties.put("socket.send.buffer.bytes", "-1");
     properties.put("socket.receive.buffer.bytes", "-1");
     properties.put("socket.listen.backlog.size", "1024");
