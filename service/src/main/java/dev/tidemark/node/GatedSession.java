@@ -62,9 +62,10 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
     return session.headroomBytes();
   }
 
+  /** No proof of reach: PostgreSQL's returns the last figure that it heard, without asking. */
   @Override
   public int yieldToWriters() {
-    return pass.answered(session.yieldToWriters());
+    return session.yieldToWriters();
   }
 
   @Override
