@@ -26,7 +26,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +66,7 @@ final class Link implements AutoCloseable {
             "link",
             context,
             new ApiVersions(),
-            Time.SYSTEM,
+            SteadyTime.CLOCK,
             1,
             metadata,
             null,
@@ -120,7 +119,7 @@ final class Link implements AutoCloseable {
   /** Connects if need be. If this is false, a request would not have left. */
   boolean reaches(Node broker) {
     try {
-      return NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, requestTimeoutMillis);
+      return NetworkClientUtils.awaitReady(client, broker, SteadyTime.CLOCK, requestTimeoutMillis);
     } catch (IOException e) {
       return false;
     }
@@ -211,6 +210,6 @@ final class Link implements AutoCloseable {
   }
 
   private static long now() {
-    return Time.SYSTEM.milliseconds();
+    return SteadyTime.CLOCK.milliseconds();
   }
 }

@@ -26,6 +26,8 @@ final class TopicSettings {
     settings.put(TopicConfig.RETENTION_MS_CONFIG, "-1");
     settings.put(TopicConfig.RETENTION_BYTES_CONFIG, "-1");
     settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, MESSAGE_BYTES);
+    // A broker refuses a record from a node whose clock is an hour fast, unless it uses its own.
+    settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
     settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
     settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
     // The stock 10 MB are mapped twice for each partition, which thousands of topics cannot afford.
