@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.utils.Time;
 

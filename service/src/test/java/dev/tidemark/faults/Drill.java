@@ -16,9 +16,10 @@ import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestSource;
 import dev.tidemark.testing.Watch;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -103,12 +104,9 @@ final class Drill implements AutoCloseable {
       int shard = watch.lanes(BIG).getFirst().placement().shards().getFirst();
       began = Instant.now();
       fault.inflict(victim);
-      watch.await(
-          "a successor is " + role + " after " + fault,
-          () ->
-              !fault.displaces(role)
-                  || watch.view().assignment().stream()
-                      .anyMatch(now -> !Set.of("", id).contains(role.holder(now, shard))));
+      if (fault.displaces(role)) {
+        awaitSuccessor(fault, role, id, shard);
+      }
     }
     awaitRecovery(fault + " " + role, began);
     fault.heal(victim);
@@ -123,6 +121,20 @@ final class Drill implements AutoCloseable {
     if (copying) {
       watch.awaitCopyProgress(BIG);
     }
+  }
+
+  /** A node may go on working until it is replaced, so the wait says little without the lag. */
+  private void awaitSuccessor(Fault fault, Role role, String id, int shard) {
+    LongSummaryStatistics lagMillis = new LongSummaryStatistics();
+    watch.await(
+        "a successor is " + role + " after " + fault,
+        () -> {
+          lagMillis.accept(watch.lagMillis());
+          return watch.view().assignment().stream()
+              .anyMatch(now -> !List.of("", id).contains(role.holder(now, shard)));
+        });
+    System.out.printf(
+        "worst lag until %s %s is replaced: %d ms%n", fault, role, lagMillis.getMax());
   }
 
   private void setTrap(TestNode node) {

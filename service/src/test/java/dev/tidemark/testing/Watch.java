@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.load.Table;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ShardProgress;
@@ -43,7 +44,13 @@ public final class Watch implements AutoCloseable {
           what,
           () -> {
             rig.assertNoNodeDied();
-            return condition.getAsBoolean();
+            try {
+              return condition.getAsBoolean();
+            } catch (PipelineException blind) {
+              System.out.println(
+                  "the test cannot see the pipeline just now: " + blind.getMessage());
+              return false;
+            }
           });
     } catch (AssertionError e) {
       CommandResult status = rig.run("status");
@@ -156,6 +163,13 @@ public final class Watch implements AutoCloseable {
         () ->
             shards().stream().filter(shard -> shard.commitMicros() > nowMicros).count()
                 == pipeline.shards());
+  }
+
+  /** The age of the slowest shard's newest commit. */
+  public long lagMillis() {
+    long oldestMicros =
+        shards().stream().mapToLong(ShardProgress::commitMicros).min().orElseThrow();
+    return System.currentTimeMillis() - oldestMicros / 1000;
   }
 
   /** The latest report of each shard that has made one. */
