@@ -43,6 +43,8 @@ final class Transactions {
   /** Markers that take longer than this may have been lost, so the coordinator is asked. */
   private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long MAX_MARKER_MILLIS = 20;
+
   private final Link link;
   private final String id;
   private final TransactionCoordinator coordinator;
@@ -52,6 +54,10 @@ final class Transactions {
   private final Set<TopicPartition> joined = new HashSet<>();
   private final Map<TopicPartition, Integer> sequences = new HashMap<>();
   private List<TopicPartition> unsettled = List.of();
+  private long committedNanos;
+
+  /** How long markers have lately taken. Asking for them sooner only loads the brokers. */
+  private long markerMillis;
 
   /**
    * Fences earlier epochs, and returns once their last transaction is settled everywhere.
@@ -131,6 +137,7 @@ final class Transactions {
         throw attempts.fatal(error);
       } else if (error == Errors.NONE) {
         unsettled = List.copyOf(joined);
+        committedNanos = System.nanoTime();
         joined.clear();
       } else {
         coordinator.failed(error, attempts);
@@ -142,11 +149,17 @@ final class Transactions {
   void settle() {
     Attempts attempts = link.attempts("complete a commit for " + id);
     long startNanos = System.nanoTime();
+    if (!unsettled.isEmpty()) {
+      link.pause(markerMillis - (startNanos - committedNanos) / 1_000_000);
+      markerMillis = markerMillis * 3 / 4;
+    }
     while (!unsettled.isEmpty()) {
       Set<Markers.Open> open = markers.missing(unsettled, producerId);
       open.removeIf(one -> one.epoch() != epoch);
       unsettled = open.stream().map(Markers.Open::partition).toList();
       if (!open.isEmpty()) {
+        markerMillis =
+            Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
         attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
         // A successor may be writing the same markers, which a new epoch would be safe from.
         if (System.nanoTime() - startNanos > OVERDUE_NANOS && commitIfLost(open)) {

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.SpillFile;
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.row.RowHasher;
 import java.util.ArrayDeque;

@@ -1,5 +1,6 @@
 package dev.tidemark.merger;
 
+import dev.tidemark.bytes.SpillFile;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Tally;
 import java.nio.file.Path;

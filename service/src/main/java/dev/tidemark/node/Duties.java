@@ -170,7 +170,13 @@ final class Duties {
   }
 
   private Run relay() {
-    Relay relay = new Relay(relayGate, self, pipeline.journalWriter(), pipeline.catalog());
+    Relay relay =
+        new Relay(
+            relayGate,
+            self,
+            pipeline.journalWriter(),
+            pipeline.catalog(),
+            config.node().spillDirectory());
     return new Run(relay::step, relay::close);
   }
 

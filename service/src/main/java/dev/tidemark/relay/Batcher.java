@@ -4,7 +4,6 @@ import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchBuilder;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.Entry;
-import dev.tidemark.journal.JournalWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,14 +13,14 @@ final class Batcher {
   /** A batch ends after the transaction that takes it to this size. */
   private static final int BATCH_BYTES = 64 << 10;
 
-  private final JournalWriter journal;
+  private final Outbox outbox;
 
   private final int splitBytes;
   private final Feed[] feeds;
   private final List<Feed> inTransaction = new ArrayList<>();
 
   private long floor;
-  private long appends;
+
   private long committedPos;
   private long committedStamp;
   private Entry.Begin transaction = new Entry.Begin(0, 0, 0);
@@ -41,18 +40,14 @@ final class Batcher {
   }
 
   /** A transaction is split over batches only once it has taken one past {@code splitBytes}. */
-  Batcher(JournalWriter journal, List<Batch.Lineage> lineages, long start, int splitBytes) {
-    this.journal = journal;
+  Batcher(Outbox outbox, List<Batch.Lineage> lineages, long start, int splitBytes) {
+    this.outbox = outbox;
 
     this.splitBytes = splitBytes;
     this.floor = start;
     this.committedPos = start;
-    this.feeds = new Feed[journal.shards()];
+    this.feeds = new Feed[outbox.shards()];
     Arrays.setAll(feeds, shard -> new Feed(shard, lineages.get(shard), start));
-  }
-
-  long appends() {
-    return appends;
   }
 
   long committedPos() {
@@ -113,8 +108,7 @@ final class Batcher {
   }
 
   private void send(Feed feed, Cursor to, long stamp) {
-    journal.append(feed.shard, feed.builder.finish(feed.lineage, floor, feed.from, to, stamp));
+    outbox.append(feed.shard, feed.builder.finish(feed.lineage, floor, feed.from, to, stamp), to);
     feed.from = to;
-    appends++;
   }
 }

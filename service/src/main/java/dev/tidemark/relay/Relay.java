@@ -4,6 +4,7 @@ import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Source;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -11,14 +12,14 @@ import java.util.List;
 /** One run of the relay, from opening the source's log until a call throws. */
 public final class Relay implements AutoCloseable {
   private static final int SPLIT_BYTES = 512 << 10;
-  private static final int FLUSH_MILLIS = 2;
+  private static final int FLUSH_MILLIS = 6;
   private static final int IDLE_WAIT_MILLIS = 50;
   private static final int ROUND_MILLIS = 200;
 
   /** After this many appends, every shard has been told of this position. */
   private record Round(long appends, long pos) {}
 
-  private final JournalWriter journal;
+  private final Outbox outbox;
   private final LogTail tail;
   private final Batcher batcher;
   private final Router router;
@@ -31,21 +32,27 @@ public final class Relay implements AutoCloseable {
   private long roundMillis = Long.MIN_VALUE;
 
   /** Takes over the journal writer, and closes it also if the start fails. */
-  public Relay(Source source, String owner, JournalWriter journal, Catalog catalog) {
-    this(source, owner, journal, catalog, SPLIT_BYTES);
+  public Relay(
+      Source source, String owner, JournalWriter journal, Catalog catalog, Path spillDirectory) {
+    this(source, owner, journal, catalog, spillDirectory, SPLIT_BYTES);
   }
 
   /** As above, splitting transactions over batches of this size. */
   public Relay(
-      Source source, String owner, JournalWriter journal, Catalog catalog, int splitBytes) {
-    this.journal = journal;
+      Source source,
+      String owner,
+      JournalWriter journal,
+      Catalog catalog,
+      Path spillDirectory,
+      int splitBytes) {
+    outbox = new Outbox(journal, spillDirectory);
     LogTail opened = null;
     try {
       History history = new History(catalog, journal);
       opened = source.tail(owner);
       Catalog.Binding binding = history.open(source.address(), opened);
       tail = opened;
-      batcher = new Batcher(journal, history.lineages(binding, tail), tail.start(), splitBytes);
+      batcher = new Batcher(outbox, history.lineages(binding, tail), tail.start(), splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
       router =
@@ -70,7 +77,9 @@ public final class Relay implements AutoCloseable {
 
   /** Does a slice of work, waiting briefly if there is none. */
   public void step(long nowMillis) {
-    tail.poll(router, batcher.committedPos() > flushedPos ? 1 : IDLE_WAIT_MILLIS);
+    outbox.pump();
+    boolean busy = batcher.committedPos() > flushedPos || outbox.isHolding();
+    tail.poll(router, busy ? 1 : IDLE_WAIT_MILLIS);
     long pos = batcher.committedPos();
     boolean round = pos > roundPos && nowMillis >= roundMillis + ROUND_MILLIS;
     if (round || nowMillis >= flushedMillis + FLUSH_MILLIS) {
@@ -79,7 +88,7 @@ public final class Relay implements AutoCloseable {
       flushedMillis = nowMillis;
     }
     if (round) {
-      rounds.add(new Round(batcher.appends(), pos));
+      rounds.add(new Round(outbox.appends(), pos));
       roundPos = pos;
       roundMillis = nowMillis;
     }
@@ -88,7 +97,7 @@ public final class Relay implements AutoCloseable {
 
   /** Stays one round behind, so that a successor meets the journal's last transaction again. */
   private void confirm() {
-    long durable = journal.durable();
+    long durable = outbox.durable();
     while (!rounds.isEmpty() && rounds.getFirst().appends() <= durable) {
       tail.confirm(durablePos);
       batcher.confirmed(durablePos);
@@ -96,10 +105,9 @@ public final class Relay implements AutoCloseable {
     }
   }
 
-  /** May be called from another thread, to abort a step. */
   @Override
   public void close() {
-    try (journal) {
+    try (outbox) {
       tail.close();
     }
   }

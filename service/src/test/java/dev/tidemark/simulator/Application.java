@@ -156,7 +156,12 @@ final class Application {
     Map<Long, Slice> writes = new TreeMap<>();
     List<Consumer<LogListener>> entries = new ArrayList<>();
     relation.writers++;
-    for (int count = world.chance(0.05) ? 12 : 1 + world.random.nextInt(2); count > 0; count--) {
+    for (int count =
+            world.chance(0.05)
+                ? 6 + world.random.nextInt(relation.id % 2 == 0 ? 90 : 12)
+                : 1 + world.random.nextInt(2);
+        count > 0;
+        count--) {
       writeRow(relation, writes, entries);
     }
     world.sleep(delay(slowRate));

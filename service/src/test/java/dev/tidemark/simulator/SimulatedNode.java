@@ -194,7 +194,7 @@ final class SimulatedNode implements Mailbox, Topics {
 
   private Run relay() {
     JournalWriter journal = new SimulatedJournalWriter(broker, host);
-    Relay relay = new Relay(source, self(), journal, pipeline, setup.splitBytes());
+    Relay relay = new Relay(source, self(), journal, pipeline, spills, setup.splitBytes());
     return new Run(relay::step, relay::close);
   }
 

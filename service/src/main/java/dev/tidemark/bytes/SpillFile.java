@@ -1,6 +1,5 @@
-package dev.tidemark.merger;
+package dev.tidemark.bytes;
 
-import dev.tidemark.bytes.Slice;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,17 +10,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** A nameless temporary file, which goes when its last user lets go or the process dies. */
-final class SpillFile {
+public final class SpillFile {
   private final FileChannel channel;
   private long size;
   private int users = 1;
 
-  SpillFile(Path directory) {
+  public SpillFile(Path directory) {
     try {
       Files.createDirectories(directory);
       channel =
           FileChannel.open(
-              Files.createTempFile(directory, "window", ".spill"),
+              Files.createTempFile(directory, "tidemark", ".spill"),
               StandardOpenOption.READ,
               StandardOpenOption.WRITE,
               StandardOpenOption.DELETE_ON_CLOSE);
@@ -30,22 +29,22 @@ final class SpillFile {
     }
   }
 
-  long size() {
+  public long size() {
     return size;
   }
 
-  void append(byte[] bytes) {
+  public void append(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     try {
       while (buffer.hasRemaining()) {
         size += channel.write(buffer, size);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot spill a window: " + e.getMessage(), e);
+      throw new UncheckedIOException("cannot write a spill file: " + e.getMessage(), e);
     }
   }
 
-  Slice read(long from, long to) {
+  public Slice read(long from, long to) {
     ByteBuffer buffer = ByteBuffer.allocate((int) (to - from));
     try {
       while (buffer.hasRemaining()) {
@@ -54,17 +53,17 @@ final class SpillFile {
         }
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read a spilled window", e);
+      throw new UncheckedIOException("cannot read a spill file", e);
     }
     return Slice.of(buffer.array());
   }
 
-  SpillFile share() {
+  public SpillFile share() {
     users++;
     return this;
   }
 
-  void release() {
+  public void release() {
     try {
       if (--users == 0) {
         channel.close();
