@@ -2,12 +2,11 @@ package dev.tidemark.local;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Set;
-
 import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 

@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Runs the system's small programs, and waits for things. */
 public final class Programs {
@@ -20,8 +23,15 @@ public final class Programs {
   private Programs() {}
 
   public static boolean installed(String program) {
-    return Arrays.stream(System.getenv("PATH").split(":", -1))
-        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
+    return find(program, System.getenv("PATH")).isPresent();
+  }
+
+  /** Looks in each of some folders, which are joined by colons. */
+  static Optional<Path> find(String program, String folders) {
+    return Arrays.stream(folders.split(":", -1))
+        .map(folder -> Path.of(folder, program).toAbsolutePath())
+        .filter(Files::isExecutable)
+        .findFirst();
   }
 
   /** Returns its standard output, and fails unless it exits 0. */
@@ -43,8 +53,15 @@ public final class Programs {
   }
 
   public static void delete(Path directory) {
-    if (Files.exists(directory)) {
-      PostgresServer.delete(directory);
+    if (!Files.exists(directory)) {
+      return;
+    }
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.toList().reversed()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

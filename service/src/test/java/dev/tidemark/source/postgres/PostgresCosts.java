@@ -77,11 +77,11 @@ public final class PostgresCosts implements LogListener {
         }
         server.execute("DROP TABLE t");
       }
-      server.run("pgbench", "--initialize");
+      server.pgbench("--initialize");
       for (String table : List.of("accounts", "branches", "tellers", "history")) {
         server.execute("ALTER TABLE pgbench_" + table + " REPLICA IDENTITY " + identity);
       }
-      long bytes = walBytes(() -> server.run("pgbench", "--transactions=5000", "--random-seed=1"));
+      long bytes = walBytes(() -> server.pgbench("--transactions=5000", "--random-seed=1"));
       System.out.printf("%s, pgbench: %d%n", identity, bytes / 5000);
     }
   }

@@ -21,23 +21,22 @@ class WorkloadIT {
 
   @Test
   void pgbenchIsExactAtEveryPosition() {
-    assumeTrue(
-        System.getenv("TIDEMARK_POSTGRES_BIN") != null, "the bundled server comes without pgbench");
+    assumeTrue(PostgresServer.hasPgbench(), "pgbench is not installed");
     try (Rig rig = Rig.on(Kind.POSTGRES).set("copy.chunk_mb", 0.5).build()) {
       PostgresServer server = server(rig);
       rig.checker()
           .rebase(() -> {
-            server.run("pgbench", "--initialize", "--scale=2");
+            server.pgbench("--initialize", "--scale=2");
             server.execute(new PostgresSource(rig.config().sourceOptions()).setUpScript());
           });
       CompletableFuture<String> load =
           CompletableFuture.supplyAsync(
-              () -> server.run("pgbench", "--client=4", "--rate=1500", "--time=20"),
+              () -> server.pgbench("--client=4", "--rate=1500", "--time=20"),
               task -> Thread.ofPlatform().daemon().start(task));
       rig.startNodes();
       rig.assertExact();
       // A run begins by truncating the keyless history table.
-      System.out.println(load.join() + server.run("pgbench", "--transactions=500"));
+      System.out.println(load.join() + server.pgbench("--transactions=500"));
       assertThat(rig.assertExact().sourceChanges()).isGreaterThan(2000);
     }
   }
