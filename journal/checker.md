@@ -43,3 +43,17 @@ high mark and asserts that it saw the first delete and not the second.
   start, and skips a shard's reports until its first full one.
 - `seq` in `early` jumps after a lost journal, with no truncate there to announce it. The checker
   allows one such jump for each jump at a truncate in the table's own topic.
+
+## What the process tests found
+
+The simulator could see none of the first four, as they lie in Kafka or in the adapters.
+
+| fault | what went wrong | fix |
+|---|---|---|
+| The only broker is killed (one kill in four) | Kafka completed a transaction without writing its markers, and the shard waited for good. | The merger writes lost markers. |
+| A node's clock is two hours fast | The broker refused all its records. | Topics take the broker's time. |
+| A node's clock is set back | Kafka's network code paused until the clock had caught up. | Links use a steady clock. The stock consumer and admin client still use the wall clock; no test has stalled on them since. |
+| The coordinator is cut off from PostgreSQL | A cached answer passed for proof of reach, and failover took 11 to 13 s. | It no longer counts: 3 to 4 s. |
+| The journal is lost | Progress went back to an old checkpoint's `seq`, and the first transaction after the gap reached neither topic. | The merger heals before it reports or merges. |
+
+All times were taken on a machine shared with other work, and are noisy.
