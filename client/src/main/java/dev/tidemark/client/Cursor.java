@@ -112,7 +112,7 @@ final class Cursor {
 
   /** In doubt, the records that are still owed may lie below the position, and be gone. */
   boolean isExactAt(long pos) {
-    return claim.liveSincePos() <= pos && !(doubtOffset > 0 && owes(false));
+    return !wantsEvents && claim.liveSincePos() <= pos && !(doubtOffset > 0 && owes(false));
   }
 
   Optional<Schema> schemaAt(long pos) {
@@ -173,8 +173,6 @@ final class Cursor {
                 claim.shards().size() > 1 ? ", lane " + claim.id().lane() : "",
                 wantsEvents
                     ? "To go on without those events, open with eventsFromNow() and no bookmark."
-                    : "Run: tidemark resnapshot "
-                        + table
-                        + ", and open again once it is copying."));
+                    : "Run: tidemark resnapshot " + table + ", and open again once it is live."));
   }
 }

@@ -7,7 +7,8 @@ import java.util.OptionalLong;
  * How one table stands at a {@link Cut}.
  *
  * @param exact whether its changes so far add up to the source's table at {@code pos}. If not, they
- *     are only a part of it, or are out of date.
+ *     are only a part of it, or are out of date. Never true for events, which do not add up to a
+ *     table.
  * @param schema absent until the table's capture has started
  * @param gapPos the end of the latest stretch of the source's log whose changes have no events. A
  *     repair brings their net effect.

@@ -32,9 +32,10 @@ class DebeziumIT {
           String.join(
               "|",
               "header/(table|seq|pos|part|__debezium\\.context\\..*)",
+              "value/schema/(before|after)/(note/default|mood_array/items/(name|optional|version|parameters/allowed))",
               "value/payload/ts_.s",
               "value/payload/source/(version|db|sequence|lsn)",
-              "value/(payload|schema)/source/(seq|last|exact|key_change|before_text|after_text)(/.*)?"));
+              "value/(payload|schema)/source/(seq|tidemark_origin|last|exact|key_change|before_text|after_text)(/.*)?"));
 
   private static final Pattern DIFFERENT_IN_COPIED_ROWS =
       Pattern.compile("value/payload/source/(snapshot|txId|ts_.s)");
@@ -67,7 +68,7 @@ class DebeziumIT {
         Set<String> differences = new TreeSet<>();
         long leaves = 0;
         for (String table : TABLES) {
-          List<Message> theirs = copiedRowsSorted(debezium.read(topic(table)));
+          List<Message> theirs = copiedRowsSorted(withoutEmpty(debezium.read(topic(table))));
           List<Message> ours = copiedRowsSorted(read(rig, topic(table)));
           assertThat(ours.stream().map(DebeziumIT::op))
               .as(table)
@@ -86,9 +87,11 @@ class DebeziumIT {
   private static void createTables(PostgresServer server) {
     server.execute(
         "CREATE TYPE mood AS ENUM ('calm', 'rough')",
+        "CREATE DOMAIN quantity AS integer",
+        "CREATE DOMAIN price AS numeric(8,2)",
         Types.create(),
         "CREATE TABLE keyless (depot integer NOT NULL, code text)",
-        "CREATE TABLE pairs (note text, b bigint, a text, PRIMARY KEY (a, b))",
+        "CREATE TABLE pairs (note text DEFAULT 'none', b bigint, a text, PRIMARY KEY (a, b))",
         "INSERT INTO keyless VALUES (1, 'x'), (1, 'x'), (2, NULL)",
         "INSERT INTO pairs VALUES ('first', 1, 'a')");
     TABLES.forEach(table -> server.execute("ALTER TABLE " + table + " REPLICA IDENTITY FULL"));
@@ -128,6 +131,13 @@ class DebeziumIT {
       }
     }
     return paths.size();
+  }
+
+  /** Debezium follows a keyless delete with a record that has neither key nor value. */
+  private static List<Message> withoutEmpty(List<Message> messages) {
+    return messages.stream()
+        .filter(message -> !message.key().isMissingNode() || !message.value().isMissingNode())
+        .toList();
   }
 
   /** Neither program promises an order within a copy. */

@@ -91,7 +91,7 @@ class FlinkIT {
   }
 
   /**
-   * The last row of each partition cannot be known to Flink, so the result must also hold still.
+   * Nothing says when Flink has read everything, so its result must also stay right for a while.
    */
   private static void assertSameTotals(Rig rig, PostgresServer server, FlinkJob job) {
     rig.stopLoad();

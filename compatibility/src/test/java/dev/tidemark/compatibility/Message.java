@@ -32,7 +32,10 @@ record Message(JsonNode key, JsonNode value, Map<String, String> headers) {
     } else if (node.isObject() && !node.isEmpty()) {
       node.forEachEntry((name, member) -> flatten(path + "/" + name, member, leaves));
     } else if (!node.isMissingNode()) {
-      leaves.put(path, node.toString());
+      // A whole number in a floating column may be written with a fraction or without.
+      boolean whole =
+          node.isFloatingPointNumber() && node.canConvertToLong() && node.doubleValue() % 1 == 0;
+      leaves.put(path, whole ? String.valueOf(node.asLong()) : node.toString());
     }
   }
 }

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /** A table with a column for each type, and rows of usual and of extreme values. */
 final class Types {
-  private static final int ROWS = 4;
+  private static final int ROWS = 6;
 
   /** A type, and then values in SQL. Rows beyond a type's values are NULL. */
   private static final List<List<String>> SAMPLES =
@@ -20,7 +20,7 @@ final class Types {
       double precision | 1.5 | 0.1 | '-Infinity' | 1e-300
       numeric(12,2) | 1234.5 | -0.01 | 0
       numeric(38,0) | 1 | -99999999999999999999999999999999999999
-      numeric | 1.50 | -123456789012345678901234567890.123456789 | 1000 | 0.000
+      numeric | 1.50 | -123456789012345678901234567890.123456789 | 1000 | 0.000 | 'NaN'
       money | 12.34 | -1234567.89 | 0
       text | 'plain' | E'"quoted" \\\\ \\t\\n\\x01' | '釜山 🚢' | ''
       varchar(10) | 'abc' | ''
@@ -29,14 +29,14 @@ final class Types {
       bit(1) | B'1' | B'0'
       bit(10) | B'1010000011' | B'0000000001' | B'0000000000'
       bit varying(20) | B'101' | B'0000000001' | B'1111111111111'
-      date | '2024-02-29' | '1969-12-31' | '0001-01-01' | 'infinity'
+      date | '2024-02-29' | '1969-12-31' | '0001-01-01' | 'infinity' | '-infinity' | '0044-03-15 BC'
       time | '12:34:56.789012' | '00:00:00' | '24:00:00'
       time(3) | '12:34:56.789' | '23:59:59'
       time with time zone | '12:34:56.789+02' | '00:30:00+05:30'
       timestamp | '2024-02-29 12:34:56.789012' | '1969-12-31 23:59:59.999999' | 'infinity' | '-infinity'
-      timestamp(3) | '2024-02-29 12:34:56.789' | '1900-01-01'
+      timestamp(3) | '2024-02-29 12:34:56.789' | '1900-01-01' | 'infinity' | '-infinity'
       timestamp(0) | '2024-02-29 12:34:56'
-      timestamptz | '2024-02-29 12:34:56.789012+02' | '2024-01-01 00:00:00+00' | '2024-01-01 00:00:00.5+00' | 'infinity'
+      timestamptz | '2024-02-29 12:34:56.789012+02' | '2024-01-01 00:00:00+00' | '2024-01-01 00:00:00.5+00' | 'infinity' | '-infinity' | '12345-01-01 00:00+00'
       timestamptz(3) | '2024-02-29 12:34:56.789+02' | '2024-01-01 00:00:00+00'
       timestamptz(0) | '2024-02-29 12:34:56+02'
       interval | '1 year 2 months 3 days 04:05:06.789' | '-1 day' | '0'
@@ -61,6 +61,18 @@ final class Types {
       date[] | '{2024-02-29}'
       timestamp[] | '{"2024-02-29 12:34:56.789012"}'
       timestamptz[] | '{"2024-02-29 12:34:56.789012+02"}'
+      smallint[] | '{1}'
+      real[] | '{1.5}'
+      bytea[] | ARRAY['\\x01'::bytea]
+      time[] | '{12:34:56.789}'
+      inet[] | '{192.0.2.1}'
+      mood[] | '{calm,rough}'
+      numrange | '[1.5,2)'
+      macaddr8 | '08:00:2b:01:02:03:04:05'
+      tsvector | 'a fat cat'
+      point | '(1.5,2)' | '(-0.25,1e20)'
+      quantity | 7
+      price | 1.5
       jsonb[] | ARRAY['{"a": 1}'::jsonb]
       """
           .lines()

@@ -49,7 +49,7 @@ final class DebeziumFormat {
     fields.after = row(envelope.required("after"), source.path("after_text"), columns);
     fields.txid = source.path("txId").asLong(0);
     fields.commitMicros = source.path("ts_us").asLong(0);
-    fields.origin = source.has("origin") ? source.required("origin").asString() : null;
+    fields.origin = source.path("tidemark_origin").asString(null);
     fields.last = source.path("last").asBoolean(false);
     fields.exact = source.path("exact").asBoolean(false);
 

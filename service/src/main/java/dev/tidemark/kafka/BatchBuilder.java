@@ -68,6 +68,13 @@ final class BatchBuilder implements RecordSink {
   }
 
   @Override
+  public void header(Slice name, Slice text) {
+    Headers.writeSized(headers, name);
+    Headers.writeSized(headers, text);
+    headerCount++;
+  }
+
+  @Override
   public void finish(long seq, long pos) {
     headers.write(fixed.bytes());
     headerCount += fixed.count();

@@ -35,7 +35,7 @@ final class Headers {
     Decimal.write(out, number);
   }
 
-  private static void writeSized(ByteWriter out, Slice bytes) {
+  static void writeSized(ByteWriter out, Slice bytes) {
     out.writeSignedVarLong(bytes.length());
     out.write(bytes);
   }

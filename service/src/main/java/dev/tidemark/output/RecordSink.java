@@ -15,6 +15,9 @@ public interface RecordSink {
   /** Gives the present record one more header, a number in decimal. */
   void header(Slice name, long value);
 
+  /** Gives the present record one more header. */
+  void header(Slice name, Slice value);
+
   /** Ends the present record, and empties the key and the value. */
   void finish(long seq, long pos);
 }

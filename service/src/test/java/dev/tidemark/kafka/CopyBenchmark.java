@@ -149,6 +149,9 @@ final class CopyBenchmark {
     }
 
     @Override
+    public void header(Slice name, Slice text) {}
+
+    @Override
     public void header(Slice name, long number) {}
 
     @Override

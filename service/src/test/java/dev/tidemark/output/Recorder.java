@@ -14,6 +14,10 @@ public final class Recorder implements RecordSink {
   public record Written(String key, Slice value, Map<String, Long> headers) {}
 
   public final List<Written> records = new ArrayList<>();
+
+  /** Each as its record's index, its name and its value. */
+  public final List<String> textHeaders = new ArrayList<>();
+
   public final Framer framer;
   private final Capture capture;
   private final ByteWriter key = new ByteWriter(0);
@@ -55,6 +59,11 @@ public final class Recorder implements RecordSink {
   @Override
   public void header(Slice name, long number) {
     headers.put(name.text(), number);
+  }
+
+  @Override
+  public void header(Slice name, Slice text) {
+    textHeaders.add(records.size() + " " + name.text() + " " + text.text());
   }
 
   @Override

@@ -17,6 +17,12 @@ final class ConnectSchemas {
       "\"type\":\"map\",\"keys\":{\"type\":\"string\",\"optional\":false},"
           + "\"values\":{\"type\":\"string\",\"optional\":false}";
 
+  private static final String SNAPSHOT =
+      "{\"type\":\"string\",\"optional\":true,\"name\":\"io.debezium.data.Enum\",\"version\":1,"
+          + "\"parameters\":{\"allowed\":\"true,first,first_in_data_collection,"
+          + "last_in_data_collection,last,false,incremental\"},"
+          + "\"default\":\"false\",\"field\":\"snapshot\"}";
+
   private final Shape shape;
   private final List<Encoding> encodings;
   private final String prefix;
@@ -49,8 +55,8 @@ final class ConnectSchemas {
             row + ",\"field\":\"before\"}",
             row + ",\"field\":\"after\"}",
             struct("io.debezium.connector.postgresql.Source", false, source())
-                + ",\"field\":\"source\"}",
-            struct("event.block", true, transaction) + ",\"field\":\"transaction\"}",
+                + ",\"version\":1,\"field\":\"source\"}",
+            struct("event.block", true, transaction) + ",\"version\":1,\"field\":\"transaction\"}",
             field("op", "string", false),
             field("ts_ms", "int64", true),
             field("ts_us", "int64", true),
@@ -62,8 +68,9 @@ final class ConnectSchemas {
     return Stream.of(
             fields("string", false, "version", "connector", "name", "db", "schema", "table"),
             fields("int64", false, "ts_ms"),
-            fields("string", true, "snapshot", "sequence", "origin"),
-            fields("int64", true, "ts_us", "ts_ns", "txId", "lsn", "xmin", "seq"),
+            fields("string", true, "sequence", "origin", "tidemark_origin"),
+            Stream.of(SNAPSHOT),
+            fields("int64", true, "ts_us", "ts_ns", "txId", "lsn", "xmin", "origin_lsn", "seq"),
             fields("boolean", true, "key_change", "last", "exact"),
             Stream.of("before_text", "after_text")
                 .map(name -> "{" + TEXTS + ",\"optional\":true,\"field\":\"" + name + "\"}"))

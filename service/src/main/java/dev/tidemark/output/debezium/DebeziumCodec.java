@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DebeziumCodec implements Codec {
   private static final Slice PART = Slice.utf8("part");
+  private static final Slice NEW_KEY = Slice.utf8("__debezium.newkey");
+  private static final Slice OLD_KEY = Slice.utf8("__debezium.oldkey");
   private static final Slice SNAPSHOT = Slice.utf8(",\"snapshot\":\"incremental\"");
   private static final Slice STREAMED = Slice.utf8(",\"snapshot\":\"false\"");
   private static final Slice LAST = Slice.utf8(",\"last\":true");
@@ -63,7 +65,8 @@ public final class DebeziumCodec implements Codec {
     sourceOpening =
         Slice.utf8(
             ("{\"version\":\"tidemark-1\",\"connector\":\"postgresql\",\"name\":%1$s,\"db\":%1$s,"
-                    + "\"schema\":%2$s,\"table\":%3$s,\"sequence\":null,\"xmin\":null")
+                    + "\"schema\":%2$s,\"table\":%3$s,\"sequence\":null,\"xmin\":null,"
+                    + "\"origin\":null,\"origin_lsn\":null")
                 .formatted(
                     JsonText.quote(pipelineOf(capture)),
                     JsonText.quote(capture.name().schema()),
@@ -112,10 +115,10 @@ public final class DebeziumCodec implements Codec {
       Slice before = emission.before();
       Slice after = emission.after();
       if (before != null && after != null && keysDiffer(before, after)) {
-        record(emission, before, null, Ending.MORE);
-        record(emission, null, after, ending);
+        record(emission, before, null, Ending.MORE, keyOf(after));
+        record(emission, null, after, ending, keyOf(before));
       } else {
-        record(emission, before, after, ending);
+        record(emission, before, after, ending, null);
       }
     }
 
@@ -125,15 +128,20 @@ public final class DebeziumCodec implements Codec {
               column -> !Objects.equals(Image.cell(before, column), Image.cell(after, column)));
     }
 
+    /** {@code otherKey} is that of the other half of a change of key. */
     private void record(
-        Emission emission, @Nullable Slice before, @Nullable Slice after, Ending ending) {
+        Emission emission,
+        @Nullable Slice before,
+        @Nullable Slice after,
+        Ending ending,
+        @Nullable Slice otherKey) {
       ByteWriter out = sink.value();
       out.write(valueOpening);
       out.write(Members.BEFORE);
       boolean beforeIsExact = row.write(out, before, cells);
       out.write(Members.AFTER);
       boolean afterIsExact = row.write(out, after, cells);
-      writeKey();
+      writeKey(sink.key());
       writeSource(out, emission);
       if (emission.op() == Op.UPDATE && (before == null || after == null)) {
         out.write(Members.KEY_CHANGE);
@@ -149,19 +157,26 @@ public final class DebeziumCodec implements Codec {
       writeTimes(out, emission.commitMicros());
       out.writeByte('}');
       close(out, valueOpening);
-      finish(emission);
+      finish(emission, after == null ? NEW_KEY : OLD_KEY, otherKey);
       if (tombstones && after == null) {
-        writeKey();
-        finish(emission);
+        writeKey(sink.key());
+        finish(emission, NEW_KEY, otherKey);
       }
     }
 
+    private Slice keyOf(Slice image) {
+      ByteWriter out = new ByteWriter(keyOpening.length() + 32);
+      cells.split(image);
+      writeKey(out);
+      return out.slice();
+    }
+
     /** From the image that was split last. */
-    private void writeKey() {
+    private void writeKey(ByteWriter out) {
       if (!key.isEmpty()) {
-        sink.key().write(keyOpening);
-        key.write(sink.key(), cells);
-        close(sink.key(), keyOpening);
+        out.write(keyOpening);
+        key.write(out, cells);
+        close(out, keyOpening);
       }
     }
 
@@ -215,7 +230,10 @@ public final class DebeziumCodec implements Codec {
       return exact;
     }
 
-    private void finish(Emission emission) {
+    private void finish(Emission emission, Slice keyHeader, @Nullable Slice otherKey) {
+      if (otherKey != null) {
+        sink.header(keyHeader, otherKey);
+      }
       sink.header(PART, part++);
       sink.finish(emission.seq(), emission.pos());
     }

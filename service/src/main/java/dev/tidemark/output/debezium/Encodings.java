@@ -42,12 +42,12 @@ final class Encodings {
       case "double precision" -> Numbers.floating("double");
       case "numeric" ->
           decimalStrings
-              ? Encoding.plain("string", TEXT)
+              ? Numbers.decimalString()
               : sized ? Numbers.decimal(size, scale) : Numbers.variableDecimal();
       case "money" -> Numbers.money(decimalStrings);
       case "bytea" -> Numbers.bytes();
-      case "bit" -> size == 1 ? Numbers.bit() : Numbers.bits(size, true);
-      case "bit varying" -> Numbers.bits(sized ? size : Integer.MAX_VALUE, false);
+      case "bit" -> size == 1 ? Numbers.bit() : Numbers.bits(size);
+      case "bit varying" -> Numbers.bits(sized ? size : Integer.MAX_VALUE);
       case "date" -> Times.date();
       case "time without time zone" -> Times.time(digits);
       case "time with time zone" -> Times.zonedTime();
@@ -55,6 +55,8 @@ final class Encodings {
       case "timestamp with time zone" -> Times.zonedTimestamp(digits);
       case "uuid" -> Encoding.named("string", "io.debezium.data.Uuid", TEXT);
       case "json", "jsonb" -> Encoding.named("string", "io.debezium.data.Json", TEXT);
+      case "point" -> Numbers.point();
+      case "tsvector" -> Encoding.named("string", "io.debezium.data.Tsvector", TEXT);
       case "xml" -> Encoding.named("string", "io.debezium.data.Xml", TEXT);
       default -> isInterval(name) ? Times.interval() : byKind(kind);
     };

@@ -4,8 +4,11 @@ import dev.tidemark.output.json.JsonScanner;
 import dev.tidemark.output.json.JsonText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,6 +19,8 @@ final class Numbers {
   private static final Pattern VARIABLE =
       Pattern.compile("\\{\"scale\":(\\d{1,5}),\"value\":(.*)}");
   private static final int MONEY_SCALE = 2;
+  private static final Map<String, String> NOT_FINITE =
+      Map.of("NaN", "NAN", "Infinity", "POSITIVE_INFINITY", "-Infinity", "NEGATIVE_INFINITY");
 
   private Numbers() {}
 
@@ -24,8 +29,7 @@ final class Numbers {
     return Encoding.plain(
         type,
         new Converted(
-            text -> Character.isDigit(text.charAt(text.length() - 1)) ? text : JsonText.quote(text),
-            json -> json.startsWith("\"") ? Converted.unquote(json) : json));
+            Numbers::floatingJson, json -> json.startsWith("\"") ? Converted.unquote(json) : json));
   }
 
   static Encoding decimal(int precision, int scale) {
@@ -38,6 +42,39 @@ final class Numbers {
         .withParameters(
             "scale", String.valueOf(scale), "connect.decimal.precision", String.valueOf(precision))
         .orNull();
+  }
+
+  /** The source's digits, but Debezium's own words for what is no finite number. */
+  static Encoding decimalString() {
+    return Encoding.plain(
+        "string",
+        new Converted(
+            text -> JsonText.quote(NOT_FINITE.getOrDefault(text, text)), Converted::unquote));
+  }
+
+  /** The source's text is like {@code (1.5,2)}. {@code wkb} is the point in well-known binary. */
+  static Encoding point() {
+    Function<String, String> struct =
+        text -> {
+          String[] axes = text.substring(1, text.length() - 1).split(",", 2);
+          ByteBuffer binary =
+              ByteBuffer.allocate(1 + Integer.BYTES + 2 * Double.BYTES)
+                  .order(ByteOrder.LITTLE_ENDIAN);
+          binary
+              .put((byte) 1)
+              .putInt(1)
+              .putDouble(Double.parseDouble(axes[0]))
+              .putDouble(Double.parseDouble(axes[1]));
+          return "{\"x\":%s,\"y\":%s,\"wkb\":%s,\"srid\":null}"
+              .formatted(floatingJson(axes[0]), floatingJson(axes[1]), base64(binary.array()));
+        };
+    return Encoding.named("struct", "io.debezium.data.geometry.Point", new Converted(struct, null))
+        .with(
+            ",\"doc\":\"Geometry (POINT)\",\"fields\":["
+                + "{\"type\":\"double\",\"optional\":false,\"field\":\"x\"},"
+                + "{\"type\":\"double\",\"optional\":false,\"field\":\"y\"},"
+                + "{\"type\":\"bytes\",\"optional\":true,\"field\":\"wkb\"},"
+                + "{\"type\":\"int32\",\"optional\":true,\"field\":\"srid\"}]");
   }
 
   static Encoding variableDecimal() {
@@ -55,7 +92,8 @@ final class Numbers {
             });
     return Encoding.named("struct", "io.debezium.data.VariableScaleDecimal", value)
         .with(
-            ",\"fields\":[{\"type\":\"int32\",\"optional\":false,\"field\":\"scale\"},"
+            ",\"doc\":\"Variable scaled decimal\","
+                + "\"fields\":[{\"type\":\"int32\",\"optional\":false,\"field\":\"scale\"},"
                 + "{\"type\":\"bytes\",\"optional\":false,\"field\":\"value\"}]")
         .orNull();
   }
@@ -89,12 +127,12 @@ final class Numbers {
             text -> String.valueOf(text.equals("1")), json -> json.equals("true") ? "1" : "0"));
   }
 
-  /** The digits as a little-endian number, in as many bytes as the column or the number needs. */
-  static Encoding bits(int length, boolean fixed) {
+  /** The digits as a little-endian number, in as few bytes as it needs. */
+  static Encoding bits(int length) {
     Converted value =
         new Converted(
             text -> {
-              int digits = fixed ? text.length() : text.length() - Math.max(0, text.indexOf('1'));
+              int digits = text.contains("1") ? text.length() - text.indexOf('1') : 0;
               byte[] bytes = new byte[(digits + Byte.SIZE - 1) / Byte.SIZE];
               for (int bit = 0; bit < digits; bit++) {
                 int digit = text.charAt(text.length() - 1 - bit) - '0';
@@ -105,6 +143,10 @@ final class Numbers {
             null);
     return Encoding.named("bytes", "io.debezium.data.Bits", value)
         .withParameters("length", String.valueOf(length));
+  }
+
+  private static String floatingJson(String text) {
+    return Character.isDigit(text.charAt(text.length() - 1)) ? text : JsonText.quote(text);
   }
 
   private static String unscaled(BigDecimal number) {

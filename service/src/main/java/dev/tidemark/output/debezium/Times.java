@@ -23,10 +23,14 @@ final class Times {
   /** A year of 365.25 days, as Debezium has it. */
   private static final long MICROS_PER_MONTH = MICROS_PER_DAY * 36_525 / 1_200;
 
-  /** What Debezium gives for the infinities of a timestamp, whatever its unit. */
-  private static final String FOREVER = "9223372036825200000";
+  /** What Debezium gives for infinity and minus infinity, by unit. */
+  private static final Infinities DAYS = new Infinities("2146033979", "-2147472691");
 
-  private static final String NEVER = "-9223372036832400000";
+  private static final Infinities MILLIS =
+      new Infinities("9223372036825200000", "-9223372036832400000");
+  private static final Infinities MICROS =
+      new Infinities(String.valueOf(Long.MAX_VALUE), String.valueOf(Long.MIN_VALUE));
+  private static final Infinities ZONED = new Infinities("\"infinity\"", "\"-infinity\"");
 
   private static final Pattern MOMENT =
       Pattern.compile("(\\d{4,7})-(\\d\\d)-(\\d\\d)(?: ([0-9:.]+))?(?:\\+00)?( BC)?");
@@ -37,6 +41,13 @@ final class Times {
       Pattern.compile(
           "(?:([+-]?\\d+) years? ?)?(?:([+-]?\\d+) mons? ?)?(?:([+-]?\\d+) days? ?)?(?:([+-]?)([0-9:.]+))?");
 
+  private record Infinities(String above, String below) {
+    Function<String, String> or(Function<String, String> finite) {
+      return text ->
+          text.equals("infinity") ? above : text.equals("-infinity") ? below : finite.apply(text);
+    }
+  }
+
   private Times() {}
 
   static Encoding date() {
@@ -44,9 +55,7 @@ final class Times {
         "int32",
         "io.debezium.time.Date",
         new Converted(
-            withInfinities(
-                String.valueOf(Integer.MAX_VALUE),
-                String.valueOf(Integer.MIN_VALUE),
+            DAYS.or(
                 text -> String.valueOf(Math.toIntExact(moment(text).toLocalDate().toEpochDay()))),
             json -> LocalDate.ofEpochDay(Long.parseLong(json)).toString()));
   }
@@ -66,7 +75,7 @@ final class Times {
     long unit = unitMicros(digits);
     Converted value =
         new Converted(
-            withInfinities(FOREVER, NEVER, text -> epochUnits(moment(text), unit)),
+            (digits <= MILLIS_DIGITS ? MILLIS : MICROS).or(text -> epochUnits(moment(text), unit)),
             json -> {
               long micros = Math.multiplyExact(Long.parseLong(json), unit);
               return LocalDate.ofEpochDay(Math.floorDiv(micros, MICROS_PER_DAY))
@@ -99,9 +108,7 @@ final class Times {
                   + "+00";
         };
     return Encoding.named(
-        "string",
-        "io.debezium.time.ZonedTimestamp",
-        new Converted(withInfinities("\"infinity\"", "\"-infinity\"", iso), back));
+        "string", "io.debezium.time.ZonedTimestamp", new Converted(ZONED.or(iso), back));
   }
 
   static Encoding zonedTime() {
@@ -134,12 +141,6 @@ final class Times {
         .orNull();
   }
 
-  private static Function<String, String> withInfinities(
-      String above, String below, Function<String, String> finite) {
-    return text ->
-        text.equals("infinity") ? above : text.equals("-infinity") ? below : finite.apply(text);
-  }
-
   private static long unitMicros(int digits) {
     return digits <= MILLIS_DIGITS ? 1_000 : 1;
   }
@@ -161,7 +162,7 @@ final class Times {
     long seconds = moment.toEpochSecond(ZoneOffset.UTC);
     long perSecond = MICROS_PER_SECOND / unitMicros;
     return seconds >= Long.MAX_VALUE / perSecond
-        ? FOREVER
+        ? MICROS.above
         : String.valueOf(seconds * perSecond + moment.get(MICRO_OF_SECOND) / unitMicros);
   }
 

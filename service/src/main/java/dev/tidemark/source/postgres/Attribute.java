@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A column as {@code describe} in install.sql gives it.
  *
- * @param base the type under any domains, without its modifier
+ * @param type the type under any domains, which is what decides a value's text and encoding
+ * @param base the same without its modifier
  * @param labels null unless the base is an enum
  * @param bytewise whether its collation, if it has one, orders by bytes
  * @param generated {@code s} for stored, {@code v} for virtual, else empty

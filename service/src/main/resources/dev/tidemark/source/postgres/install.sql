@@ -112,7 +112,12 @@ BEGIN
     'encoding', getdatabaseencoding(),
     'attributes', (
       SELECT coalesce(json_agg(json_build_object(
-        'name', a.attname, 'type', format_type(a.atttypid, a.atttypmod),
+        'name', a.attname, 'type', format_type(b.oid, CASE WHEN t.typtype <> 'd' THEN a.atttypmod ELSE (
+          WITH RECURSIVE chain (modifier, under) AS (
+            SELECT t.typtypmod, t.typbasetype
+            UNION ALL
+            SELECT u.typtypmod, u.typbasetype FROM chain JOIN pg_type u ON u.oid = chain.under)
+          SELECT max(modifier) FROM chain) END),
         'typeId', a.atttypid::bigint, 'modifier', a.atttypmod,
         'base', format_type(b.oid, NULL), 'domain', t.typtype = 'd',
         'labels', CASE WHEN b.typtype = 'e' THEN to_json(ARRAY(

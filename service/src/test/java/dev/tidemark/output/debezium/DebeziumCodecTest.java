@@ -45,15 +45,16 @@ class DebeziumCodecTest {
           bytea                          | \\x                         | ""                              | true
           bit(1)                         | 1                           | true                            | true
           bit(10)                        | 1000000001                  | "AQI="                          | false
+          bit(10)                        | 0000000001                  | "AQ=="                          | false
           date                           | 1970-01-11                  | 10                              | true
           date                           | 0001-12-31 BC               | -719163                         | false
-          date                           | infinity                    | 2147483647                      | false
+          date                           | infinity                    | 2146033979                      | false
           time without time zone         | 24:00:00                    | 86400000000                     | true
           time(3) without time zone      | 00:00:01.5                  | 1500                            | true
           time with time zone            | 01:00:00.5+02               | "23:00:00.5Z"                   | false
           timestamp without time zone    | 1969-12-31 23:59:59.75      | -250000                         | true
-          timestamp without time zone    | 294276-12-31 23:59:59       | 9223372036825200000             | false
-          timestamp without time zone    | -infinity                   | -9223372036832400000            | false
+          timestamp without time zone    | 294276-12-31 23:59:59       | 9223372036854775807             | false
+          timestamp without time zone    | -infinity                   | -9223372036854775808            | false
           timestamp(0) without time zone | 1970-01-01 00:00:02         | 2000                            | true
           timestamp with time zone       | 2027-01-05 14:02:23.25+00   | "2027-01-05T14:02:23.250000Z"   | true
           timestamp(0) with time zone    | 2027-01-05 14:02:00+00      | "2027-01-05T14:02:00Z"          | true
@@ -95,7 +96,8 @@ class DebeziumCodecTest {
             """
             {"before":null,"after":{"sum":"1.50"},"source":{"version":"tidemark-1",\
             "connector":"postgresql","name":"p","db":"p","schema":"public","table":"t",\
-            "sequence":null,"xmin":null,"snapshot":"false","ts_ms":2000,"ts_us":2000500,\
+            "sequence":null,"xmin":null,"origin":null,"origin_lsn":null,\
+            "snapshot":"false","ts_ms":2000,"ts_us":2000500,\
             "ts_ns":2000500000,"txId":731,"lsn":9,"seq":3,"last":true,"exact":true},\
             "transaction":null,"op":"c","ts_ms":2000,"ts_us":2000500,"ts_ns":2000500000}\
             """);
@@ -117,6 +119,11 @@ class DebeziumCodecTest {
             tuple("{\"id\":1}", "3.0", "d"),
             tuple("{\"id\":1}", "3.1", ""),
             tuple("{\"id\":2}", "3.2", "c"));
+    assertThat(out.textHeaders)
+        .containsExactly(
+            "0 __debezium.newkey {\"id\":2}",
+            "1 __debezium.newkey {\"id\":2}",
+            "2 __debezium.oldkey {\"id\":1}");
     assertThat(out.decode())
         .containsExactly(new Emission(3, 9, Op.UPDATE, 1, image("1"), image("2"), 5, 5, null));
   }

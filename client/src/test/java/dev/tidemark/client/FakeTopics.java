@@ -1,0 +1,92 @@
+package dev.tidemark.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** Partitions in memory. Each poll gives a few records of some of them, so any can fall behind. */
+final class FakeTopics {
+  private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> logs = new HashMap<>();
+  private final Map<TopicPartition, Long> starts = new HashMap<>();
+  private final int shards;
+  private final Random random;
+  String id = "first";
+
+  FakeTopics(int shards, Random random) {
+    this.shards = shards;
+    this.random = random;
+  }
+
+  void append(TopicPartition partition, String value, Map<String, ?> headers) {
+    var record =
+        new ConsumerRecord<byte[], byte[]>(
+            partition.topic(), partition.partition(), end(partition), null, value.getBytes(UTF_8));
+    headers.forEach((name, text) -> record.headers().add(name, text.toString().getBytes(UTF_8)));
+    log(partition).add(record);
+  }
+
+  long end(TopicPartition partition) {
+    return log(partition).size();
+  }
+
+  void trim(TopicPartition partition, long below) {
+    starts.merge(partition, below, Math::max);
+  }
+
+  Topics connect() {
+    return new Connection();
+  }
+
+  private List<ConsumerRecord<byte[], byte[]>> log(TopicPartition partition) {
+    return logs.computeIfAbsent(partition, _ -> new ArrayList<>());
+  }
+
+  private final class Connection implements Topics {
+    private final Map<TopicPartition, Long> offsets = new HashMap<>();
+
+    @Override
+    public Identity identity() {
+      return new Identity(id, shards);
+    }
+
+    @Override
+    public void read(Map<TopicPartition, Long> more) {
+      offsets.putAll(more);
+    }
+
+    @Override
+    public Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
+      return partitions.stream().collect(Collectors.toMap(one -> one, FakeTopics.this::end));
+    }
+
+    @Override
+    public void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver) {
+      offsets.replaceAll((partition, offset) -> {
+        if (paused.contains(partition) || random.nextInt(3) == 0) {
+          return offset;
+        }
+        long start = starts.getOrDefault(partition, 0L);
+        if (offset < start) {
+          receiver.trimmed(partition, start);
+          return start;
+        }
+        long next = Math.min(end(partition), offset + 1 + random.nextInt(12));
+        receiver.records(partition, log(partition).subList(offset.intValue(), (int) next), next);
+        return next;
+      });
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,209 @@
+package dev.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Seeded runs with uneven shards, resends, trimmed progress, truncates, restores and restarts. Each
+ * cut that calls a table exact is compared with the source at its position.
+ */
+class SubscriptionTest {
+  private static final int SEEDS = 400;
+
+  @Test
+  void everyCutEqualsTheSource() {
+    long exactTables = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      exactTables += new Run(seed, false).play(false).exactTables;
+    }
+    assertThat(exactTables).isGreaterThan(10L * SEEDS);
+  }
+
+  @Test
+  void everyEventComesOnce() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      new Run(seed, true).play(false);
+    }
+  }
+
+  @Test
+  void deletedRecordsGiveAnErrorOrNoHarm() {
+    int refused = 0;
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      try {
+        new Run(seed, seed % 4 == 0).play(true);
+      } catch (MissingRecordsException e) {
+        assertThat(e).hasMessageContaining(e.table());
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(SEEDS / 2, 7 * SEEDS / 2);
+  }
+
+  @Test
+  void aTableCanBeAddedToABookmarkAndAnUnknownOneIsAbsent() {
+    for (int seed = 0; seed < 20; seed++) {
+      Run run = new Run(seed, false);
+      run.select(List.of("s.busy"));
+      assertThat(run.play(false).cut.tables()).containsOnlyKeys("s.busy");
+      run.select(List.of("s.busy", "s.wide", "s.typo"));
+      Cut cut = run.play(false).cut;
+      assertThat(cut.tables().get("s.typo").state()).isEqualTo(TablePosition.State.ABSENT);
+      assertThat(cut.isExact()).isFalse();
+    }
+  }
+
+  @Test
+  void aBookmarkServesOnlyItsOwnPipelineAndMode() {
+    Run run = new Run(1, false).play(false);
+    SubscriptionBuilder resuming =
+        Subscription.to("p", Map.of()).resumeFrom(run.subscription.bookmark());
+    FakeTopics topics = run.pipeline.topics;
+    assertThatThrownBy(() -> resuming.events().open(topics.connect()))
+        .hasMessageContaining("between rows and events");
+    topics.id = "second";
+    assertThatThrownBy(() -> resuming.open(topics.connect()))
+        .hasMessageContaining("another pipeline");
+  }
+
+  private static final class Run {
+    final FakePipeline pipeline;
+    Subscription subscription;
+    Cut cut;
+    long exactTables;
+
+    private final int seed;
+    private final Random random;
+    private final boolean wantsEvents;
+    private final Map<LaneId, List<Long>> rows = new HashMap<>();
+    private final List<String> events = new ArrayList<>();
+    private List<String> tables = List.of();
+    private long pos;
+
+    Run(int seed, boolean wantsEvents) {
+      this.seed = seed;
+      this.wantsEvents = wantsEvents;
+      random = new Random(seed);
+      pipeline = new FakePipeline(random);
+    }
+
+    void select(List<String> names) {
+      tables = names;
+      pos = 0;
+      reopen();
+    }
+
+    Run play(boolean deleting) {
+      int lateness = random.nextInt(200);
+      for (int step = 0; step < 600; step++) {
+        int draw = random.nextInt(600);
+        if (draw < 150) {
+          pipeline.write();
+        } else if (draw < 300) {
+          pipeline.merge(
+              random.nextInt(FakePipeline.SHARDS), random.nextInt(9), random.nextInt(4) == 0);
+        } else if (draw == 300) {
+          pipeline.restore();
+        } else if (draw < 305 && deleting) {
+          pipeline.deleteOldRecords();
+        } else if (step > lateness && (subscription == null || draw < 315)) {
+          reopen();
+        } else if (step > lateness) {
+          poll();
+        }
+      }
+      settle();
+      return this;
+    }
+
+    private void settle() {
+      for (int step = 0; step < 2 || !isSettled(); step++) {
+        assertThat(step).as("polls until seed %d settles", seed).isLessThan(1_000);
+        if (step < 2) {
+          pipeline.write();
+          IntStream.range(0, FakePipeline.SHARDS)
+              .forEach(shard -> pipeline.merge(shard, 10_000, true));
+        }
+        poll();
+      }
+      if (wantsEvents) {
+        assertThat(events.stream().sorted().toList())
+            .as("seed %d", seed)
+            .isEqualTo(pipeline.events.stream().sorted().toList());
+      }
+    }
+
+    private boolean isSettled() {
+      return cut != null
+          && new Place(cut.epoch(), cut.pos()).equals(pipeline.place())
+          && cut.tables().values().stream()
+              .allMatch(table ->
+                  wantsEvents || table.exact() || table.state() == TablePosition.State.ABSENT);
+    }
+
+    private void reopen() {
+      SubscriptionBuilder wanted = Subscription.to("p", Map.of()).tables(tables);
+      if (subscription != null) {
+        wanted.resumeFrom(Bookmark.fromBytes(subscription.bookmark().toBytes()));
+      }
+      subscription = (wantsEvents ? wanted.events() : wanted).open(pipeline.topics.connect());
+    }
+
+    private void poll() {
+      Batch batch = subscription.poll(Duration.ZERO);
+      batch.changes().forEach(this::apply);
+      batch.cut().ifPresent(this::check);
+    }
+
+    private void apply(Change change) {
+      if (pipeline.place().epoch() == 0) {
+        assertThat(change.pos()).as("seed %d", seed).isGreaterThanOrEqualTo(pos);
+        pos = change.pos();
+      }
+      List<Long> lane =
+          rows.computeIfAbsent(new LaneId(change.table(), change.lane()), _ -> new ArrayList<>());
+      if (change.op() == Change.Op.TRUNCATE) {
+        lane.clear();
+        return;
+      }
+      Long value = (Long) Objects.requireNonNullElse(change.before(), change.after()).get("n");
+      events.add(change.table() + " " + change.op().name().toLowerCase(Locale.ROOT) + " " + value);
+      assertThat(change.op() == Change.Op.INSERT ? lane.add(value) : lane.remove(value))
+          .as("seed %d", seed)
+          .isTrue();
+    }
+
+    private void check(Cut next) {
+      cut = next;
+      Map<String, List<Long>> source = pipeline.history.get(new Place(cut.epoch(), cut.pos()));
+      cut.tables()
+          .forEach((table, position) -> {
+            if (position.exact()) {
+              exactTables++;
+              assertThat(rowsOf(table))
+                  .as("%s at seed %d", table, seed)
+                  .isEqualTo(source.get(table));
+            }
+          });
+    }
+
+    private List<Long> rowsOf(String table) {
+      return rows.entrySet().stream()
+          .filter(lane -> lane.getKey().table().equals(table))
+          .flatMap(lane -> lane.getValue().stream())
+          .sorted()
+          .toList();
+    }
+  }
+}
