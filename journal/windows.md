@@ -1,0 +1,51 @@
+# Windows that exceed memory
+
+## The problem
+A slow read of a hot table can collect more changes than a merger may hold. They are all in the
+shard's journal, so a merger could forget them and read that stretch again at the high mark. That
+needs no window files. But the journal also holds the shard's other tables, and a tie or a table
+with no index has many high marks on one window.
+
+## Options
+- **Spill** (`merger.Backlog`). Over its budget, a window is sorted into 256 hash buckets and written
+  to local disk. A high mark reads the buckets that its chunk overlaps.
+- **Re-read** (commit 6a488c9). Over its budget, a window is dropped. A high mark reads it again
+  through a second consumer, from the nearest bookmark. It passed 200 simulator seeds.
+
+## Figures
+`WindowTrial`, in that commit, merges one journal in a local broker both ways by turns, three times
+each. The budget is 4 MB and the window is 42 MB: 194,370 inserts. Busy neighbours add three times
+that to the journal. Staged chunks are empty and output is only digested, as those cost both sides
+the same; every run gave the same digest. The 32-core machine was shared (load average 79 to 117).
+Times are the merger thread's CPU in ms, for each run.
+
+| chunks | neighbours | way | whole merge | of that, at high marks | read back |
+|---|---|---|---|---|---|
+| 1 | none | spill | 543, 464, 512 | 195, 145, 197 | 42 MB from disk |
+| | | re-read | 425, 412, 354 | 277, 277, 243 | 42 MB from Kafka |
+| 1 | busy | spill | 713, 756, 828 | 208, 216, 247 | 42 MB from disk |
+| | | re-read | 813, 823, 873 | 453, 433, 470 | 168 MB from Kafka |
+| 32 | none | spill | 436, 423, 294 | 175, 139, 97 | 42 MB from disk |
+| | | re-read | 2,695, 2,488, 2,401 | 2,564, 2,380, 2,267 | 1,344 MB from Kafka |
+| 32 | busy | spill | 712, 522, 607 | 182, 103, 130 | 42 MB from disk |
+| | | re-read | 7,916, 7,174, 7,133 | 7,561, 6,834, 6,812 | 5,345 MB from Kafka |
+
+The shard passes on no live change while it works on a high mark. In the last case those pauses added
+up to 0.15 to 0.23 s with spilling and 7.7 to 9.4 s with re-reading, which also took 4.2 to 5.8 s of
+the broker's CPU against 0.2 to 0.3 s. Both the spill file and the journal were fresh enough to be in
+the page cache, so neither side's figures show a slow disk. With 32 chunks and no neighbours,
+re-reading took 19 s by the clock. We leave that out: it fits one 500 ms wait for each chunk at the
+end of the trial's idle journal, which a live one would not have.
+
+## Why spill
+Re-reading wins one case, a single chunk in an otherwise idle shard, by about a fifth of the CPU. Its
+cost is the journal's length times the number of chunks, and spilling's is the window's size once.
+Even in the case that it wins, it holds the shard up for longer, as all its work falls at the high
+mark.
+
+It also does not free a node of its disk, as we had hoped. The unseen changes must be sorted to be
+merged with the chunk, and that sort spills when they exceed the budget. Re-reading once and keeping
+the result for the other chunks would be spilling with an extra read.
+
+The journal is still read again for one purpose: a successor refills its windows from it, once, so
+spill files need not outlive their process.
