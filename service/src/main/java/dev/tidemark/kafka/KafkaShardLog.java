@@ -29,6 +29,8 @@ final class KafkaShardLog implements ShardLog {
   private final Drafts drafts;
   private final KafkaOutput output;
   private final JournalReader journal;
+  private final JournalReader second;
+  private long secondOffset = Long.MIN_VALUE;
   private final Prefetcher staging;
   private Map<TopicPartition, Long> trims = Map.of();
 
@@ -58,6 +60,7 @@ final class KafkaShardLog implements ShardLog {
               clients.transactionTimeoutMillis(),
               () -> written(catalog));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL));
+      second = new JournalReader(clients, topics, partition(Topic.JOURNAL));
       sender =
           new Sender(
               "sender-" + shard, link, transactions, this::recreateTopics, clients.buffers());
@@ -102,6 +105,16 @@ final class KafkaShardLog implements ShardLog {
     sender.check();
     staging.dropUnclaimed();
     return journal.poll(waitMillis);
+  }
+
+  @Override
+  public List<Stored> reread(long offset) {
+    if (offset != secondOffset) {
+      second.seek(offset);
+    }
+    List<Stored> found = second.poll(50);
+    secondOffset = found.isEmpty() ? offset : found.getLast().offset() + 1;
+    return found;
   }
 
   @Override
@@ -182,6 +195,7 @@ final class KafkaShardLog implements ShardLog {
     sender.close();
     staging.close();
     journal.close();
+    second.close();
   }
 
   /** Every partition that an owner of this shard can have written to. */

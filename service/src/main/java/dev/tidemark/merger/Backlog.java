@@ -43,6 +43,9 @@ final class Backlog implements AutoCloseable {
   private final Deque<Run> runs = new ArrayDeque<>();
   private long heldBytes;
 
+  /** Halves up to this position are in the journal only. */
+  long droppedPos = -1;
+
   Backlog(Spills spills) {
     this.spills = spills;
     spills.opened(this);
@@ -53,6 +56,9 @@ final class Backlog implements AutoCloseable {
   }
 
   void add(long pos, long hash, long txid, long count, Slice image) {
+    if (pos <= droppedPos) {
+      return;
+    }
     if (blocks.isEmpty() || blocks.getLast().halves.length() >= BLOCK_BYTES) {
       blocks.add(new Block());
     }
@@ -90,6 +96,12 @@ final class Backlog implements AutoCloseable {
     while (!blocks.isEmpty() && blocks.getFirst().lastPos < pos) {
       resized(-blocks.removeFirst().halves.length());
     }
+  }
+
+  void drop() {
+    droppedPos = blocks.getLast().lastPos;
+    blocks.clear();
+    resized(-heldBytes);
   }
 
   void spill(SpillFile file) {

@@ -155,6 +155,7 @@ final class Copy implements CopyView, AutoCloseable {
   /** Gives the chunk's rows as they are at the high mark, and covers it. */
   void reconcile(Mark.High high, List<Segment> staged, RowHasher hasher, Consumer<Segment> sink) {
     try (Tally unseen = shard.spills.newTally(hasher)) {
+      windows.reread(high, capture, hasher, plane.within(high.chunk().range()), unseen);
       windows.fold(high, plane.within(high.chunk().range()), unseen);
       new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
     }

@@ -48,6 +48,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     orphaned = state.orphaned();
   }
 
+  public void setRereader(Rereader rereader) {
+    shard.rereader = rereader;
+  }
+
   /** While replaying what was committed before, lost data is noted, and answered afterwards. */
   public void setOutput(Output output, boolean isReplaying) {
     shard.output = output;

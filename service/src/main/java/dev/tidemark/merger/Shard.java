@@ -16,6 +16,7 @@ final class Shard {
   final Spills spills;
   final LongSupplier wallMillis;
   Output output;
+  Rereader rereader = (_, _, _) -> {};
   Entry.Begin transaction = new Entry.Begin(0, 0, 0);
   int epoch;
   boolean paused;

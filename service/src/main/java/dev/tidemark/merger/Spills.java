@@ -49,6 +49,10 @@ final class Spills {
   void resized(long deltaBytes) {
     heldBytes += deltaBytes;
     while (deltaBytes > 0 && heldBytes > budgetBytes) {
+      if (Rereader.ENABLED.get()) {
+        Collections.max(backlogs, Comparator.comparingLong(Backlog::heldBytes)).drop();
+        continue;
+      }
       if (file == null) {
         file = new SpillFile(directory);
       }

@@ -6,8 +6,10 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.journal.Entry;
 import dev.tidemark.mark.Mark;
+import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Tally;
 import dev.tidemark.source.Token;
+import dev.tidemark.table.Capture;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -108,6 +110,42 @@ final class Windows implements AutoCloseable {
       pos = Math.min(pos, window.fromPos());
     }
     return pos;
+  }
+
+  /** As {@link #fold}, for the part of the window that was dropped from memory. */
+  void reread(
+      Mark.High high, Capture capture, RowHasher hasher, Predicate<Slice> inRange, Tally tally) {
+    long fromPos = requireNonNull(open.get(high.read())).fromPos();
+    if (backlog.droppedPos < fromPos) {
+      return;
+    }
+    int lanes = capture.placement().lanes();
+    int lane = capture.placement().shards().indexOf(shard.index);
+    boolean[] unseen = {false};
+    shard.rereader.reread(
+        fromPos,
+        backlog.droppedPos,
+        entry -> {
+          if (entry instanceof Entry.Begin begin) {
+            unseen[0] =
+                begin.pos() >= fromPos
+                    && begin.pos() <= backlog.droppedPos
+                    && !high.token().sees(begin.txid());
+          } else if (unseen[0]
+              && entry instanceof Entry.Row row
+              && row.relation() == capture.shape().relation()) {
+            for (int count = -1; count <= 1; count += 2) {
+              Slice image = count < 0 ? row.before() : row.after();
+              long hash = image == null ? 0 : hasher.hash(image);
+              if (image != null
+                  && high.chunk().hasHash(hash)
+                  && RowHasher.lane(hash, lanes) == lane
+                  && inRange.test(image)) {
+                tally.add(hash, image, count);
+              }
+            }
+          }
+        });
   }
 
   /** Adds up the changes to the chunk that its token did not see. */

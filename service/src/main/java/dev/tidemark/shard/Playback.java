@@ -48,6 +48,7 @@ final class Playback implements AutoCloseable {
   private Phase phase = Phase.REFILL;
   private Sequencer sequencer;
   private long offset;
+  private long current;
 
   Playback(int shard, ShardLog log, Merger merger, Checkpoint saved, Checkpoint.Place committed) {
     this.shard = shard;
@@ -56,6 +57,7 @@ final class Playback implements AutoCloseable {
     this.checkpoint = saved.at();
     this.committed = committed;
     this.refill = new Refill();
+    merger.setRereader(this::reread);
     sequencer = saved.windowsFrom().sequencer();
     offset = saved.windowsFrom().offset();
     bookmarks.add(saved.windowsFrom());
@@ -95,6 +97,7 @@ final class Playback implements AutoCloseable {
     while (!waiting.isEmpty() && !slow) {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
+      current = next.offset();
       sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
       offset = next.offset() + 1;
       advancePhase();
@@ -104,6 +107,38 @@ final class Playback implements AutoCloseable {
   @Override
   public void close() {
     merger.close();
+  }
+
+  private void reread(long fromPos, long toPos, java.util.function.Consumer<Entry> sink) {
+    Bookmark from = bookmarks.getFirst();
+    for (Bookmark later : bookmarks) {
+      from = later.epoch() < sequencer.epoch() || later.cursor().pos() < fromPos ? later : from;
+    }
+    Sequencer again = from.sequencer();
+    Sequencer.Listener listener =
+        new Sequencer.Listener() {
+          @Override
+          public void accept(Entry entry) {
+            if (again.epoch() == sequencer.epoch()) {
+              sink.accept(entry);
+            }
+          }
+
+          @Override
+          public void gap(long from, long to) {}
+
+          @Override
+          public void restart(int epoch, long pos) {}
+        };
+    long next = from.offset();
+    while (again.epoch() < sequencer.epoch() || again.cursor().compareTo(Cursor.after(toPos)) < 0) {
+      for (ShardLog.Stored stored : log.reread(next)) {
+        if (stored.offset() <= current) {
+          again.accept(BatchParser.parse(stored.batch()), listener);
+        }
+        next = stored.offset() + 1;
+      }
+    }
   }
 
   private void fetch(int waitMillis) {

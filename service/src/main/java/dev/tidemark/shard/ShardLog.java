@@ -26,6 +26,9 @@ public interface ShardLog extends AutoCloseable {
    */
   List<Stored> poll(int waitMillis);
 
+  /** As {@link #poll}, from this offset and through a second reader. */
+  List<Stored> reread(long offset);
+
   StagingReader staging();
 
   /** Writes into the open transaction. */

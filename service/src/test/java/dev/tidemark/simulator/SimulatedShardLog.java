@@ -68,6 +68,22 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
+  public List<Stored> reread(long from) {
+    broker.travel(host);
+    Partition<byte[]> journal = topics.journal;
+    long at = from < 0 ? journal.start() : from;
+    if (at < journal.start() || at >= journal.end()) {
+      throw new Broker.Unreachable("offset " + at + " is out of range");
+    }
+    List<Stored> batches = new ArrayList<>();
+    for (; at < journal.end(); at++) {
+      batches.add(new Stored(at, Slice.of(journal.get(at).orElseThrow())));
+    }
+    broker.world.count("reread");
+    return batches;
+  }
+
+  @Override
   public StagingReader staging() {
     return staged ->
         broker.call(
