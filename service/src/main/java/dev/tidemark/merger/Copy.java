@@ -146,6 +146,16 @@ final class Copy implements CopyView, AutoCloseable {
   }
 
   boolean counts(Mark.High high) {
+    boolean admitted = admits(high);
+    boolean touched =
+        admitted && MarksOnly.enabled && windows.touched(high, plane.within(high.chunk().range()));
+    if (admitted) {
+      MarksOnly.count(capture.name().table(), touched);
+    }
+    return admitted && !touched;
+  }
+
+  private boolean admits(Mark.High high) {
     return high.generation() == terms.generation()
         && windows.isOpen(high.read())
         && high.token().seesAllBelow(barrier)
@@ -155,7 +165,9 @@ final class Copy implements CopyView, AutoCloseable {
   /** Gives the chunk's rows as they are at the high mark, and covers it. */
   void reconcile(Mark.High high, List<Segment> staged, RowHasher hasher, Consumer<Segment> sink) {
     try (Tally unseen = shard.spills.newTally(hasher)) {
-      windows.fold(high, plane.within(high.chunk().range()), unseen);
+      if (!MarksOnly.enabled) {
+        windows.fold(high, plane.within(high.chunk().range()), unseen);
+      }
       new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
     }
     for (Segment segment : staged) {

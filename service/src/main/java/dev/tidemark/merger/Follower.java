@@ -35,6 +35,7 @@ final class Follower {
   static void restore(LaneState lane, Entry.Row row) {
     Copy copy = lane.copy;
     if (copy != null && lane.shard.pos() >= copy.generation()) {
+      touchFromOtherLanes(lane, row, copy.windows::restore);
       Half before = half(lane, row.before());
       Half after = half(lane, row.after());
       if (before != null && !before.covered()) {
@@ -61,7 +62,25 @@ final class Follower {
 
   private record Half(Slice image, long hash, boolean covered) {}
 
+  private interface Keeper {
+    void keep(long hash, long count, Slice image);
+  }
+
+  /** All lanes must refuse the same chunks, so each must know of every lane's changes. */
+  private static void touchFromOtherLanes(LaneState lane, Entry.Row row, Keeper keeper) {
+    if (MarksOnly.enabled && lane.placement.lanes() > 1) {
+      for (Slice image : new Slice[] {row.before(), row.after()}) {
+        if (image != null && half(lane, image) == null) {
+          keeper.keep(lane.hasher.hash(image), 0, image);
+        }
+      }
+    }
+  }
+
   private static void halves(LaneState lane, Entry.Row row) {
+    if (lane.copy != null) {
+      touchFromOtherLanes(lane, row, lane.copy.windows::add);
+    }
     Half before = half(lane, row.before());
     Half after = half(lane, row.after());
     boolean early = keepIfUncovered(lane, before, -1);

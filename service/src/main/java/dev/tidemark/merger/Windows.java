@@ -60,7 +60,8 @@ final class Windows implements AutoCloseable {
     if (isDoubtful && (doubtful.isEmpty() || doubtful.getLast().pos() != begin.pos())) {
       doubtful.add(new Doubtful(begin.txid(), begin.pos()));
     }
-    backlog.add(begin.pos(), hash, begin.txid(), count, image);
+    // With marks alone, a half is known by its position and not by its transaction.
+    backlog.add(begin.pos(), hash, MarksOnly.enabled ? begin.pos() : begin.txid(), count, image);
   }
 
   /** Every read whose low mark follows this token in the log sees what it saw. */
@@ -70,8 +71,9 @@ final class Windows implements AutoCloseable {
   }
 
   void open(long read, Range range) {
-    open.putIfAbsent(
-        read, new Window(read, range, Math.min(doubtfulFrom(), shard.pos()), shard.pos(), null));
+    boolean fromLow = MarksOnly.enabled && !MarksOnly.WITH_DOUBTFUL;
+    long fromPos = fromLow ? shard.pos() : Math.min(doubtfulFrom(), shard.pos());
+    open.putIfAbsent(read, new Window(read, range, fromPos, shard.pos(), null));
   }
 
   /** Nothing is staged under a scan's own window, so from here on it holds no staging back. */
@@ -108,6 +110,23 @@ final class Windows implements AutoCloseable {
       pos = Math.min(pos, window.fromPos());
     }
     return pos;
+  }
+
+  /** Whether any change in the window fell into the chunk. If so, its scan is of no more use. */
+  boolean touched(Mark.High high, Predicate<Slice> inRange) {
+    long fromPos = requireNonNull(open.get(high.read())).fromPos();
+    boolean[] touched = {false};
+    backlog.scan(
+        fromPos,
+        high.chunk(),
+        (hash, pos, _, image) ->
+            touched[0] =
+                touched[0]
+                    || (pos >= fromPos && high.chunk().hasHash(hash) && inRange.test(image)));
+    if (touched[0]) {
+      open.values().removeIf(window -> window.scan() != null && window.fromPos() == fromPos);
+    }
+    return touched[0];
   }
 
   /** Adds up the changes to the chunk that its token did not see. */
