@@ -49,6 +49,7 @@ final class Duties {
   private final Staff staff;
   private final Lifeline lifeline;
   private final Gate relayGate;
+  private final Gate secondGate;
   private final Gate officeGate;
   private final Gate readerGate;
   private final Reading reading;
@@ -72,6 +73,7 @@ final class Duties {
     staff = new Staff(onBug);
     lifeline = new Lifeline(source, self);
     relayGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
+    secondGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
     officeGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
     readerGate = lifeline.newGate(QUIET_READ_MILLIS);
     reading =
@@ -101,6 +103,7 @@ final class Duties {
     leaseEndsMillis = newLeaseEndsMillis;
     prepared = decree.prepared();
     relayGate.allow(next.relay().equals(self) ? 1 : 0, newLeaseEndsMillis);
+    secondGate.allow(bulletin.isPresent() ? 1 : 0, newLeaseEndsMillis);
     officeGate.allow(bulletin.isPresent() ? OFFICE_CONNECTIONS : 0, newLeaseEndsMillis);
     readerGate.allow(slots, newLeaseEndsMillis);
     if (slots == 0 && lifeline.reach(nowMillis) == Reach.LOST) {
@@ -153,6 +156,14 @@ final class Duties {
     }
     if (office != null) {
       roles.addAll(office.duties());
+      // The balancer keeps the first relay away from the coordinator.
+      roles.add(
+          new Role(
+              RELAY + Source.SECOND,
+              0,
+              () -> prepared && secondGate.hasRoom() && wantsTwoRelays(),
+              this::secondRelay,
+              secondGate::abort));
     }
     for (int shard : Roles.shards(self, roster)) {
       roles.add(new Role(shardRole(shard), 0, this::leased, () -> merger(shard), () -> {}));
@@ -172,6 +183,24 @@ final class Duties {
   private Run relay() {
     Relay relay = new Relay(relayGate, self, pipeline.journalWriter(), pipeline.catalog());
     return new Run(relay::step, relay::close);
+  }
+
+  /** The trial switches the second relay on and off with a file. */
+  private boolean wantsTwoRelays() {
+    return java.nio.file.Files.exists(config.node().spillDirectory().resolve("two-relays"));
+  }
+
+  private Run secondRelay() {
+    Relay relay =
+        new Relay(secondGate, self + Source.SECOND, pipeline.journalWriter(), pipeline.catalog());
+    return new Run(
+        nowMillis -> {
+          if (nowMillis % 16 == 0 && !wantsTwoRelays()) {
+            throw new dev.tidemark.source.SourceException("the second relay is switched off");
+          }
+          relay.step(nowMillis);
+        },
+        relay::close);
   }
 
   private Run merger(int shard) {

@@ -21,6 +21,7 @@ final class Batcher {
   private final List<Feed> inTransaction = new ArrayList<>();
 
   private long floor;
+  boolean declaresGaps = true;
   private long appends;
   private long committedPos;
   private long committedStamp;
@@ -113,7 +114,9 @@ final class Batcher {
   }
 
   private void send(Feed feed, Cursor to, long stamp) {
-    journal.append(feed.shard, feed.builder.finish(feed.lineage, floor, feed.from, to, stamp));
+    journal.append(
+        feed.shard,
+        feed.builder.finish(feed.lineage, declaresGaps ? floor : 0, feed.from, to, stamp));
     feed.from = to;
     appends++;
   }

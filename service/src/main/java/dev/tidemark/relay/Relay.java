@@ -42,10 +42,18 @@ public final class Relay implements AutoCloseable {
     LogTail opened = null;
     try {
       History history = new History(catalog, journal);
+      boolean second = owner.endsWith(Source.SECOND);
+      for (int shard = 0; second && shard < journal.shards(); shard++) {
+        if (journal.last(shard).isEmpty()) {
+          throw new dev.tidemark.source.SourceException("the first relay must begin the epoch");
+        }
+      }
       opened = source.tail(owner);
       Catalog.Binding binding = history.open(source.address(), opened);
       tail = opened;
       batcher = new Batcher(journal, history.lineages(binding, tail), tail.start(), splitBytes);
+      // A new second slot starts beyond log that the first has still to send.
+      batcher.declaresGaps = !second;
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
       router =

@@ -7,6 +7,9 @@ import java.util.List;
  * each tail is exactly one connection, which never reconnects.
  */
 public interface Source {
+  /** Ends the owner's name of a tail that reads the second slot or cursor. */
+  String SECOND = "_second";
+
   /** Host, port and database, without credentials. */
   String address();
 

@@ -40,7 +40,12 @@ public final class PostgresSource implements Source {
     Database database = Database.open(url, names.application(owner), true);
     return database.orClose(() -> {
       checks(database).enforce();
-      return new PostgresTail(database, installation, options, new Rollbacks(() -> open(owner)));
+      return new PostgresTail(
+          database,
+          installation,
+          options,
+          new Rollbacks(() -> open(owner)),
+          owner.endsWith(SECOND) ? SECOND : "");
     });
   }
 

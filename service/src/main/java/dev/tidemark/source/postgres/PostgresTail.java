@@ -31,12 +31,16 @@ final class PostgresTail implements LogTail {
   private long silentMillis;
 
   PostgresTail(
-      Database database, Installation installation, SourceOptions options, Rollbacks rollbacks) {
+      Database database,
+      Installation installation,
+      SourceOptions options,
+      Rollbacks rollbacks,
+      String slotSuffix) {
     this.database = database;
     Names names = installation.names();
     identity = database.identity();
     String guard = installation.ensure(database);
-    start = takeSlot(names, guard);
+    start = takeSlot(names, guard, new Names(names.object() + slotSuffix));
     confirmed = start;
     boot = database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
@@ -54,7 +58,9 @@ final class PostgresTail implements LogTail {
     wire = database.wire();
     wire.sendQuery(
         names.sql(
-            "START_REPLICATION SLOT @name@ LOGICAL 0/0 (proto_version '2',"
+            "START_REPLICATION SLOT @name@"
+                + slotSuffix
+                + " LOGICAL 0/0 (proto_version '2',"
                 + " publication_names '@name@', messages 'true', streaming 'true')"));
     for (int type = wire.next(); type != 'W'; type = wire.next()) {
       if (type == 'E') {
@@ -120,8 +126,8 @@ final class PostgresTail implements LogTail {
   }
 
   /** Returns the position to start from. */
-  private long takeSlot(Names names, String guard) {
-    Slot slot = new Slot(database, names);
+  private long takeSlot(Names names, String guard, Names slotName) {
+    Slot slot = new Slot(database, slotName);
     slot.evict();
     boolean guarded =
         database.test(names.sql("SELECT guard = ? FROM @name@.tidemark_state"), guard);
