@@ -23,10 +23,16 @@ None was timed; they differ in what they can get wrong.
 ## How it works
 No transaction begins until the last one shows as closed in all its partitions, so only the last can
 lack markers. That costs one more request for each commit. Fencing erases how the last transaction
-ended, so a new owner writes lost commit markers before it fences. Whatever is open afterwards was
-aborted. An owner that has had to write its own markers ends its epoch, so that a successor's late
+ended, so a new owner writes lost commit markers before it fences, and lost abort markers
+afterwards. An owner that has had to write its own markers ends its epoch, so that a successor's late
 copy of a marker cannot touch its next transaction.
 
-One case is left: the old owner commits, and a marker is lost, in the moment between the successor's
-look and its fence. The successor would take that commit for an abort, and the lane would have a hole
-or a repeat in its `seq`, which consumers and `verify` see.
+The old owner can still commit, and lose a marker, between the successor's look and its fence. The
+epoch tells that case apart. A fence raises it by one, or by two if it has to abort a transaction,
+and an owner never aborts by itself. So what is open exactly one epoch below was committed. That
+also holds for the next successor, if this one dies after its fence. A fence that got no answer is
+not repeated before another look.
+
+One case is left: two fences land after such a commit with no look between them, which takes two
+successors at once. The commit is then taken for an abort, and the lane has a hole or a repeat in its
+`seq`, which consumers and `verify` see.

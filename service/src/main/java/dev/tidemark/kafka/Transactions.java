@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,8 +36,9 @@ import org.slf4j.LoggerFactory;
  * is never sent again: the epoch ends, and the next one learns from the checkpoint what happened.
  *
  * <p>Kafka can lose {@link Markers}. No transaction begins before the last has all of its markers,
- * so only the last can lack any, and the coordinator still knows how that one ended. Fencing makes
- * it forget, so lost commits are made good before the fence; what is open after it was aborted.
+ * so only the last can lack any, and the coordinator's state tells how that one ended. A fence
+ * raises the epoch by one, or by two if it has to abort, and an owner never aborts by itself. So
+ * the outcome outlives one fence, and lost commits are made good before every try at another.
  */
 final class Transactions {
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
@@ -69,31 +72,41 @@ final class Transactions {
     this.id = id;
     coordinator = new TransactionCoordinator(link, id);
     markers = new Markers(link);
-    var earlier = state();
-    boolean used = earlier.errorCode() == Errors.NONE.code();
-    if (used) {
-      commitIfLost(markers.missing(partitions.get(), earlier.producerId()));
-    }
     var request =
         new InitProducerIdRequestData()
             .setTransactionalId(id)
             .setTransactionTimeoutMs(timeoutMillis);
-    var granted =
-        (InitProducerIdResponse)
-            coordinator.insist(
-                new InitProducerIdRequest.Builder(request),
-                Errors.NONE,
-                link.attempts("fence " + id));
-    producerId = granted.data().producerId();
-    epoch = granted.data().producerEpoch();
-    if (used) {
-      for (Markers.Open open : markers.missing(partitions.get(), earlier.producerId())) {
-        // A later epoch is a successor's. The producer id changes when its epochs run out.
-        if (open.producerId() != producerId || open.epoch() < epoch) {
-          end(open, false);
-        }
+    Attempts attempts = link.attempts("fence " + id);
+    DescribeTransactionsResponseData.TransactionState earlier;
+    AbstractResponse response;
+    while (true) {
+      earlier = state();
+      commitIfLost(leftOpen(earlier, partitions));
+      response = coordinator.ask(new InitProducerIdRequest.Builder(request), attempts);
+      if (Attempts.cause(response) == Errors.NONE) {
+        break;
+      }
+      coordinator.failed(Attempts.cause(response), attempts);
+    }
+    var granted = ((InitProducerIdResponse) requireNonNull(response)).data();
+    producerId = granted.producerId();
+    epoch = granted.producerEpoch();
+    for (Markers.Open open : leftOpen(earlier, partitions)) {
+      // The producer id changes when its epochs run out. A later epoch is a successor's.
+      if (open.producerId() != producerId) {
+        end(open, open.epoch() == earlier.producerEpoch());
+      } else if (open.epoch() < epoch) {
+        end(open, open.epoch() + 1 == epoch);
       }
     }
+  }
+
+  private Set<Markers.Open> leftOpen(
+      DescribeTransactionsResponseData.TransactionState state,
+      Supplier<Set<TopicPartition>> partitions) {
+    return state.errorCode() == Errors.NONE.code()
+        ? markers.missing(partitions.get(), state.producerId())
+        : Set.of();
   }
 
   String id() {
@@ -176,10 +189,12 @@ final class Transactions {
     }
     boolean lost = false;
     var state = state();
-    if (state.transactionState().equals("CompleteCommit")) {
+    boolean fenced = state.transactionState().equals("Empty");
+    if (fenced || state.transactionState().equals("CompleteCommit")) {
+      int committedEpoch = state.producerEpoch() - (fenced ? 1 : 0);
       List<TopicPartition> suspects = before.stream().map(Markers.Open::partition).toList();
       for (Markers.Open open : markers.missing(suspects, state.producerId())) {
-        if (before.contains(open)) {
+        if (before.contains(open) && open.epoch() == committedEpoch) {
           end(open, true);
           lost = true;
         }

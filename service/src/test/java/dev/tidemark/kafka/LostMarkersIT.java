@@ -14,11 +14,15 @@ import dev.tidemark.shard.ShardLog;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
@@ -32,19 +36,19 @@ class LostMarkersIT {
   void lostCommitsAreCommittedAndLostAbortsAborted(@TempDir Path directory) throws Exception {
     List<Broker> brokers = Broker.startCluster(directory, 3);
     KafkaOptions options =
-        new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 3, false);
+        new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 5, false);
     try (Pipeline pipeline = Pipeline.open(options);
         Clients clients = new Clients(options);
         Link link = clients.link("test")) {
       pipeline.create();
-      Placement placement = Samples.placement("p", "t", 0, 1, 2);
+      Placement placement = Samples.placement("p", "t", 0, 1, 2, 3, 4);
       pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
-      List<Integer> lastBroker = List.of(2);
-      NewTopic topic =
-          new NewTopic(placement.topic(), Map.of(0, lastBroker, 1, lastBroker, 2, lastBroker));
+      Map<Integer, List<Integer>> onLastBroker = new HashMap<>();
+      placement.shards().forEach(lane -> onLastBroker.put(lane, List.of(2)));
+      NewTopic topic = new NewTopic(placement.topic(), onLastBroker);
       clients.admin().createTopics(List.of(topic)).all().get();
       List<TopicPartition> partitions =
-          IntStream.range(0, 3).mapToObj(lane -> new TopicPartition(topic.name(), lane)).toList();
+          IntStream.range(0, 5).mapToObj(lane -> new TopicPartition(topic.name(), lane)).toList();
       List<Transactions> owners =
           partitions.stream().map(partition -> begin(link, partition)).toList();
 
@@ -57,8 +61,18 @@ class LostMarkersIT {
       owners.get(1).commit();
       String abandoned = owners.get(2).id();
       new Transactions(link, abandoned, TIMEOUT_MILLIS, Set::of).settle();
-      brokers.getLast().restart();
-      for (TopicPartition partition : partitions) {
+      // These two commit after a successor has looked. The first successor dies after its fence.
+      overtake(link, clients, owners.get(3), Set::of);
+      overtake(
+          link,
+          clients,
+          owners.get(4),
+          () -> {
+            brokers.getLast().restart();
+            Observe.await(() -> isLed(link, partitions.get(4)));
+            return Set.of(partitions.get(4));
+          });
+      for (TopicPartition partition : partitions.subList(0, 4)) {
         Observe.await(() -> isLed(link, partition));
         var producers =
             clients.admin().describeProducers(List.of(partition)).partitionResult(partition);
@@ -69,14 +83,18 @@ class LostMarkersIT {
 
       assertThatThrownBy(owners.get(0)::settle).hasMessageContaining("made good");
       pipeline.openShard(1, "successor").close();
+      pipeline.openShard(3, "successor").close();
       try (ShardLog log = pipeline.openShard(2, "successor")) {
         Lane lane = new Lane(Samples.capture(placement, Format.JSON), 2);
         log.output().change(lane, Samples.insert(1, 9, Samples.image("1")), Ending.LAST);
         log.commit(new byte[1], null, null);
         Observe.await(() -> !Observe.committed(pipeline, topic.name(), 2).isEmpty());
       }
-      assertThat(values(pipeline, partitions.get(0))).containsExactly("hung");
-      assertThat(values(pipeline, partitions.get(1))).containsExactly("hung");
+      for (int lane : List.of(0, 1, 3, 4)) {
+        assertThat(values(pipeline, partitions.get(lane)))
+            .as("lane " + lane)
+            .containsExactly("hung");
+      }
       assertThat(values(pipeline, partitions.get(2)))
           .singleElement()
           .asString()
@@ -84,6 +102,32 @@ class LostMarkersIT {
     } finally {
       brokers.forEach(Broker::close);
     }
+  }
+
+  /** The owner commits between a successor's look, which finds nothing, and its fence. */
+  private static void overtake(
+      Link link, Clients clients, Transactions owner, Supplier<Set<TopicPartition>> afterFence) {
+    AtomicBoolean looked = new AtomicBoolean();
+    new Transactions(
+            link,
+            owner.id(),
+            TIMEOUT_MILLIS,
+            () -> {
+              if (looked.getAndSet(true)) {
+                return afterFence.get();
+              }
+              owner.commit();
+              Observe.await(() -> {
+                var found =
+                    clients
+                        .admin()
+                        .describeTransactions(List.of(owner.id()))
+                        .description(owner.id());
+                return Futures.await("look up", found).state() == TransactionState.COMPLETE_COMMIT;
+              });
+              return Set.of();
+            })
+        .settle();
   }
 
   private static Transactions begin(Link link, TopicPartition partition) {
