@@ -12,7 +12,10 @@ import java.util.Optional;
 public interface Catalog {
   Optional<Binding> binding();
 
-  /** Returns the binding in force: this one, unless its epoch or a higher one was taken. */
+  /**
+   * Returns the binding in force: this one, unless its epoch or a higher one was taken. It always
+   * writes, so neither it nor a later call can be answered by a replica that was behind before it.
+   */
   Binding bind(Binding binding);
 
   /** Every route ever added. All routes of a table have the placement of its first. */

@@ -164,6 +164,9 @@ final class Clients implements AutoCloseable {
   }
 
   private Map<String, Object> tuned(String role) {
+    // Kafka's clients refuse a limit for a call that is shorter than the one for a request.
+    String requestMillis = option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "0");
+    int callMillis = Math.max(REQUEST_MILLIS, Integer.parseInt(requestMillis));
     return properties(
         Map.of(
             CommonClientConfigs.CLIENT_ID_CONFIG,
@@ -171,7 +174,7 @@ final class Clients implements AutoCloseable {
             CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
             REQUEST_MILLIS,
             CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG,
-            REQUEST_MILLIS,
+            callMillis,
             CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG,
             10,
             CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG,

@@ -30,8 +30,11 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
  * and copy, which is waste when each record is megabytes and the next one wanted is elsewhere.
  */
 final class Fetches {
-  /** The last version that names a topic by its name. */
-  private static final short FETCH_VERSION = 12;
+  /**
+   * The last version that only a leader answers. A follower that is behind would say that it has no
+   * such offset, which passes for lost data.
+   */
+  private static final short FETCH_VERSION = 10;
 
   private final Link link;
   private final Runnable recreateTopics;

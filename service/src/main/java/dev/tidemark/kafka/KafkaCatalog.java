@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,16 @@ final class KafkaCatalog implements Catalog {
 
   private final Links links;
   private final TopicPartition partition;
+  private final BooleanSupplier hasStartedTables;
   private final Map<TableName, Placement> placements = new HashMap<>();
   private final Set<String> takenTopics = new HashSet<>();
   private final Set<Route> routes = new LinkedHashSet<>();
   private @Nullable Binding binding;
   private long nextOffset;
 
-  KafkaCatalog(Links links, TopicPartition partition) {
+  /** {@code hasStartedTables} goes by another topic, to tell a lost catalog from a new one. */
+  KafkaCatalog(Links links, TopicPartition partition, BooleanSupplier hasStartedTables) {
+    this.hasStartedTables = hasStartedTables;
     this.links = links;
     this.partition = partition;
   }
@@ -51,9 +55,8 @@ final class KafkaCatalog implements Catalog {
   @Override
   public synchronized Binding bind(Binding wanted) {
     catchUp();
-    if (binding == null || wanted.epoch() > binding.epoch()) {
-      append(new Addition(wanted, List.of()));
-    }
+    // Also if it changes nothing: a deposed leader still answers reads, but can take no write.
+    append(new Addition(wanted, List.of()));
     return requireNonNull(binding);
   }
 
@@ -87,13 +90,16 @@ final class KafkaCatalog implements Catalog {
   }
 
   private void catchUp() {
-    long end = links.use(link -> new Fetches(link, this::missing).end(partition));
+    if (nextOffset == 0 && isLost()) {
+      throw lost();
+    }
+    long end = end();
     while (nextOffset != end) {
       List<Fetches.Fetched> records =
           links.use(
               link -> new Fetches(link, this::missing).from(partition, nextOffset, FETCH_BYTES));
       if (records.isEmpty() || nextOffset > end) {
-        throw new PipelineException("records of " + partition.topic() + " were deleted");
+        throw lost();
       }
       for (Fetches.Fetched record : records) {
         apply(Envelope.openJson("the catalog", VERSION, record.value(), Addition.class));
@@ -101,6 +107,21 @@ final class KafkaCatalog implements Catalog {
       }
       end = Math.max(end, nextOffset);
     }
+  }
+
+  /** Tables would be placed anew, perhaps in other shards, which would give old ids to new rows. */
+  boolean isLost() {
+    return end() == 0 && hasStartedTables.getAsBoolean() && end() == 0;
+  }
+
+  private long end() {
+    return links.use(link -> new Fetches(link, this::missing).end(partition));
+  }
+
+  private PipelineException lost() {
+    return new PipelineException(
+        "records of %s were deleted, so the output cannot be continued; use a new name"
+            .formatted(partition.topic()));
   }
 
   private void apply(Addition addition) {

@@ -28,7 +28,7 @@ public final class Pipeline implements AutoCloseable {
   private final TopicNames names;
   private final Scans scans;
   private final KafkaStaging staging;
-  private final Catalog catalog;
+  private final KafkaCatalog catalog;
   private final KafkaProgress progress;
   private final KafkaTopicReader topicReader;
   private final Emitted emitted;
@@ -41,7 +41,11 @@ public final class Pipeline implements AutoCloseable {
     names = topics.names();
     scans = new Scans(clients, topics);
     staging = new KafkaStaging(clients.links(), topics);
-    catalog = new KafkaCatalog(clients.links(), names.partition(Topic.CATALOG, 0));
+    catalog =
+        new KafkaCatalog(
+            clients.links(),
+            names.partition(Topic.CATALOG, 0),
+            () -> topics.isWritten(Topic.SCHEMAS));
     progress = new KafkaProgress(clients, topics);
     topicReader = new KafkaTopicReader(scans, topics);
     emitted = new KafkaEmitted(topicReader);
@@ -189,7 +193,7 @@ public final class Pipeline implements AutoCloseable {
 
   private Set<String> tableTopics(Set<String> existing) {
     Set<String> found = new HashSet<>();
-    if (existing.contains(names.of(Topic.CATALOG))) {
+    if (existing.contains(names.of(Topic.CATALOG)) && !catalog.isLost()) {
       catalog.routes().forEach(route -> found.add(route.placement().topic()));
     }
     return found;

@@ -3,8 +3,8 @@ package dev.tidemark.kafka;
 /** The topics that every pipeline has. All but the catalog have one partition per shard. */
 enum Topic {
   CHECKPOINTS("_checkpoints", 16),
-  JOURNAL("_journal", 64),
-  STAGING("_staging", 64),
+  JOURNAL("_journal", 100),
+  STAGING("_staging", 100),
   PROGRESS("progress", 16),
   SCHEMAS("schemas", 16),
   EARLY("early", 256),
@@ -22,7 +22,10 @@ enum Topic {
     return suffix;
   }
 
-  /** Kafka frees disk a whole segment at a time, so the topics that are trimmed have small ones. */
+  /**
+   * Kafka frees disk a whole segment at a time, so the topics that are trimmed have small ones. It
+   * also refuses a batch that is larger than a segment, so those with rows must fit the largest.
+   */
   int segmentBytes() {
     return segmentMegabytes << 20;
   }

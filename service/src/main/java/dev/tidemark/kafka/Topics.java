@@ -111,6 +111,22 @@ final class Topics {
         Futures.await("read " + partition, end.partitionResult(partition)).offset());
   }
 
+  /** Whether any partition of a fixed topic has ever held a record. */
+  boolean isWritten(Topic topic) {
+    TopicDescription found = maker().describe(List.of(names.of(topic))).get(names.of(topic));
+    if (found == null) {
+      return false;
+    }
+    Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
+    found
+        .partitions()
+        .forEach(one -> ends.put(names.partition(topic, one.partition()), OffsetSpec.latest()));
+    return Futures.await("read " + found.name(), clients.admin().listOffsets(ends).all())
+        .values()
+        .stream()
+        .anyMatch(end -> end.offset() > 0);
+  }
+
   /** Does not wait: what a failed trim leaves, the next one takes. */
   void trim(Map<TopicPartition, Long> below) {
     Map<TopicPartition, RecordsToDelete> request = new HashMap<>();

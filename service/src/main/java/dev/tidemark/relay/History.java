@@ -83,10 +83,14 @@ final class History {
     }
     if (binding != null && same && expectedStamps.higherKey(tail.end()) == null) {
       expectedStamps.headMap(tail.start(), true).clear();
-      return binding;
+      // A route that this relay missed would lose its table's changes without a trace.
+      return bind(binding);
     }
     expectedStamps.clear();
-    Catalog.Binding next = new Catalog.Binding(address, tail.identity(), epoch() + 1);
+    return bind(new Catalog.Binding(address, tail.identity(), epoch() + 1));
+  }
+
+  private Catalog.Binding bind(Catalog.Binding next) {
     if (!catalog.bind(next).equals(next)) {
       throw new SourceException("another relay bound the source first");
     }

@@ -214,6 +214,23 @@ class PipelineIT {
   }
 
   @Test
+  void aCatalogMadeAnewIsNotTakenForANewPipeline() throws Exception {
+    Lane lane = lane("orders", Format.JSON);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().schema(lane, 1, 1);
+      commit(pipeline, log, 1);
+    }
+    admin.deleteTopics(List.of(name + "._catalog")).all().get();
+    await(() -> !pipeline.exists());
+    try (Pipeline restarted = Observe.create(broker.bootstrap(), name, Map.of())) {
+      assertThatThrownBy(() -> restarted.catalog().bind(new Catalog.Binding("a", "x", 1)))
+          .hasMessageContaining("_catalog were deleted");
+      assertThatThrownBy(restarted.catalog()::routes).hasMessageContaining("_catalog were deleted");
+      assertThat(restarted.destroy(false)).contains(name + "._journal");
+    }
+  }
+
+  @Test
   void stagedChunksComeBackOrAreGone() throws Exception {
     List<Segment> rows = Samples.segments(3, Samples.images(20_000));
     Placement placement = placement(name, "t", 1, 0);
@@ -318,6 +335,16 @@ class PipelineIT {
     }
     assertThat(emitted(pipeline, lane, 1, 1))
         .containsExactly(new Emission(1, 10, Op.UPDATE, 1, before, after, 5, 5, null));
+  }
+
+  @Test
+  void theLargestUpdateFitsTheJournal() {
+    byte[] batch = new byte[2 * Image.MAX_BYTES + (1 << 20)];
+    try (JournalWriter writer = pipeline.journalWriter()) {
+      writer.append(0, batch);
+      await(() -> writer.durable() == 1);
+      assertThat(writer.last(0).orElseThrow().length()).isEqualTo(batch.length);
+    }
   }
 
   @Test

@@ -1,0 +1,123 @@
+package dev.tidemark.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.local.Broker;
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionReplica;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MovedLeaderIT {
+  private static final TopicPartition PARTITION = new TopicPartition("staged", 0);
+  private static final int RECORDS = 20;
+
+  @Test
+  void aFormerLeaderThatIsBehindDoesNotMakeARecordSeemLost(@TempDir Path directory)
+      throws Exception {
+    List<Broker> brokers = Broker.startCluster(directory, 3);
+    KafkaOptions options =
+        new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
+    try (Clients clients = new Clients(options);
+        Link idle = clients.link("idle");
+        Link writer = clients.link("writer")) {
+      Admin admin = clients.admin();
+      NewTopic topic =
+          new NewTopic(PARTITION.topic(), Map.of(0, List.of(0)))
+              .configs(Map.of("follower.replication.throttled.replicas", "*"));
+      admin.createTopics(List.of(topic)).all().get();
+      assertThat(new Fetches(idle, () -> {}).end(PARTITION)).isZero();
+
+      reassign(admin, 1);
+      Observe.await(() -> isLedBy(writer, 1));
+      for (int record = 0; record < RECORDS; record++) {
+        var batch = EncodedBatch.of(Slice.of(new byte[900_000])).seal();
+        new Appends(writer, null, () -> {}).append(Map.of(PARTITION, batch));
+      }
+      var throttle = new ConfigEntry("follower.replication.throttled.rate", "1");
+      var broker = new ConfigResource(ConfigResource.Type.BROKER, "0");
+      admin
+          .incrementalAlterConfigs(
+              Map.of(broker, List.of(new AlterConfigOp(throttle, AlterConfigOp.OpType.SET))))
+          .all()
+          .get();
+      reassign(admin, 1, 0);
+      Observe.await(() -> {
+        var replica = new TopicPartitionReplica(PARTITION.topic(), 0, 0);
+        var found = Futures.await("look", admin.describeReplicaLogDirs(List.of(replica)).all());
+        return found.get(replica).getCurrentReplicaLogDir() != null;
+      });
+
+      assertThat(new Fetches(idle, () -> {}).from(PARTITION, RECORDS - 1, 1)).hasSize(1);
+    } finally {
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  @Test
+  void aDeposedLeaderThatWakesCannotHideTheCatalogsEnd(@TempDir Path directory) throws Exception {
+    List<Broker> brokers = Broker.startCluster(directory, 3);
+    String bootstrap = brokers.getFirst().bootstrap();
+    Catalog.Binding first = new Catalog.Binding("a", "x", 1);
+    Catalog.Binding second = new Catalog.Binding("a", "x", 2);
+    try (Pipeline idle = Observe.create(bootstrap, "p", Map.of("request.timeout.ms", "60000"));
+        Pipeline busy =
+            Pipeline.open(
+                new KafkaOptions("p", bootstrap, Map.of("request.timeout.ms", "2000"), 2, false));
+        Admin admin = Admin.create(idle.clientProperties())) {
+      idle.catalog().bind(first);
+      var topic = admin.describeTopics(List.of("p._catalog")).allTopicNames().get().values();
+      long leader =
+          brokers
+              .get(topic.iterator().next().partitions().getFirst().leader().id())
+              .process()
+              .pid();
+      Programs.signal(leader, "STOP");
+      CompletableFuture<Catalog.Binding> found;
+      try {
+        Observe.await(() -> binds(busy, second));
+        found =
+            CompletableFuture.supplyAsync(
+                () -> idle.catalog().bind(first), Thread::startVirtualThread);
+        Thread.sleep(200);
+      } finally {
+        Programs.signal(leader, "CONT");
+      }
+      assertThat(found.get()).isEqualTo(second);
+    } finally {
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  private static boolean binds(Pipeline pipeline, Catalog.Binding binding) {
+    try {
+      return pipeline.catalog().bind(binding).equals(binding);
+    } catch (PipelineException noLeaderYet) {
+      return false;
+    }
+  }
+
+  private static void reassign(Admin admin, Integer... replicas) throws Exception {
+    var target = Optional.of(new NewPartitionReassignment(List.of(replicas)));
+    admin.alterPartitionReassignments(Map.of(PARTITION, target)).all().get();
+  }
+
+  private static boolean isLedBy(Link link, int broker) {
+    link.refresh();
+    return link.leaders(List.of(PARTITION)).values().stream().anyMatch(node -> node.id() == broker);
+  }
+}
