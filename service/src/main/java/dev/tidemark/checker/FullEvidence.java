@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -85,7 +86,7 @@ final class FullEvidence implements Evidence {
       String where = table.lanes().size() == 1 ? "" : "lane " + index + ": ";
       Consumer<String> inMain = text -> findings.add(table.name(), where + text);
       Consumer<String> inEarly = text -> inMain.accept("early: " + text);
-      int jumps = LaneRules.checkTable(read(records, main), reached, inMain);
+      Set<Long> jumps = LaneRules.checkTable(read(records, main), reached, inMain);
       LaneRules.checkEarly(read(records, early), jumps, timeline.firstOfEpoch() != null, inEarly);
       ClaimRules.check(read(claims, lane), read(records, main), timeline, reached, inMain);
       resends += ResendRules.check(read(committed, main), read(uncommitted, main), inMain);

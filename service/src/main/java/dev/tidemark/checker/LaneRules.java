@@ -1,5 +1,7 @@
 package dev.tidemark.checker;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,15 +10,17 @@ final class LaneRules {
   private LaneRules() {}
 
   /**
-   * Returns how often seq jumped ahead. {@code reached} is the position up to which progress says
-   * the lane is complete.
+   * Returns the seqs that the lane jumped to. {@code reached} is the position up to which progress
+   * says the lane is complete.
    */
-  static int checkTable(Spool.Reader records, long reached, Consumer<String> broken) {
+  static Set<Long> checkTable(Spool.Reader records, long reached, Consumer<String> broken) {
     Received previous = null;
-    int jumps = 0;
+    Set<Long> jumps = new HashSet<>();
     for (Received next = Received.next(records); next != null; next = Received.next(records)) {
       checkPair(previous, next, broken);
-      jumps += next.seq() > seqAfter(previous) ? 1 : 0;
+      if (next.seq() > seqAfter(previous)) {
+        jumps.add(next.seq());
+      }
       previous = next;
     }
     if (previous != null && previous.pos() <= reached && !previous.last()) {
@@ -43,17 +47,15 @@ final class LaneRules {
   }
 
   /**
-   * The early topic has no truncate of its own to announce a break. So its seq may jump as often as
-   * the table's did, and its pos may fall if the source was restored.
+   * The early topic has no truncate of its own to announce a break. So its seq may jump only to
+   * where the table's did, and its pos may fall if the source was restored.
    */
   static void checkEarly(
-      Spool.Reader records, int jumps, boolean mayFall, Consumer<String> broken) {
+      Spool.Reader records, Set<Long> jumps, boolean mayFall, Consumer<String> broken) {
     Received previous = null;
-    int jumpsLeft = jumps;
+
     for (Received next = Received.next(records); next != null; next = Received.next(records)) {
-      if (next.seq() > seqAfter(previous) && jumpsLeft > 0) {
-        jumpsLeft--;
-      } else {
+      if (next.seq() < seqAfter(previous) || !jumps.contains(next.seq())) {
         checkSeq(previous, next, broken);
       }
       if (previous != null && next.pos() < previous.pos() && !mayFall) {

@@ -121,6 +121,20 @@ class PlantedFaultsTest {
   }
 
   @Test
+  void aJumpOfTheTableExcusesNoOtherJumpOfEarly() {
+    String story =
+        RIGHT
+            .replace("record 9 95", "record 99 95")
+            .replace("record 10 95", "record 100 95")
+            .replace("live 95 10", "live 95 100")
+            .replace("early 3 35", "early 9 35");
+    assertThat(Story.findings(new FullEvidence(directory), story))
+        .singleElement()
+        .asString()
+        .contains("early: seq 9 came where 3");
+  }
+
+  @Test
   void catchesHalfAnUpdateLostBetweenLanes() {
     String story = TWO_LANES.replace("record 2 20 insert 1 - c last exact @1", "");
     assertThat(Story.findings(new FullEvidence(directory), story))

@@ -141,6 +141,7 @@ class CopyingTest {
           crew.table.add(ROWS * 1_000_000L + added[0], "above");
         };
     crew.runUntil(crew.copy::complete);
+    assertThat(crew.nowMillis).as("the chase is given up in good time").isLessThan(40_000);
     assertThat(crew.copy.output.entrySet().containsAll(first.entrySet())).isTrue();
     assertThat(crew.table.rowsRead).isEqualTo(crew.copy.output.size());
   }
