@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,11 +44,15 @@ public final class Node implements AutoCloseable {
   private final Membership membership;
   private final Inbox inbox = new Inbox();
   private final long startedMillis;
+  private final BooleanSupplier reachedBefore;
   private volatile Optional<Assignment> assignment = Optional.empty();
   private volatile @Nullable String error;
   private volatile long leaseEndsMillis;
   private boolean joined;
-  private boolean followed;
+
+  /** Whether this node is known not to have been started wrongly. */
+  private boolean trusted;
+
   private volatile boolean leaving;
   private volatile @Nullable Throwable bug;
 
@@ -72,7 +77,8 @@ public final class Node implements AutoCloseable {
    */
   public Node(Config config, Pipeline pipeline, Source source, @Nullable String http) {
     Preflight.checkSpillDirectory(config.node().spillDirectory());
-    Preflight.checkSource(source);
+    reachedBefore = () -> Preflight.hasReached(pipeline, source);
+    Preflight.checkSource(source, reachedBefore);
     pipeline.create();
     Preflight.checkPartitions(config, pipeline.shards());
     SecureRandom random = new SecureRandom();
@@ -105,8 +111,8 @@ public final class Node implements AutoCloseable {
     LOG.info("node {} is running", identity.id());
     while (!leaving) {
       turn();
-      if (!followed && Clock.nowMillis() - startedMillis < START_UP_MILLIS) {
-        duties.setUpFailure().ifPresent(Node::refuseToStart);
+      if (!trusted && Clock.nowMillis() - startedMillis < START_UP_MILLIS) {
+        duties.setUpFailure().ifPresent(this::refuseToStart);
       }
     }
     membership.leave();
@@ -116,8 +122,11 @@ public final class Node implements AutoCloseable {
     } while (!roles().isEmpty() && !alone() && Clock.nowMillis() < deadlineMillis);
   }
 
-  private static void refuseToStart(RuntimeException failure) {
-    throw failure;
+  private void refuseToStart(RuntimeException failure) {
+    if (!reachedBefore.getAsBoolean()) {
+      throw failure;
+    }
+    trusted = true;
   }
 
   private void turn() {
@@ -211,7 +220,7 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void hear(Signal message) {
-      followed |=
+      trusted |=
           joined
               && message instanceof Decree decree
               && !decree.assignment().coordinator().equals(self());

@@ -3,6 +3,8 @@ package dev.tidemark.node;
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** What a node checks before it joins, so that a mistake gets one clear line. */
 final class Preflight {
@@ -23,7 +26,7 @@ final class Preflight {
    * Opens a socket but no session, as a thousand nodes that start together must keep to the
    * cluster's limit. A wrong password shows when the first coordinator connects.
    */
-  static void checkSource(Source source) {
+  static void checkSource(Source source, BooleanSupplier reachedBefore) {
     String server = source.address().replaceFirst("^\\w+://", "").replaceFirst("/.*", "");
     InetSocketAddress address = Addresses.parse("source.url", server);
     try (Socket socket = new Socket()) {
@@ -31,11 +34,31 @@ final class Preflight {
           new InetSocketAddress(address.getHostString(), address.getPort()),
           CONNECT_TIMEOUT_MILLIS);
     } catch (IOException e) {
+      if (reachedBefore.getAsBoolean()) {
+        return;
+      }
       String why = e instanceof UnknownHostException ? "unknown host" : e.getMessage();
       throw new SourceException(
           "cannot reach the source at %s (%s); start it, or correct source.url"
               .formatted(server, why),
           e);
+    }
+  }
+
+  /**
+   * Whether the pipeline has read from this very address. A failure there is then an outage and no
+   * mistake, and the node has work meanwhile: the journal is still to be merged.
+   */
+  static boolean hasReached(Pipeline pipeline, Source source) {
+    try {
+      return pipeline.exists()
+          && pipeline
+              .catalog()
+              .binding()
+              .filter(bound -> bound.address().equals(source.address()))
+              .isPresent();
+    } catch (PipelineException e) {
+      return false;
     }
   }
 

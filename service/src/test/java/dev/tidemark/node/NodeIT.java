@@ -64,6 +64,30 @@ class NodeIT {
   }
 
   @Test
+  void aNodeThatStartsWhileTheSourceIsDownTakesItsShardsAndWaits() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).tables(Tidewater.tables(4, 2000)).nodes(1).build()) {
+      rig.startNodes();
+      rig.assertExact();
+      rig.killNodes();
+      // Behind the rig's proxy the port stays open, so this is a source that refuses sessions.
+      rig.source().crash();
+      rig.startNodes();
+      rig.watch().await("the outage shows", () -> rig.watch().view().error().isPresent());
+      rig.watch().nodeWith("merger");
+      rig.source().resume();
+      rig.startLoad(200);
+      rig.awaitWrites(200);
+      rig.assertExact();
+
+      rig.stopLoad();
+      rig.nodes().getFirst().toSource().close();
+      rig.killNodes();
+      rig.startNodes();
+      rig.watch().nodeWith("merger");
+    }
+  }
+
+  @Test
   void theClusterKeepsToItsConnectionsWhileNodesComeAndGo() {
     int limit = 8;
     try (Rig rig =
