@@ -24,6 +24,10 @@ final class Follower {
       if (lane.state != TableState.PENDING) {
         lane.freeze();
       }
+    } else if (!RecordLimit.admits(lane.capture(), row.before(), row.after())) {
+      // The change has no event of its own, so consumers are told of a gap.
+      lane.unfollow();
+      throw RecordLimit.exceeded();
     } else if (lane.state == TableState.LIVE && lane.placement.lanes() == 1) {
       lane.ledger.change(lane.lane(), row.before(), row.after(), null);
     } else {
@@ -128,6 +132,7 @@ final class Follower {
             throw new TableException(
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
+          RecordLimit.check(lane.capture(), segment);
           lane.ledger.rows(lane.lane(), segment, high.repair());
         });
     if (copy.isComplete() && copy.retracting()) {

@@ -143,6 +143,29 @@ class MergerTest {
   }
 
   @Test
+  void aChangeThatKafkaCouldRefuseFailsItsTableAndIsNotEmitted() {
+    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
+    Slice plain = Image.of(List.of("1", "x".repeat(Image.MAX_BYTES - 16)));
+    change(null, plain);
+    change(plain, plain);
+    change(plain, Image.of(List.of("1", "\1".repeat(12 << 20))));
+
+    assertThat(mirror.changes).hasSize(2);
+    assertThat(merger.report(txid, true).lanes().getFirst().error()).contains("94 MiB");
+  }
+
+  @Test
+  void aCopiedRowThatKafkaCouldRefuseFailsItsTableAndIsNotEmitted() {
+    high(
+        seeingAll(),
+        Chunk.of(Range.ALL),
+        Map.of(Image.of(List.of("1", "\1".repeat(16 << 20))), 1L));
+
+    assertThat(mirror.segments).isEmpty();
+    assertThat(merger.report(txid, true).lanes().getFirst().error()).contains("94 MiB");
+  }
+
+  @Test
   void untouchedSegmentsPassThroughUnread() {
     high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
 
