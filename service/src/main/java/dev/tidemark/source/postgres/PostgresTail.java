@@ -109,6 +109,9 @@ final class PostgresTail implements LogTail {
     if (pos > confirmed) {
       confirmed = pos;
       report(pos, false);
+      // The slot keeps the position. A client that claims none is never a synchronous standby,
+      // whatever synchronous_standby_names becomes while it is connected.
+      report(0, false);
     }
   }
 

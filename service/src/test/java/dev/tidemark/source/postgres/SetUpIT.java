@@ -208,6 +208,27 @@ class SetUpIT {
   }
 
   @Test
+  void aRunningRelayDoesNotBecomeASynchronousStandby() {
+    database.execute("ALTER DATABASE " + database.name + " SET synchronous_commit = local");
+    byte[] mark = {1};
+    database.session();
+    database.log();
+    String old = database.query("SHOW synchronous_standby_names");
+    set("synchronous_standby_names", "*");
+    try {
+      database.session().mark(List.of(mark));
+      long pos = database.log().through(mark).getLast().pos();
+
+      database.log().tail().confirm(pos);
+      database.await("confirmed_flush_lsn - '0/0' = " + pos + " FROM pg_replication_slots");
+      database.execute("SELECT pg_sleep(0.1)");
+      assertThat(database.query("SELECT sync_state FROM pg_stat_replication")).isEqualTo("async");
+    } finally {
+      set("synchronous_standby_names", old);
+    }
+  }
+
+  @Test
   void namesWhatIsWrongWithAServer() throws IOException {
     try (PostgresServer server =
         PostgresServer.start("wal_level = replica", "max_replication_slots = 0")) {
