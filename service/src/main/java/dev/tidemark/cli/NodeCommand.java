@@ -33,7 +33,8 @@ final class NodeCommand implements Runnable {
         listen == null ? config.node().listen() : Addresses.parse("--listen", listen);
     try (StatusServer server = new StatusServer(address);
         Pipeline pipeline = Pipeline.open(config);
-        Node node = new Node(config, pipeline, Sources.open(config), server.url())) {
+        Node node =
+            new Node(config, pipeline, Sources.open(config, pipeline.catalog()), server.url())) {
       server.serve(config.name(), node::health, new OnDemandStatus(config));
       LoggerFactory.getLogger(NodeCommand.class).info("the status page is at {}", server.url());
       Thread.setDefaultUncaughtExceptionHandler((_, bug) -> node.fail(bug));

@@ -27,8 +27,8 @@ public final class Control implements AutoCloseable {
   private final Source source;
 
   public Control(Config config) {
-    this.source = Sources.open(config);
     this.reader = new StatusReader(config);
+    this.source = Sources.open(config, reader.pipeline().catalog());
   }
 
   /** The captured tables with these names; all of them if there are no names. */

@@ -42,7 +42,7 @@ final class Judge {
     return audited.contains(table);
   }
 
-  Ruling rule(Case table, Description description, int epoch) {
+  Ruling rule(Case table, Description description, int epoch, StrayExclusions stray) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {
       return refuse(
@@ -51,7 +51,12 @@ final class Judge {
               .formatted(table.name(), table.placement().lanes(), partitions));
     }
     return switch (description) {
-      case Description.Usable usable -> accept(table, usable.shape(), epoch);
+      case Description.Usable(Shape shape) ->
+          stray
+              .objection(shape)
+              .filter(_ -> table.lanes().stream().allMatch(lane -> lane.layout() == 0))
+              .map(reason -> refuse(table, reason))
+              .orElseGet(() -> accept(table, shape, epoch));
       case Description.Refused refused -> refuse(table, refused.reason());
       case Description.Dropped _ -> new Ruling(table.placement(), null, 0);
     };

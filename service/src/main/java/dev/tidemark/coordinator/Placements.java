@@ -39,8 +39,12 @@ final class Placements {
     return placed.get(table);
   }
 
-  /** Places, for good, each of these tables that has no placement and fits the shards. */
-  void place(Collection<Listing> tables, Config config) {
+  /**
+   * Places, for good, each of these tables that has no placement and fits the shards.
+   *
+   * @param routed whether their rows may reach the journal even before they are started
+   */
+  void place(Collection<Listing> tables, Config config, boolean routed) {
     List<Listing> homeless = new ArrayList<>(tables);
     homeless.removeIf(table -> placed.containsKey(table.name()));
     homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
@@ -54,7 +58,9 @@ final class Placements {
       List<Integer> lanes = placer.place(table, config.table(table.name()).partitions());
       String topic = topics.topicFor(table.name());
       added.add(
-          new Route(table.relation(), new Placement(table.name(), topic, topics.shared(), lanes)));
+          new Route(
+              routed ? table.relation() : 0,
+              new Placement(table.name(), topic, topics.shared(), lanes)));
     }
     route(added);
   }

@@ -49,6 +49,7 @@ public final class TableKeeper implements AutoCloseable {
   private final Holds holds;
   private final Judge judge;
   private final Map<TableName, Listing> included = new TreeMap<>();
+  private StrayExclusions stray;
   private long nextListMillis = Long.MIN_VALUE;
 
   /** Rulings whose marks wait for their topics. */
@@ -70,6 +71,7 @@ public final class TableKeeper implements AutoCloseable {
     placements = new Placements(catalog, topics, shards);
     holds = new Holds(progress);
     judge = new Judge(config);
+    stray = StrayExclusions.among(config, List.of());
   }
 
   public void step(long nowMillis) {
@@ -79,12 +81,14 @@ public final class TableKeeper implements AutoCloseable {
     }
     nextListMillis = nowMillis + LIST_MILLIS;
     included.clear();
-    for (Listing table : session.list()) {
+    List<Listing> listed = session.list();
+    stray = StrayExclusions.among(config, listed);
+    for (Listing table : listed) {
       if (config.includes(table.name())) {
         included.put(table.name(), table);
       }
     }
-    placements.place(included.values(), config);
+    placements.place(included.values(), config, stray.isEmpty());
     retire(nowMillis);
     hear(inOrder(cases()), nowMillis);
   }
@@ -169,7 +173,10 @@ public final class TableKeeper implements AutoCloseable {
     for (Case table : batch) {
       Ruling ruling =
           judge.rule(
-              table, descriptions.getOrDefault(table.name(), new Description.Dropped()), epoch);
+              table,
+              descriptions.getOrDefault(table.name(), new Description.Dropped()),
+              epoch,
+              stray);
       rulings.add(ruling);
       if (ruling.mark() instanceof Mark.Start start) {
         routes.add(new Catalog.Route(start.capture().shape().relation(), start.placement()));

@@ -2,7 +2,9 @@ package dev.tidemark.node;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
+import dev.tidemark.journal.Catalog;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.PostgresSource;
 import dev.tidemark.source.store.StoreSource;
 
@@ -12,11 +14,24 @@ public final class Sources {
 
   /** Connects to nothing. */
   public static Source open(Config config) {
-    if (config.source().url().startsWith("store://")) {
-      return new StoreSource(config.sourceOptions());
+    return open(config.sourceOptions());
+  }
+
+  /** For reading rows: a renamed table keeps its excluded columns out, going by the catalog. */
+  public static Source open(Config config, Catalog catalog) {
+    boolean excludes =
+        config.tables().values().stream().anyMatch(table -> !table.excludeColumns().isEmpty());
+    return excludes
+        ? open(config.sourceOptions().withFormerNames(new FormerNames(catalog)::of))
+        : open(config);
+  }
+
+  private static Source open(SourceOptions options) {
+    if (options.url().startsWith("store://")) {
+      return new StoreSource(options);
     }
     try {
-      return new PostgresSource(config.sourceOptions());
+      return new PostgresSource(options);
     } catch (IllegalArgumentException e) {
       throw new ConfigException("source.url: " + e.getMessage());
     }

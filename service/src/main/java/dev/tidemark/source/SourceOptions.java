@@ -2,9 +2,12 @@ package dev.tidemark.source;
 
 import dev.tidemark.table.TableName;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What a source is told about the pipeline that uses it.
@@ -13,6 +16,8 @@ import java.util.function.Predicate;
  * @param included whether a table is captured
  * @param excludedColumns the columns to keep out of a table's shape and images. A table that lacks
  *     one of them is refused, as it may have been renamed.
+ * @param formerNames the names under which a relation was captured before it got this one, latest
+ *     first
  * @param acceptedRisks names of the unsafe server settings that the user accepts
  */
 public record SourceOptions(
@@ -21,7 +26,40 @@ public record SourceOptions(
     Predicate<TableName> included,
     Function<TableName, Set<String>> excludedColumns,
     Set<String> acceptedRisks,
-    Path spillDirectory) {
+    Path spillDirectory,
+    BiFunction<Long, TableName, List<TableName>> formerNames) {
+
+  /** For a pipeline that has captured nothing. */
+  public SourceOptions(
+      String url,
+      String pipeline,
+      Predicate<TableName> included,
+      Function<TableName, Set<String>> excludedColumns,
+      Set<String> acceptedRisks,
+      Path spillDirectory) {
+    this(
+        url,
+        pipeline,
+        included,
+        excludedColumns,
+        acceptedRisks,
+        spillDirectory,
+        (_, _) -> List.of());
+  }
+
+  public SourceOptions withFormerNames(BiFunction<Long, TableName, List<TableName>> names) {
+    return new SourceOptions(
+        url, pipeline, included, excludedColumns, acceptedRisks, spillDirectory, names);
+  }
+
+  /** The table's own excluded columns, or else those that it had under an earlier name. */
+  public Set<String> excluded(long relation, TableName name) {
+    return Stream.concat(Stream.of(name), formerNames.apply(relation, name).stream())
+        .map(excludedColumns)
+        .filter(columns -> !columns.isEmpty())
+        .findFirst()
+        .orElse(Set.of());
+  }
 
   /** Leaves out the URL, which may hold a password. */
   @Override

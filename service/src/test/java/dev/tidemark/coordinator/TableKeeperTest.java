@@ -174,6 +174,21 @@ class TableKeeperTest {
   }
 
   @Test
+  void aMisspeltSectionHoldsBackNewTablesThatHaveItsExcludedColumns() {
+    world.create("old", 1);
+    settle();
+    TableName meant = world.create("people", 1);
+    keeper = keeper("[tables.'public.peple']\nexclude_columns = ['id']");
+    assertThat(only(Mark.Refuse.class).reason()).contains("public.people", "id", "public.peple");
+    assertThat(world.routes())
+        .as("its rows stay out of the journal")
+        .noneMatch(route -> route.relation() == world.tables.get(meant).relation());
+
+    keeper = keeper("[tables.'public.peple']\nexclude_columns = ['id']\n[tables.'public.people']");
+    assertThat(only(Mark.Start.class).placement().table()).isEqualTo(meant);
+  }
+
+  @Test
   void partitionsCannotChange() {
     world.create("t", 1);
     settle();

@@ -49,7 +49,7 @@ record Definition(
 
   /** The columns of an image. Before version 18 the log has no generated ones, so none has. */
   List<Attribute> captured(SourceOptions options) {
-    Set<String> excluded = options.excludedColumns().apply(name());
+    Set<String> excluded = options.excluded(relation, name());
     return attributes.stream()
         .filter(attribute -> !excluded.contains(attribute.name()))
         .filter(attribute -> logsGenerated || attribute.generated().isEmpty())
@@ -93,7 +93,8 @@ record Definition(
     List<String> virtual =
         attributes.stream().filter(a -> a.generated().equals("v")).map(Attribute::name).toList();
     List<String> columns = attributes.stream().map(Attribute::name).toList();
-    return Obstacles.inTable(name(), logged, fullIdentity, virtual, columns, options)
+    return Obstacles.inTable(
+            name(), logged, fullIdentity, virtual, columns, options.excluded(relation, name()))
         .or(() -> published ? Optional.empty() : Optional.of(Obstacles.unpublished(name())))
         .map(Obstacles::reason);
   }

@@ -86,7 +86,7 @@ record Inventory(List<Table> tables, SourceOptions options, String role) {
               table.fullIdentity(),
               table.virtualColumns(),
               table.columns(),
-              options)
+              options.excludedColumns().apply(name))
           .ifPresent(problems::add);
       Obstacles.forRole(name, role, table.readable(), table.rowSecurity()).ifPresent(problems::add);
       for (String column : table.unloggedColumns()) {

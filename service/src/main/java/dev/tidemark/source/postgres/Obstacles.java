@@ -2,10 +2,10 @@ package dev.tidemark.source.postgres;
 
 import dev.tidemark.row.Image;
 import dev.tidemark.source.Source.Problem;
-import dev.tidemark.source.SourceOptions;
 import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Why one table cannot be captured, and the remedy, in the words that users see. */
 final class Obstacles {
@@ -17,7 +17,7 @@ final class Obstacles {
       boolean fullIdentity,
       List<String> virtualColumns,
       List<String> columns,
-      SourceOptions options) {
+      Set<String> excluded) {
     if (!logged) {
       return Optional.of(
           problem(
@@ -34,7 +34,7 @@ final class Obstacles {
     if (!fullIdentity) {
       return Optional.of(partialIdentity(name));
     }
-    return options.excludedColumns().apply(name).stream()
+    return excluded.stream()
         .filter(column -> !columns.contains(column))
         .sorted()
         .findFirst()
@@ -80,6 +80,13 @@ final class Obstacles {
     return problem(
         "%s has a row over the limit of %d MiB of text".formatted(name, Image.MAX_BYTES >> 20),
         "shorten the row, or put its large column in exclude_columns");
+  }
+
+  static Problem changeTooLarge(TableName name, long limitBytes) {
+    return problem(
+        "a change of %s has over %d MiB of text, a tenth of the relay's heap"
+            .formatted(name, limitBytes >> 20),
+        "the table is repaired by itself; give nodes more heap to get such changes as events");
   }
 
   static String reason(Problem problem) {

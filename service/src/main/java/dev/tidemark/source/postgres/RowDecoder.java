@@ -10,10 +10,16 @@ import dev.tidemark.table.TableName;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Turns {@code pgoutput}'s tuples into images as they come off the socket. */
 final class RowDecoder {
   private static final int USUAL_BYTES = 64 << 10;
+
+  /**
+   * A change is held several times over on its way. One that does not fit would end every relay.
+   */
+  private static final long CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
   private final Wire wire;
   private final SourceOptions options;
@@ -45,7 +51,7 @@ final class RowDecoder {
     int id = wire.readInt();
     TableName name = new TableName(wire.readString(), wire.readString());
     wire.skip(1);
-    Set<String> excluded = options.excludedColumns().apply(name);
+    Set<String> excluded = options.excluded(Integer.toUnsignedLong(id), name);
     boolean[] captured = new boolean[wire.readShort()];
     Layout layout = new Layout();
     for (int column = 0; column < captured.length; column++) {
@@ -83,6 +89,9 @@ final class RowDecoder {
       TableName name = relation.name();
       Source.Problem why = tooLarge ? Obstacles.rowTooLarge(name) : Obstacles.partialIdentity(name);
       transaction.addRefusal(part, id, name, Obstacles.reason(why));
+    } else if (length(oldRow) + length(newRow) > CHANGE_BYTES) {
+      Source.Problem why = Obstacles.changeTooLarge(relation.name(), CHANGE_BYTES);
+      transaction.addRefusal(part, id, relation.name(), Obstacles.reason(why));
     } else {
       transaction.addChange(part, id, relation.layout(), oldRow, newRow);
     }
@@ -90,6 +99,10 @@ final class RowDecoder {
       before = new ByteWriter(USUAL_BYTES);
       after = new ByteWriter(USUAL_BYTES);
     }
+  }
+
+  private static int length(@Nullable Slice image) {
+    return image == null ? 0 : image.length();
   }
 
   private Slice readTuple(Relation relation, ByteWriter image, boolean hasBefore) {

@@ -32,7 +32,7 @@ final class Projection {
     TableSpec spec = table.spec();
     TableName name = name(table);
     relation = table.relation();
-    Set<String> excluded = options.excludedColumns().apply(name);
+    Set<String> excluded = options.excluded(relation, name);
     keeps = new boolean[spec.columns().size()];
     for (int column = 0; column < keeps.length; column++) {
       keeps[column] = !excluded.contains(spec.columns().get(column).name());

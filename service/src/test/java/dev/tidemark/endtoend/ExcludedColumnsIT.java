@@ -1,0 +1,82 @@
+package dev.tidemark.endtoend;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExcludedColumnsIT {
+  @Test
+  void anExcludedColumnReachesNoTopicUnderAnyNameOfItsTable() throws IOException {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .set("kafka.properties.\"compression.type\"", "none")
+            .set("tables.\"public.people\".exclude_columns", List.of("phone"))
+            .set("tables.\"public.cards\".exclude_columns", List.of("number"))
+            .build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute(
+          """
+          CREATE TABLE people (name text, phone text); ALTER TABLE people REPLICA IDENTITY FULL;
+          INSERT INTO people VALUES ('visible', 'withheld');
+          CREATE TABLE cards (number text) PARTITION BY HASH (number);
+          CREATE TABLE cards_0 PARTITION OF cards FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+          ALTER TABLE cards_0 REPLICA IDENTITY FULL; INSERT INTO cards VALUES ('withheld')
+          """);
+      rig.startNodes();
+      awaitRows(rig, "people", 1);
+
+      rig.killNodes();
+      server.execute(
+          """
+          CREATE TABLE fresh (LIKE people); ALTER TABLE fresh REPLICA IDENTITY FULL;
+          ALTER TABLE people RENAME TO former; ALTER TABLE fresh RENAME TO people;
+          INSERT INTO former VALUES ('visible', 'withheld'); INSERT INTO cards VALUES ('withheld')
+          """);
+      rig.startNodes();
+      awaitRows(rig, "former", 2);
+      server.execute("INSERT INTO former VALUES ('visible', 'withheld')");
+      awaitRows(rig, "former", 3);
+
+      rig.run("verify", "public.former").succeeded();
+      assertThat(rig.run("status").out()).contains("public.cards_0 has the column number");
+      assertThat(filesThatHold(rig, "visible")).anyMatch(file -> file.contains("_journal"));
+      assertThat(filesThatHold(rig, "withheld")).isEmpty();
+    }
+  }
+
+  private static void awaitRows(Rig rig, String table, long rows) {
+    rig.watch()
+        .await(
+            table + " has its rows",
+            () ->
+                rig.watch().shards().stream()
+                    .flatMap(shard -> shard.lanes().stream())
+                    .anyMatch(lane ->
+                        lane.placement().table().table().equals(table)
+                            && lane.digest().rows() == rows));
+  }
+
+  /** Trimmed records count too, so this reads the broker's disk. */
+  private static List<String> filesThatHold(Rig rig, String text) throws IOException {
+    List<String> found = new ArrayList<>();
+    try (var files = Files.walk(rig.directory().resolve("broker"))) {
+      for (Path file : files.filter(path -> path.toString().endsWith("0.log")).toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(text)) {
+          found.add(file.toString());
+        }
+      }
+    }
+    return found;
+  }
+}
