@@ -1,5 +1,9 @@
 package dev.tidemark.bytes;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,69 +11,147 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
 
-/** A nameless temporary file, which goes when its last user lets go or the process dies. */
-public final class SpillFile {
+/**
+ * Blocks of bytes that do not fit in memory. The file is unlinked as it is opened, so a crash
+ * leaves nothing behind, and it needs no version. Every failure, damage included, is an {@link
+ * UncheckedIOException}. It is for one thread, though any may close it.
+ *
+ * <pre>
+ * block = length: 4 bytes | CRC-32C: 4 bytes | bytes
+ * </pre>
+ */
+public final class SpillFile implements AutoCloseable {
+  private static final int HEADER_BYTES = 8;
+
+  /** The JDK copies each transfer through a native buffer of its size, which it then keeps. */
+  private static final int MAX_TRANSFER_BYTES = 128 << 10;
+
+  /** Spare room, so that blocks of about the same size share a buffer. */
+  private static final int SLACK_BYTES = 32 << 10;
+
+  private final Path directory;
   private final FileChannel channel;
   private long size;
-  private int users = 1;
+  private int largestBlockBytes;
 
   public SpillFile(Path directory) {
+    this.directory = directory;
     try {
-      Files.createDirectories(directory);
-      channel =
-          FileChannel.open(
-              Files.createTempFile(directory, "tidemark", ".spill"),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+      Path path = Files.createTempFile(Files.createDirectories(directory), "tidemark-", ".spill");
+      channel = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot spill to " + directory + ": " + e.getMessage(), e);
+      throw failure(e);
     }
   }
 
+  /** Where the next block will begin. */
   public long size() {
     return size;
   }
 
-  public void append(byte[] bytes) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+  /** The most memory that reading needs. */
+  public int largestBlockBytes() {
+    return largestBlockBytes;
+  }
+
+  /** Writes one block that holds these parts, end to end. */
+  public void append(Slice... parts) {
+    int length = 0;
+    CRC32C crc = new CRC32C();
+    for (Slice part : parts) {
+      length += part.length();
+      crc.update(part.array(), part.offset(), part.length());
+    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    write(Slice.of(header.putInt(length).putInt((int) crc.getValue()).array()));
+    for (Slice part : parts) {
+      write(part);
+    }
+    largestBlockBytes = Math.max(largestBlockBytes, length);
+  }
+
+  /** The blocks from one that begins at this offset. */
+  public Blocks blocksFrom(long offset) {
+    return new Blocks(offset);
+  }
+
+  @Override
+  public void close() {
     try {
-      while (buffer.hasRemaining()) {
-        size += channel.write(buffer, size);
-      }
+      channel.close();
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot write a spill file: " + e.getMessage(), e);
+      throw failure(e);
     }
   }
 
-  public Slice read(long from, long to) {
-    ByteBuffer buffer = ByteBuffer.allocate((int) (to - from));
+  private void write(Slice bytes) {
     try {
-      while (buffer.hasRemaining()) {
-        if (channel.read(buffer, from + buffer.position()) < 0) {
-          throw new EOFException();
+      for (int at = bytes.offset(); at < bytes.end(); ) {
+        int wanted = Math.min(MAX_TRANSFER_BYTES, bytes.end() - at);
+        at += channel.write(ByteBuffer.wrap(bytes.array(), at, wanted));
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    size += bytes.length();
+  }
+
+  private UncheckedIOException failure(IOException cause) {
+    return new UncheckedIOException(
+        "cannot spill to " + directory + ": " + cause.getMessage(), cause);
+  }
+
+  /** Reads blocks in order. */
+  public final class Blocks {
+    private byte[] buffer = new byte[HEADER_BYTES];
+    private long position;
+
+    private Blocks(long position) {
+      this.position = position;
+    }
+
+    public boolean hasNext() {
+      return position < size;
+    }
+
+    /** The bytes are valid until the next call. */
+    public Slice next() {
+      try {
+        ByteReader header = new ByteReader(read(HEADER_BYTES));
+        int length = header.readInt();
+        int checksum = header.readInt();
+        if (length < 0 || length > largestBlockBytes) {
+          throw new IOException("a block has an impossible length");
         }
+        if (length > buffer.length) {
+          int slack = buffer.length == HEADER_BYTES ? 0 : SLACK_BYTES;
+          buffer = new byte[Math.min(largestBlockBytes, length + slack)];
+        }
+        Slice block = read(length);
+        CRC32C crc = new CRC32C();
+        crc.update(buffer, 0, length);
+        if ((int) crc.getValue() != checksum) {
+          throw new IOException("a block fails its checksum");
+        }
+        return block;
+      } catch (IOException e) {
+        throw failure(e);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read a spill file", e);
     }
-    return Slice.of(buffer.array());
-  }
 
-  public SpillFile share() {
-    users++;
-    return this;
-  }
-
-  public void release() {
-    try {
-      if (--users == 0) {
-        channel.close();
+    private Slice read(int length) throws IOException {
+      for (int at = 0; at < length; ) {
+        int wanted = Math.min(MAX_TRANSFER_BYTES, length - at);
+        int got = channel.read(ByteBuffer.wrap(buffer, at, wanted), position + at);
+        if (got < 0) {
+          throw new EOFException("the file is shorter than what was written");
+        }
+        at += got;
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      position += length;
+      return new Slice(buffer, 0, length);
     }
   }
 }

@@ -2,9 +2,7 @@ package dev.tidemark.merger;
 
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
-import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.bytes.SpillFile;
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.row.RowHasher;
 import java.util.ArrayDeque;
@@ -21,7 +19,6 @@ import java.util.Deque;
  * </pre>
  */
 final class Backlog implements AutoCloseable {
-  private static final int VERSION = 1;
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int BUCKET_BITS = 8;
   private static final int BUCKETS = 1 << BUCKET_BITS;
@@ -37,7 +34,7 @@ final class Backlog implements AutoCloseable {
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Run(SpillFile file, long[] edges, long lastPos) {}
+  private record Run(SharedSpill file, long[] edges, long lastPos) {}
 
   private final Spills spills;
   private final Deque<Block> blocks = new ArrayDeque<>();
@@ -71,8 +68,7 @@ final class Backlog implements AutoCloseable {
           run.lastPos() >= fromPos && bucket <= bucket(chunk.toHash() - 1);
           bucket++) {
         if (run.edges()[bucket] < run.edges()[bucket + 1]) {
-          Slice sealed = run.file().read(run.edges()[bucket], run.edges()[bucket + 1]);
-          read(Envelope.open("a spilled window", VERSION, sealed), visitor);
+          read(run.file().blockAt(run.edges()[bucket]), visitor);
         }
       }
     }
@@ -93,7 +89,7 @@ final class Backlog implements AutoCloseable {
     }
   }
 
-  void spill(SpillFile file) {
+  void spill(SharedSpill file) {
     long lastPos = blocks.getLast().lastPos;
     ByteWriter[] buckets = new ByteWriter[BUCKETS];
     Arrays.setAll(buckets, bucket -> new ByteWriter(0));
@@ -107,7 +103,7 @@ final class Backlog implements AutoCloseable {
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
       edges[bucket] = file.size();
       if (buckets[bucket].length() > 0) {
-        file.append(Envelope.seal(VERSION, buckets[bucket].slice()));
+        file.append(buckets[bucket].slice());
       }
     }
     edges[BUCKETS] = file.size();

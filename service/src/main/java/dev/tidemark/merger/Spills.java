@@ -1,6 +1,5 @@
 package dev.tidemark.merger;
 
-import dev.tidemark.bytes.SpillFile;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Tally;
 import java.nio.file.Path;
@@ -20,7 +19,7 @@ final class Spills {
   private final Set<Backlog> backlogs = new LinkedHashSet<>();
   private long heldBytes;
   private long spilledBytes;
-  private @Nullable SpillFile file;
+  private @Nullable SharedSpill file;
 
   /** Half of the budget holds windows, and half folds one. */
   Spills(long budgetBytes, Path directory) {
@@ -51,7 +50,7 @@ final class Spills {
     heldBytes += deltaBytes;
     while (deltaBytes > 0 && heldBytes > budgetBytes) {
       if (file == null) {
-        file = new SpillFile(directory);
+        file = new SharedSpill(directory);
       }
       long before = file.size();
       Collections.max(backlogs, Comparator.comparingLong(Backlog::heldBytes)).spill(file);

@@ -2,6 +2,7 @@ package dev.tidemark.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.SpillFile;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.JournalWriter;
@@ -22,7 +23,7 @@ final class Outbox implements AutoCloseable {
    */
   private static final int DIRECT_BATCHES = 16;
 
-  private record Held(int shard, long from, long to) {}
+  private record Held(int shard, long offset) {}
 
   /** The appends from the first number on are all durable once the second many are. */
   private record Detour(long fromAppends, long untilAppends) {}
@@ -110,24 +111,24 @@ final class Outbox implements AutoCloseable {
   public void close() {
     try (journal) {
       if (file != null) {
-        file.release();
+        file.close();
       }
     }
   }
 
   private void hold(SpillFile target, int shard, byte[] batch) {
-    long from = target.size();
-    target.append(batch);
-    held.add(new Held(shard, from, target.size()));
+    long offset = target.size();
+    target.append(Slice.of(batch));
+    held.add(new Held(shard, offset));
     heldShards.set(shard);
   }
 
   private void sendHeld() {
     SpillFile source = requireNonNull(file);
     Held next = held.removeFirst();
-    send(next.shard(), source.read(next.from(), next.to()).array());
+    send(next.shard(), source.blocksFrom(next.offset()).next().toArray());
     if (held.isEmpty()) {
-      source.release();
+      source.close();
       file = null;
       heldShards.clear();
       detours.add(new Detour(detourFrom, sent));

@@ -13,9 +13,9 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one transaction until its commit: in memory up to a limit, and then in a {@link SpillFile}.
- * Each event names its <em>part</em>, which is its subtransaction's id less the transaction's, so
- * that a rollback to a savepoint costs one bit.
+ * Holds one transaction until its commit: in memory up to a limit, and then on disk. Each event
+ * names its <em>part</em>, which is its subtransaction's id less the transaction's, so that a
+ * rollback to a savepoint costs one bit.
  *
  * <pre>
  * event = kind: 1 byte | part: 4 | relation: 4 | layout: 4 | sized first | sized second
@@ -30,7 +30,7 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int REFUSAL = 4;
 
   private final SourceOptions options;
-  private final SpillFile spill;
+  private final SpilledEvents spill;
   private final BitSet standing = new BitSet();
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
@@ -39,7 +39,7 @@ final class TransactionBuffer implements AutoCloseable {
 
   TransactionBuffer(SourceOptions options) {
     this.options = options;
-    spill = new SpillFile(options.spillDirectory());
+    spill = new SpilledEvents(options.spillDirectory());
   }
 
   void addChange(
