@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** The catalog's placements, and new ones for tables that have none. */
 final class Placements {
   private final Catalog catalog;
-  private final Topics topics;
+  private final TableTopics topics;
   private final int shards;
   private final Map<TableName, Placement> placed = new TreeMap<>();
   private final Set<Route> routes = new HashSet<>();
 
-  Placements(Catalog catalog, Topics topics, int shards) {
+  Placements(Catalog catalog, TableTopics topics, int shards) {
     this.catalog = catalog;
     this.topics = topics;
     this.shards = shards;

@@ -43,7 +43,7 @@ public final class TableKeeper implements AutoCloseable {
   private final Session session;
   private final Config config;
   private final ProgressView progress;
-  private final Topics topics;
+  private final TableTopics topics;
   private final Catalog catalog;
   private final Placements placements;
   private final Holds holds;
@@ -62,7 +62,7 @@ public final class TableKeeper implements AutoCloseable {
       int shards,
       Catalog catalog,
       ProgressView progress,
-      Topics topics) {
+      TableTopics topics) {
     this.session = session;
     this.config = config;
     this.progress = progress;

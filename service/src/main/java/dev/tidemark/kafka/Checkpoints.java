@@ -37,9 +37,9 @@ final class Checkpoints {
   }
 
   /** Call only after fencing, as an open transaction would be waited for. */
-  static Optional<Found> read(Scans scans, TopicPartition partition) {
+  static Optional<Found> read(CommittedReads reads, TopicPartition partition) {
     Map<Slice, Slice> latest = new HashMap<>();
-    scans.committed(
+    reads.committed(
         partition,
         0,
         record -> {

@@ -24,7 +24,7 @@ final class KafkaShardLog implements ShardLog {
 
   private final int shard;
   private final Topics topics;
-  private final Scans scans;
+  private final CommittedReads reads;
   private final Sender sender;
   private final Drafts drafts;
   private final KafkaOutput output;
@@ -43,12 +43,12 @@ final class KafkaShardLog implements ShardLog {
       String node,
       Clients clients,
       Topics topics,
-      Scans scans,
+      CommittedReads reads,
       KafkaStaging store,
       Catalog catalog) {
     this.shard = shard;
     this.topics = topics;
-    this.scans = scans;
+    this.reads = reads;
     Link link = clients.link(node);
     try {
       Transactions transactions =
@@ -78,10 +78,10 @@ final class KafkaShardLog implements ShardLog {
 
   @Override
   public Optional<Saved> recover() {
-    Optional<Checkpoints.Found> found = Checkpoints.read(scans, partition(Topic.CHECKPOINTS));
+    Optional<Checkpoints.Found> found = Checkpoints.read(reads, partition(Topic.CHECKPOINTS));
     if (found.isEmpty()) {
       // Starting afresh after there has been output would give old ids to new records.
-      scans.committed(
+      reads.committed(
           partition(Topic.PROGRESS),
           0,
           _ -> {

@@ -19,18 +19,18 @@ final class KafkaTopicReader implements TopicReader {
   private static final String POS = Headers.POS.text();
   private static final String LAST_SEQ = RecordSink.LAST_SEQ.text();
 
-  private final Scans scans;
+  private final CommittedReads reads;
   private final Topics topics;
 
-  KafkaTopicReader(Scans scans, Topics topics) {
-    this.scans = scans;
+  KafkaTopicReader(CommittedReads reads, Topics topics) {
+    this.reads = reads;
     this.topics = topics;
   }
 
   @Override
   public void read(Placement table, int lane, long fromOffset, Predicate<Stored> visitor) {
     if (topics.exists(table.topic())) {
-      scans.committed(partition(table, lane), fromOffset, record -> visitor.test(stored(record)));
+      reads.committed(partition(table, lane), fromOffset, record -> visitor.test(stored(record)));
     }
   }
 

@@ -26,7 +26,7 @@ public final class Pipeline implements AutoCloseable {
   private final Clients clients;
   private final Topics topics;
   private final TopicNames names;
-  private final Scans scans;
+  private final CommittedReads reads;
   private final KafkaStaging staging;
   private final KafkaCatalog catalog;
   private final KafkaProgress progress;
@@ -39,7 +39,7 @@ public final class Pipeline implements AutoCloseable {
     clients = new Clients(options);
     topics = new Topics(options, clients);
     names = topics.names();
-    scans = new Scans(clients, topics);
+    reads = new CommittedReads(clients, topics);
     staging = new KafkaStaging(clients.links(), topics);
     catalog =
         new KafkaCatalog(
@@ -47,7 +47,7 @@ public final class Pipeline implements AutoCloseable {
             names.partition(Topic.CATALOG, 0),
             () -> topics.isWritten(Topic.SCHEMAS));
     progress = new KafkaProgress(clients, topics);
-    topicReader = new KafkaTopicReader(scans, topics);
+    topicReader = new KafkaTopicReader(reads, topics);
     emitted = new KafkaEmitted(topicReader);
     runs = new KafkaRuns(clients, topics);
   }
@@ -96,7 +96,7 @@ public final class Pipeline implements AutoCloseable {
 
   /** Fences the shard's earlier owners. */
   public ShardLog openShard(int shard, String node) {
-    return new KafkaShardLog(shard, node, clients, topics, scans, staging, catalog);
+    return new KafkaShardLog(shard, node, clients, topics, reads, staging, catalog);
   }
 
   public StagingWriter stagingWriter() {
@@ -148,7 +148,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   public TableTail tail(Placement placement) {
-    return new TableTail(scans, topics, placement);
+    return new TableTail(reads, topics, placement);
   }
 
   /** A fresh copy of what any client needs to connect. */
@@ -187,7 +187,7 @@ public final class Pipeline implements AutoCloseable {
   @Override
   public void close() {
     progress.close();
-    scans.close();
+    reads.close();
     clients.close();
   }
 

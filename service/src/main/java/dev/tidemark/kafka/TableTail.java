@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's committed records as lines of JSON, lane after lane. For one thread. */
 public final class TableTail {
-  private final Scans scans;
+  private final CommittedReads reads;
   private final Topics topics;
   private final Placement placement;
   private final byte[] table;
   private final long[] nextOffsets;
 
-  TableTail(Scans scans, Topics topics, Placement placement) {
-    this.scans = scans;
+  TableTail(CommittedReads reads, Topics topics, Placement placement) {
+    this.reads = reads;
     this.topics = topics;
     this.placement = placement;
     table = placement.table().toString().getBytes(UTF_8);
@@ -40,7 +40,7 @@ public final class TableTail {
       for (long span = 2L * records; offsets.size() < records && from > extent.start(); span *= 4) {
         from = extent.end() - span;
         offsets.clear();
-        scans.committed(
+        reads.committed(
             partition(lane),
             from,
             record -> {
@@ -61,7 +61,7 @@ public final class TableTail {
   public void read(Consumer<String> lines) {
     for (int lane = 0; lane < nextOffsets.length; lane++) {
       int current = lane;
-      scans.committed(
+      reads.committed(
           partition(lane),
           nextOffsets[lane],
           record -> {

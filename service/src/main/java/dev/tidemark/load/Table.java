@@ -24,10 +24,6 @@ public record Table(String name, RowShape shape, Layout layout, long rows, doubl
     return new Table(newName, shape, layout, rows, weight);
   }
 
-  public Table withWeight(double newWeight) {
-    return new Table(name, shape, layout, rows, newWeight);
-  }
-
   /** All the rows that the table starts with. */
   public long filledRows() {
     return layout.crowded() ? rows + rows / 10 : rows;

@@ -15,8 +15,8 @@ import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
 import dev.tidemark.node.Worker.Trouble;
 import dev.tidemark.reader.Limits;
-import dev.tidemark.reader.Ports;
 import dev.tidemark.reader.Reading;
+import dev.tidemark.reader.ReadingPorts;
 import dev.tidemark.relay.Relay;
 import dev.tidemark.shard.ShardRunner;
 import dev.tidemark.source.Source;
@@ -46,16 +46,16 @@ final class Duties {
   private final Config config;
   private final Pipeline pipeline;
   private final Budgets budgets;
-  private final Staff staff;
-  private final Lifeline lifeline;
+  private final Workers workers;
+  private final SourceHealth sourceHealth;
   private final Gate relayGate;
-  private final Gate officeGate;
+  private final Gate coordinatorGate;
   private final Gate readerGate;
   private final Reading reading;
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
   private @Nullable Assignment assignment;
-  private @Nullable Office office;
+  private @Nullable CoordinatorRoles coordinatorRoles;
   private boolean mayProbe;
   private Map<Integer, Integer> shardLoads = Map.of();
   private int relayLoad;
@@ -69,14 +69,14 @@ final class Duties {
     this.config = config;
     this.pipeline = pipeline;
     budgets = new Budgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
-    staff = new Staff(onBug);
-    lifeline = new Lifeline(source, self);
-    relayGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
-    officeGate = lifeline.newGate(Lifeline.PROOF_LASTS_MILLIS);
-    readerGate = lifeline.newGate(QUIET_READ_MILLIS);
+    workers = new Workers(onBug);
+    sourceHealth = new SourceHealth(source, self);
+    relayGate = sourceHealth.newGate(SourceHealth.PROOF_LASTS_MILLIS);
+    coordinatorGate = sourceHealth.newGate(SourceHealth.PROOF_LASTS_MILLIS);
+    readerGate = sourceHealth.newGate(QUIET_READ_MILLIS);
     reading =
         new Reading(
-            new Ports(
+            new ReadingPorts(
                 readerGate,
                 mailbox,
                 pipeline.stagingWriter(),
@@ -101,18 +101,19 @@ final class Duties {
     leaseEndsMillis = newLeaseEndsMillis;
     prepared = decree.prepared();
     relayGate.allow(next.relay().equals(self) ? 1 : 0, newLeaseEndsMillis);
-    officeGate.allow(bulletin.isPresent() ? OFFICE_CONNECTIONS : 0, newLeaseEndsMillis);
+    coordinatorGate.allow(bulletin.isPresent() ? OFFICE_CONNECTIONS : 0, newLeaseEndsMillis);
     readerGate.allow(slots, newLeaseEndsMillis);
-    if (slots == 0 && lifeline.reach(nowMillis) == Reach.LOST) {
+    if (slots == 0 && sourceHealth.reach(nowMillis) == Reach.LOST) {
       // These reads would hang, and their tasks would seem to be running.
       readerGate.abort();
     }
     boolean permitted = self.equals(decree.prober()) && nowMillis < newLeaseEndsMillis;
     if (permitted && !mayProbe) {
-      lifeline.probe(nowMillis);
+      sourceHealth.probe(nowMillis);
     }
     mayProbe = permitted;
-    boolean newTerm = !bulletin.equals(Optional.ofNullable(office).map(Office::bulletin));
+    boolean newTerm =
+        !bulletin.equals(Optional.ofNullable(coordinatorRoles).map(CoordinatorRoles::bulletin));
     if (newTerm) {
       changeOffice(bulletin);
     }
@@ -120,15 +121,18 @@ final class Duties {
       announce(next);
       assignment = next;
       reading.assign(next);
-      staff.employ(roles(next));
+      workers.employ(roles(next));
     }
   }
 
   private void changeOffice(Optional<Bulletin> bulletin) {
-    if (office != null) {
-      office.duties().forEach(duty -> staff.dismiss(duty.name()));
+    if (coordinatorRoles != null) {
+      coordinatorRoles.duties().forEach(duty -> workers.dismiss(duty.name()));
     }
-    office = bulletin.map(it -> new Office(self, config, pipeline, officeGate, it)).orElse(null);
+    coordinatorRoles =
+        bulletin
+            .map(it -> new CoordinatorRoles(self, config, pipeline, coordinatorGate, it))
+            .orElse(null);
   }
 
   private void announce(Assignment next) {
@@ -151,8 +155,8 @@ final class Duties {
       roles.add(
           new Role(RELAY, 0, () -> prepared && relayGate.hasRoom(), this::relay, relayGate::abort));
     }
-    if (office != null) {
-      roles.addAll(office.duties());
+    if (coordinatorRoles != null) {
+      roles.addAll(coordinatorRoles.duties());
     }
     for (int shard : Roles.shards(self, roster)) {
       roles.add(new Role(shardRole(shard), 0, this::leased, () -> merger(shard), () -> {}));
@@ -197,7 +201,7 @@ final class Duties {
       sampledMillis = nowMillis;
     }
     String error = null;
-    for (Worker worker : staff.atWork()) {
+    for (Worker worker : workers.atWork()) {
       error = error != null ? error : worker.error();
       Trouble trouble = worker.trouble();
       if (trouble != null
@@ -206,17 +210,17 @@ final class Duties {
         stuckUntilMillis = nowMillis + STUCK_MILLIS;
       }
     }
-    if (office != null) {
-      office.bulletin().setError(officeError(office));
+    if (coordinatorRoles != null) {
+      coordinatorRoles.bulletin().setError(coordinatorError(coordinatorRoles));
     }
     if (reading.rowsRead() != rowsRead) {
       // A long scan is one call, and must not be doubted while its rows arrive.
       rowsRead = reading.rowsRead();
-      lifeline.answered();
+      sourceHealth.answered();
     }
-    int probes = lifeline.probes(nowMillis);
+    int probes = sourceHealth.probes(nowMillis);
     return new Vitals(
-        lifeline.reach(nowMillis),
+        sourceHealth.reach(nowMillis),
         probes,
         readerGate.connections(),
         budgets.readerCapacity(),
@@ -226,9 +230,9 @@ final class Duties {
         error);
   }
 
-  private @Nullable String officeError(Office held) {
+  private @Nullable String coordinatorError(CoordinatorRoles held) {
     return held.duties().reversed().stream()
-        .flatMap(duty -> staff.worker(duty.name()).map(Worker::error).stream())
+        .flatMap(duty -> workers.worker(duty.name()).map(Worker::error).stream())
         .findFirst()
         .orElse(null);
   }
@@ -236,19 +240,19 @@ final class Duties {
   private void sample(long intervalMillis) {
     Map<Integer, Integer> loads = new TreeMap<>();
     for (int shard : assignment == null ? List.<Integer>of() : Roles.shards(self, assignment)) {
-      staff
+      workers
           .worker(shardRole(shard))
           .ifPresent(it -> loads.put(shard, it.sampleLoad(intervalMillis)));
     }
     shardLoads = loads;
-    relayLoad = staff.worker(RELAY).map(it -> it.sampleLoad(intervalMillis)).orElse(0);
+    relayLoad = workers.worker(RELAY).map(it -> it.sampleLoad(intervalMillis)).orElse(0);
   }
 
   /** Why this node, as coordinator, has failed again and again to set the source up. */
   Optional<RuntimeException> setUpFailure() {
-    return staff
-        .worker(Office.TABLES)
-        .filter(_ -> office != null && !office.opened())
+    return workers
+        .worker(CoordinatorRoles.TABLES)
+        .filter(_ -> coordinatorRoles != null && !coordinatorRoles.opened())
         .map(Worker::trouble)
         .filter(trouble -> trouble.failures() >= FAILURES_UNTIL_STUCK)
         .map(Trouble::cause)
@@ -259,11 +263,11 @@ final class Duties {
   void stop() {
     readerGate.allow(0, 0);
     readerGate.abort();
-    staff.employ(List.of());
+    workers.employ(List.of());
     reading.close();
   }
 
   boolean stopped() {
-    return staff.isEmpty() && readerGate.connections() == 0;
+    return workers.isEmpty() && readerGate.connections() == 0;
   }
 }

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The source as one role sees it. It admits no more connections than the role is allowed, can end
- * them all, and tells the {@link Lifeline} how they fare. Safe to share between threads.
+ * them all, and tells the {@link SourceHealth} how they fare. Safe to share between threads.
  */
 final class Gate implements Source {
   private final Source source;
-  private final Lifeline lifeline;
+  private final SourceHealth sourceHealth;
   private final long quietMillis;
   private final Set<Pass> passes = new HashSet<>();
   private int allowance;
@@ -38,7 +38,7 @@ final class Gate implements Source {
     }
 
     void answered() {
-      lifeline.answered();
+      sourceHealth.answered();
     }
 
     void close() {
@@ -52,9 +52,9 @@ final class Gate implements Source {
     }
   }
 
-  Gate(Source source, Lifeline lifeline, long quietMillis) {
+  Gate(Source source, SourceHealth sourceHealth, long quietMillis) {
     this.source = source;
-    this.lifeline = lifeline;
+    this.sourceHealth = sourceHealth;
     this.quietMillis = quietMillis;
   }
 
@@ -114,7 +114,7 @@ final class Gate implements Source {
   public Session connect(String owner) {
     Pass pass = admit();
     return new GatedSession(
-        open(pass, () -> source.connect(owner), Session::close, lifeline::refused), pass);
+        open(pass, () -> source.connect(owner), Session::close, sourceHealth::refused), pass);
   }
 
   /** A failure is only a doubt: the log may be busy or not set up, as any node would find. */
@@ -122,7 +122,7 @@ final class Gate implements Source {
   public LogTail tail(String owner) {
     Pass pass = admit();
     return new GatedTail(
-        open(pass, () -> source.tail(owner), LogTail::close, lifeline::doubt), pass);
+        open(pass, () -> source.tail(owner), LogTail::close, sourceHealth::doubt), pass);
   }
 
   private <T> T open(Pass pass, Supplier<T> connect, Consumer<T> close, Runnable onFailure) {
@@ -130,7 +130,7 @@ final class Gate implements Source {
     try {
       T connection = connect.get();
       pass.closer = () -> close.accept(connection);
-      lifeline.connected(startedMillis);
+      sourceHealth.connected(startedMillis);
       return connection;
     } catch (RuntimeException e) {
       onFailure.run();

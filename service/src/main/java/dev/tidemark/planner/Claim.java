@@ -1,7 +1,7 @@
 package dev.tidemark.planner;
 
-import dev.tidemark.task.Status;
-import dev.tidemark.task.Status.Phase;
+import dev.tidemark.task.TaskStatus;
+import dev.tidemark.task.TaskStatus.Phase;
 import java.util.Set;
 
 /** A task that a planner has issued or adopted, and what was last heard of it. */
@@ -18,14 +18,14 @@ final class Claim {
   private static final long NEVER = Long.MAX_VALUE;
 
   final String node;
-  private Status status;
+  private TaskStatus status;
   private long phaseMillis;
   private long heardMillis;
   private long beatMillis;
   private long mergedMillis = NEVER;
   private boolean raced;
 
-  Claim(String node, Status status, long nowMillis) {
+  Claim(String node, TaskStatus status, long nowMillis) {
     this.node = node;
     this.status = status;
     phaseMillis = nowMillis;
@@ -33,7 +33,7 @@ final class Claim {
     beatMillis = nowMillis;
   }
 
-  Status status() {
+  TaskStatus status() {
     return status;
   }
 
@@ -41,7 +41,7 @@ final class Claim {
     return status.id();
   }
 
-  boolean is(Status.Kind kind) {
+  boolean is(TaskStatus.Kind kind) {
     return status.kind() == kind;
   }
 
@@ -49,7 +49,7 @@ final class Claim {
     return status.phase() == phase;
   }
 
-  void hear(Status news, long nowMillis) {
+  void hear(TaskStatus news, long nowMillis) {
     if (news.phase() != status.phase()) {
       phaseMillis = nowMillis;
       beatMillis = nowMillis;

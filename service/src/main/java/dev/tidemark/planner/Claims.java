@@ -1,10 +1,10 @@
 package dev.tidemark.planner;
 
 import dev.tidemark.merger.CopyView;
-import dev.tidemark.task.Status;
-import dev.tidemark.task.Status.Kind;
-import dev.tidemark.task.Status.Phase;
 import dev.tidemark.task.Task;
+import dev.tidemark.task.TaskStatus;
+import dev.tidemark.task.TaskStatus.Kind;
+import dev.tidemark.task.TaskStatus.Phase;
 import dev.tidemark.task.Work;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,7 +61,7 @@ final class Claims {
     return claim;
   }
 
-  void hear(String node, Status status) {
+  void hear(String node, TaskStatus status) {
     Claim claim = claims.computeIfAbsent(status.id(), _ -> dispatcher.adopt(node, status));
     long ranMillis = claim.millisInPhase(dispatcher.nowMillis());
     claim.hear(status, dispatcher.nowMillis());

@@ -4,8 +4,8 @@ import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.merger.CopyView;
 import dev.tidemark.task.Message;
-import dev.tidemark.task.Status;
 import dev.tidemark.task.Task;
+import dev.tidemark.task.TaskStatus;
 import dev.tidemark.task.Work;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,10 +96,10 @@ final class Dispatcher {
     String node = Collections.min(nodes, Comparator.comparingDouble(this::load));
     Task task = new Task(random.nextLong(), table.capture(), table.generation(), urgency, work);
     send(node, new Message.Order(task));
-    return adopt(node, Status.queued(task));
+    return adopt(node, TaskStatus.queued(task));
   }
 
-  Claim adopt(String node, Status status) {
+  Claim adopt(String node, TaskStatus status) {
     outstanding.computeIfAbsent(node, _ -> new HashSet<>()).add(status.id());
     return new Claim(node, status, nowMillis);
   }

@@ -9,8 +9,8 @@ import dev.tidemark.shard.Planning;
 import dev.tidemark.staging.Runs;
 import dev.tidemark.table.TableName;
 import dev.tidemark.task.Message;
-import dev.tidemark.task.Status;
 import dev.tidemark.task.Task.Urgency;
+import dev.tidemark.task.TaskStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -124,7 +124,7 @@ public final class Planner implements Planning {
       if (sequences.merge(node, report.sequence(), Math::max) > report.sequence()) {
         continue;
       }
-      for (Status status : report.tasks()) {
+      for (TaskStatus status : report.tasks()) {
         TablePlan table = tables.get(status.table());
         if (dispatcher.released(status.id())) {
           dispatcher.release(node, status.id());

@@ -5,9 +5,9 @@ import dev.tidemark.chunk.Plane;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.merger.CopyView;
 import dev.tidemark.task.Repair;
-import dev.tidemark.task.Status;
-import dev.tidemark.task.Status.Kind;
 import dev.tidemark.task.Task.Urgency;
+import dev.tidemark.task.TaskStatus;
+import dev.tidemark.task.TaskStatus.Kind;
 import dev.tidemark.task.Work;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,7 +43,7 @@ final class RangePlan {
   }
 
   /** Recent reads count most, because rows may differ from one end of a table to the other. */
-  void learn(Status finished) {
+  void learn(TaskStatus finished) {
     seenRows = seenRows / 2 + finished.rows();
     seenBytes = seenBytes / 2 + finished.bytes();
   }

@@ -9,10 +9,10 @@ import dev.tidemark.progress.ProgressView;
 import dev.tidemark.row.Digest;
 import dev.tidemark.table.Placement;
 import dev.tidemark.task.Repair;
-import dev.tidemark.task.Status;
-import dev.tidemark.task.Status.Kind;
-import dev.tidemark.task.Status.Phase;
 import dev.tidemark.task.Task.Urgency;
+import dev.tidemark.task.TaskStatus;
+import dev.tidemark.task.TaskStatus.Kind;
+import dev.tidemark.task.TaskStatus.Phase;
 import dev.tidemark.task.Work;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,7 +71,7 @@ final class TablePlan {
     table = latest;
   }
 
-  void hear(String node, Status status) {
+  void hear(String node, TaskStatus status) {
     if (status.scan() != null && !scans.learn(status.scan())) {
       claims.dropIf(claim -> claim.id() == status.id());
       dispatcher.release(node, status.id());

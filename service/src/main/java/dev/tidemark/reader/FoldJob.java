@@ -14,16 +14,16 @@ final class FoldJob implements Job {
   /** Many folds of a scan run at once. */
   private static final int MARKS_AHEAD = 2;
 
-  private final Bench bench;
+  private final JobContext context;
   private final Work.Fold work;
   private final Tally tally;
   private int runsRead;
   private @Nullable Offering offering;
 
-  FoldJob(Bench bench, Work.Fold work) {
-    this.bench = bench;
+  FoldJob(JobContext context, Work.Fold work) {
+    this.context = context;
     this.work = work;
-    tally = bench.limits().newTally(bench.capture());
+    tally = context.limits().newTally(context.capture());
   }
 
   @Override
@@ -33,12 +33,12 @@ final class FoldJob implements Job {
       // If a run is gone, closing the window makes the planner scan again for what is left.
       return add(scan.runs().get(runsRead++))
           ? Slot.Step.BUSY
-          : bench.finish(new Mark.GiveUp(bench.placement(), scan.read()));
+          : context.finish(new Mark.GiveUp(context.placement(), scan.read()));
     }
     if (offering == null) {
-      long read = bench.openWindow(id -> new Mark.Fold(bench.placement(), id, scan.read()));
+      long read = context.openWindow(id -> new Mark.Fold(context.placement(), id, scan.read()));
       Offering.Terms terms = new Offering.Terms(read, scan.token(), scan.repair(), MARKS_AHEAD);
-      offering = new Offering(bench, terms, tally.sorted(), work.chunks());
+      offering = new Offering(context, terms, tally.sorted(), work.chunks());
       return Slot.Step.BUSY;
     }
     return offering.step();
@@ -50,7 +50,7 @@ final class FoldJob implements Job {
   }
 
   private boolean add(Runs.Address run) {
-    Runs runs = bench.ports().runs();
+    Runs runs = context.ports().runs();
     Optional<byte[]> index = runs.get(run);
     if (index.isEmpty()) {
       return false;

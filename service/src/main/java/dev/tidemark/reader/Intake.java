@@ -8,14 +8,14 @@ import java.util.function.Consumer;
 final class Intake implements Consumer<Slice>, AutoCloseable {
   private static final int BATCH_BYTES = 64 << 10;
 
-  private final Bench bench;
+  private final JobContext context;
   private final Tally tally;
   private long rows;
   private long bytes;
   private long bytesSinceBeat;
 
-  Intake(Bench bench, Tally tally) {
-    this.bench = bench;
+  Intake(JobContext context, Tally tally) {
+    this.context = context;
     this.tally = tally;
   }
 
@@ -25,7 +25,7 @@ final class Intake implements Consumer<Slice>, AutoCloseable {
     rows++;
     bytes += image.length() + 1;
     if (bytes >= BATCH_BYTES) {
-      bench.duty().checkCancelled();
+      context.localTask().checkCancelled();
       account();
     }
   }
@@ -36,18 +36,18 @@ final class Intake implements Consumer<Slice>, AutoCloseable {
   }
 
   private void account() {
-    Duty duty = bench.duty();
-    duty.count(rows, bytes);
-    bench.desk().count(rows, bytes);
+    LocalTask localTask = context.localTask();
+    localTask.count(rows, bytes);
+    context.taskQueue().count(rows, bytes);
     // One beat for each chunk's worth, so that a reader that only trickles is raced too.
     bytesSinceBeat += bytes;
-    if (bytesSinceBeat >= bench.limits().chunkBytes()) {
+    if (bytesSinceBeat >= context.limits().chunkBytes()) {
       bytesSinceBeat = 0;
-      duty.beat();
+      localTask.beat();
     }
-    duty.paced(true);
-    bench.pace().accept(bytes);
-    duty.paced(false);
+    localTask.paced(true);
+    context.pace().accept(bytes);
+    localTask.paced(false);
     rows = 0;
     bytes = 0;
   }

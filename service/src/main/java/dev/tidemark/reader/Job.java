@@ -13,13 +13,14 @@ interface Job extends AutoCloseable {
   @Override
   default void close() {}
 
-  static Job of(Bench bench) {
-    return switch (bench.duty().task().work()) {
-      case Work.Read read -> new ReadJob(bench, read);
-      case Work.Scan _ -> new ScanJob(bench);
-      case Work.Fold fold -> new FoldJob(bench, fold);
-      case Work.Survey(int parts) -> _ -> survey(bench, parts);
-      case Work.GiveUp(long read) -> _ -> bench.finish(new Mark.GiveUp(bench.placement(), read));
+  static Job of(JobContext context) {
+    return switch (context.localTask().task().work()) {
+      case Work.Read read -> new ReadJob(context, read);
+      case Work.Scan _ -> new ScanJob(context);
+      case Work.Fold fold -> new FoldJob(context, fold);
+      case Work.Survey(int parts) -> _ -> survey(context, parts);
+      case Work.GiveUp(long read) ->
+          _ -> context.finish(new Mark.GiveUp(context.placement(), read));
     };
   }
 
@@ -27,13 +28,13 @@ interface Job extends AutoCloseable {
    * A sample loses a bound for each part that lies inside a tie. Where ties hold a quarter of the
    * table, the index cannot spread the work, and no regions at all tell the planner to scan.
    */
-  private static Slot.Step survey(Bench bench, int parts) {
+  private static Slot.Step survey(JobContext context, int parts) {
     List<List<String>> bounds;
-    try (Snapshot snapshot = bench.session().snapshot(bench.capture().shape())) {
-      bounds = snapshot.sample(bench.capture().chunkColumns(), parts);
+    try (Snapshot snapshot = context.session().snapshot(context.capture().shape())) {
+      bounds = snapshot.sample(context.capture().chunkColumns(), parts);
     }
     boolean tied = 4 * bounds.size() < 3 * parts;
-    return bench.finish(
-        new Mark.Regions(bench.placement(), bench.generation(), tied ? List.of() : bounds));
+    return context.finish(
+        new Mark.Regions(context.placement(), context.generation(), tied ? List.of() : bounds));
   }
 }

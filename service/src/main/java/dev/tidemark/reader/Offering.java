@@ -28,7 +28,7 @@ final class Offering {
    */
   record Terms(long read, Token token, boolean repair, int ahead) {}
 
-  private final Bench bench;
+  private final JobContext context;
   private final Terms terms;
   private final RowCursor rows;
   private final Deque<Chunk> left;
@@ -36,8 +36,8 @@ final class Offering {
   private boolean hasRow;
   private Mark.@Nullable High staged;
 
-  Offering(Bench bench, Terms terms, RowCursor rows, List<Chunk> chunks) {
-    this.bench = bench;
+  Offering(JobContext context, Terms terms, RowCursor rows, List<Chunk> chunks) {
+    this.context = context;
     this.terms = terms;
     this.rows = rows;
     left = new ArrayDeque<>(chunks);
@@ -47,9 +47,9 @@ final class Offering {
   Slot.Step step() {
     if (staged != null) {
       if (left.isEmpty()) {
-        return bench.finish(staged);
+        return context.finish(staged);
       }
-      unmerged.add(bench.mark(staged));
+      unmerged.add(context.mark(staged));
       staged = null;
     } else if (unmerged.size() >= terms.ahead()) {
       if (mergedPos() < unmerged.getFirst()) {
@@ -63,12 +63,12 @@ final class Offering {
   }
 
   private long mergedPos() {
-    ProgressView progress = bench.ports().progress();
-    return bench.placement().shards().stream().mapToLong(progress::pos).min().orElseThrow();
+    ProgressView progress = context.ports().progress();
+    return context.placement().shards().stream().mapToLong(progress::pos).min().orElseThrow();
   }
 
   private Mark.High stageNext() {
-    Placement placement = bench.placement();
+    Placement placement = context.placement();
     List<List<Segment>> lanes = new ArrayList<>();
     Segment.Builder[] builders = new Segment.Builder[placement.lanes()];
     for (int lane = 0; lane < builders.length; lane++) {
@@ -83,11 +83,11 @@ final class Offering {
     Arrays.stream(builders).forEach(Segment.Builder::flush);
     return new Mark.High(
         placement,
-        bench.generation(),
+        context.generation(),
         terms.read(),
         terms.token(),
         new Chunk(wanted.range(), wanted.fromHash(), toHash),
-        bench.ports().staging().stage(placement, lanes),
+        context.ports().staging().stage(placement, lanes),
         terms.repair(),
         left.isEmpty());
   }
@@ -95,8 +95,8 @@ final class Offering {
   /** Returns the hash at which the bucket ends. */
   private long fill(Segment.Builder[] lanes, Chunk wanted) {
     // The slack keeps a read that is a little above its aim in one piece.
-    long roomBytes = bench.limits().chunkBytes() * 3 / 2;
-    boolean counts = bench.capture().settings().format().hasCounts();
+    long roomBytes = context.limits().chunkBytes() * 3 / 2;
+    boolean counts = context.capture().settings().format().hasCounts();
     long lastHash = -1;
     for (; hasRow && rows.hash() < wanted.toHash(); hasRow = rows.next()) {
       long hash = rows.hash();

@@ -29,7 +29,7 @@ final class ReadJob implements Job {
     OFFER
   }
 
-  private final Bench bench;
+  private final JobContext context;
   private final Work.Read work;
   private final @Nullable Repair repair;
   private final Tally tally;
@@ -40,16 +40,16 @@ final class ReadJob implements Job {
   private @Nullable Snapshot snapshot;
   private @Nullable Offering offering;
 
-  ReadJob(Bench bench, Work.Read work) {
-    this.bench = bench;
+  ReadJob(JobContext context, Work.Read work) {
+    this.context = context;
     this.work = work;
     repair = work.repair();
     range = work.chunks().getFirst().range();
     if (repair != null && !(work.whole() && range.equals(Range.ALL))) {
       throw new IllegalArgumentException("a repair reads the whole table");
     }
-    tally = bench.limits().newTally(bench.capture());
-    subtraction = new Subtraction(bench, tally, repair == null ? List.of() : repair.lanes());
+    tally = context.limits().newTally(context.capture());
+    subtraction = new Subtraction(context, tally, repair == null ? List.of() : repair.lanes());
     stage = repair == null ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
   }
 
@@ -58,11 +58,11 @@ final class ReadJob implements Job {
     return switch (stage) {
       case SUBTRACT -> subtract(nowMillis);
       case OPEN_WINDOW -> {
-        read = bench.openWindow(range);
+        read = context.openWindow(range);
         yield next(Stage.TAKE_SNAPSHOT);
       }
       case TAKE_SNAPSHOT ->
-          repair != null && repair.retracting() ? offer(bench.session().token()) : takeSnapshot();
+          repair != null && repair.retracting() ? offer(context.session().token()) : takeSnapshot();
       case READ -> read(requireNonNull(snapshot));
       case OFFER -> requireNonNull(offering).step();
     };
@@ -82,20 +82,21 @@ final class ReadJob implements Job {
     }
     return requireNonNull(repair).digest().equals(subtraction.digest())
         ? next(Stage.OPEN_WINDOW)
-        : bench.finish(new Mark.OutputLost(bench.placement(), bench.generation()));
+        : context.finish(new Mark.OutputLost(context.placement(), context.generation()));
   }
 
   private Slot.Step takeSnapshot() {
-    snapshot = bench.session().snapshot(bench.capture().shape());
+    snapshot = context.session().snapshot(context.capture().shape());
     if (!work.whole()) {
-      long rows = Math.max(1, bench.limits().chunkBytes() / (work.rowBytes() + ROW_OVERHEAD_BYTES));
+      long rows =
+          Math.max(1, context.limits().chunkBytes() / (work.rowBytes() + ROW_OVERHEAD_BYTES));
       Optional<List<String>> bound =
-          snapshot.boundAfter(bench.capture().chunkColumns(), range, rows);
+          snapshot.boundAfter(context.capture().chunkColumns(), range, rows);
       if (bound.isPresent()) {
         // The rest of the range can go to another slot while this one is still reading.
         range = new Range(range.from(), bound.get());
-        bench.duty().narrow(range);
-        bench.report();
+        context.localTask().narrow(range);
+        context.report();
       }
     }
     return next(Stage.READ);
@@ -103,8 +104,8 @@ final class ReadJob implements Job {
 
   private Slot.Step read(Snapshot open) {
     Token token = open.token();
-    try (Intake intake = new Intake(bench, tally)) {
-      open.read(bench.capture().chunkColumns(), range, intake);
+    try (Intake intake = new Intake(context, tally)) {
+      open.read(context.capture().chunkColumns(), range, intake);
       closeSnapshot();
     }
     return offer(token);
@@ -116,7 +117,7 @@ final class ReadJob implements Job {
             .map(part -> new Chunk(range, part.fromHash(), part.toHash()))
             .toList();
     Offering.Terms terms = new Offering.Terms(read, token, repair != null, MARKS_AHEAD);
-    offering = new Offering(bench, terms, tally.sorted(), chunks);
+    offering = new Offering(context, terms, tally.sorted(), chunks);
     return next(Stage.OFFER);
   }
 

@@ -20,19 +20,19 @@ final class ReaderPool implements AutoCloseable {
 
   private static final long CLOSE_MILLIS = 500;
 
-  private final Ports ports;
+  private final ReadingPorts ports;
   private final Limits limits;
-  private final Desk desk;
+  private final TaskQueue taskQueue;
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private volatile int slots;
   private volatile long bytesPerSecond;
   private boolean ticking;
   private boolean closed;
 
-  ReaderPool(Ports ports, Limits limits, Desk desk) {
+  ReaderPool(ReadingPorts ports, Limits limits, TaskQueue taskQueue) {
     this.ports = ports;
     this.limits = limits;
-    this.desk = desk;
+    this.taskQueue = taskQueue;
   }
 
   static long nowMillis() {
@@ -52,7 +52,7 @@ final class ReaderPool implements AutoCloseable {
     }
     if (slots > 0 && !ticking) {
       ticking = true;
-      Thread.ofPlatform().name("reader-desk").daemon().start(this::tickWhileNeeded);
+      Thread.ofPlatform().name("reader-queue").daemon().start(this::tickWhileNeeded);
     }
     fill();
   }
@@ -90,7 +90,7 @@ final class ReaderPool implements AutoCloseable {
   private void tickWhileNeeded() {
     while (stillNeeded()) {
       long now = nowMillis();
-      desk.tick(now);
+      taskQueue.tick(now);
       for (Worker worker : workers) {
         if (worker.retired && now - worker.retiredMillis > NOTICE_MILLIS) {
           worker.slot.abort();
@@ -118,7 +118,8 @@ final class ReaderPool implements AutoCloseable {
 
     Worker() {
       RateCap cap = new RateCap(() -> bytesPerSecond);
-      slot = new Slot(ports, desk, () -> limits.sharedBy(slots), cap, Thread::startVirtualThread);
+      slot =
+          new Slot(ports, taskQueue, () -> limits.sharedBy(slots), cap, Thread::startVirtualThread);
     }
 
     void retire() {

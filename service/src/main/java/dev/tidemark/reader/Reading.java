@@ -15,18 +15,18 @@ import org.slf4j.LoggerFactory;
 public final class Reading implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Reading.class);
 
-  private final Ports ports;
+  private final ReadingPorts ports;
   private final Limits limits;
-  private final Desk desk;
+  private final TaskQueue taskQueue;
   private final ReaderPool pool;
   private final Map<Integer, Planner> planners = new ConcurrentHashMap<>();
 
   /** {@code limits} are for all of this node's slots together. */
-  public Reading(Ports ports, Limits limits) {
+  public Reading(ReadingPorts ports, Limits limits) {
     this.ports = ports;
     this.limits = limits;
-    desk = new Desk(ports.mailbox());
-    pool = new ReaderPool(ports, limits, desk);
+    taskQueue = new TaskQueue(ports.mailbox());
+    pool = new ReaderPool(ports, limits, taskQueue);
   }
 
   /** A new planner for the shard, which takes the place of any earlier one. */
@@ -55,7 +55,7 @@ public final class Reading implements AutoCloseable {
     if (message instanceof Message.Report report) {
       Optional.ofNullable(planners.get(shard)).ifPresent(planner -> planner.deliver(from, report));
     } else {
-      desk.accept(shard, message, ReaderPool.nowMillis());
+      taskQueue.accept(shard, message, ReaderPool.nowMillis());
       if (!(message instanceof Message.Release)) {
         pool.wake();
       }
@@ -72,11 +72,11 @@ public final class Reading implements AutoCloseable {
   }
 
   public long rowsRead() {
-    return desk.rowsRead();
+    return taskQueue.rowsRead();
   }
 
   public long bytesRead() {
-    return desk.bytesRead();
+    return taskQueue.bytesRead();
   }
 
   @Override

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Stages one piece of a scan, in blocks that each lie within one stretch of the hash axis. */
 final class RunWriter {
-  private final Bench bench;
+  private final JobContext context;
   private final int piece;
   private final long blockBytes;
   private final ByteWriter block = new ByteWriter(4096);
@@ -19,10 +19,10 @@ final class RunWriter {
   private final List<Integer> batchStretches = new ArrayList<>();
   private long batchBytes;
 
-  RunWriter(Bench bench, int piece) {
-    this.bench = bench;
+  RunWriter(JobContext context, int piece) {
+    this.context = context;
     this.piece = piece;
-    blockBytes = bench.limits().chunkBytes() / 2;
+    blockBytes = context.limits().chunkBytes() / 2;
   }
 
   Runs.Address write(RowCursor rows, int stretches) {
@@ -48,7 +48,7 @@ final class RunWriter {
       batchBytes += block.length();
       block.setLength(0);
     }
-    if (batchBytes >= bench.limits().chunkBytes()) {
+    if (batchBytes >= context.limits().chunkBytes()) {
       sendBatch();
     }
   }
@@ -64,8 +64,8 @@ final class RunWriter {
   }
 
   private List<Runs.Address> put(List<byte[]> blocks) {
-    bench.duty().checkCancelled();
-    bench.duty().beat();
-    return bench.ports().runs().put(bench.duty().shard(), piece, blocks);
+    context.localTask().checkCancelled();
+    context.localTask().beat();
+    return context.ports().runs().put(context.localTask().shard(), piece, blocks);
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanJob implements Job {
   private static final int NONE = -1;
 
-  private final Bench bench;
+  private final JobContext context;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private long read;
   private @Nullable Snapshot snapshot;
@@ -39,14 +39,14 @@ final class ScanJob implements Job {
   private Tally tally;
   private @Nullable Subtraction subtraction;
 
-  ScanJob(Bench bench) {
-    this.bench = bench;
-    tally = bench.limits().newTally(bench.capture());
+  ScanJob(JobContext context) {
+    this.context = context;
+    tally = context.limits().newTally(context.capture());
   }
 
   @Override
   public Slot.Step step(long nowMillis) {
-    Work.Scan work = (Work.Scan) bench.duty().task().work();
+    Work.Scan work = (Work.Scan) context.localTask().task().work();
     if (opened == null) {
       return begin(work);
     }
@@ -61,7 +61,8 @@ final class ScanJob implements Job {
     if (work.anchor() && done.size() == work.layout().pieces()) {
       return announce(work);
     }
-    if (!work.anchor() && (bench.retiring().getAsBoolean() || bench.desk().hasUrgentWork())) {
+    if (!work.anchor()
+        && (context.retiring().getAsBoolean() || context.taskQueue().hasUrgentWork())) {
       return Slot.Step.IDLE;
     }
     reading =
@@ -81,12 +82,12 @@ final class ScanJob implements Job {
   }
 
   private Slot.Step begin(Work.Scan work) {
-    Shape shape = bench.capture().shape();
+    Shape shape = context.capture().shape();
     Opened toJoin = work.opened();
     if (toJoin != null) {
       snapshot =
           work.shared().stream()
-              .flatMap(id -> bench.session().join(shape, id).stream())
+              .flatMap(id -> context.session().join(shape, id).stream())
               .limit(1)
               .findFirst()
               .orElse(null);
@@ -97,16 +98,16 @@ final class ScanJob implements Job {
       opened = toJoin;
     } else if (read == 0) {
       // A shard has one scan at a time, so whatever is there belongs to an earlier one.
-      bench.ports().runs().clear(bench.duty().shard()).join();
-      read = bench.openWindow(Range.ALL);
+      context.ports().runs().clear(context.localTask().shard()).join();
+      read = context.openWindow(Range.ALL);
       return Slot.Step.BUSY;
     } else {
-      snapshot = bench.session().snapshot(shape);
+      snapshot = context.session().snapshot(shape);
       opened = new Opened(read, snapshot.token(), snapshot.extent());
     }
     shared = snapshot.share();
     publish(work);
-    bench.report();
+    context.report();
     return Slot.Step.BUSY;
   }
 
@@ -114,7 +115,7 @@ final class ScanJob implements Job {
     int parts = work.layout().sourcePieces();
     Digest emitted = Digest.EMPTY;
     if (reading < parts) {
-      try (Intake intake = new Intake(bench, tally)) {
+      try (Intake intake = new Intake(context, tally)) {
         requireNonNull(snapshot).readPiece(requireNonNull(opened).extent(), reading, parts, intake);
       }
     } else {
@@ -122,7 +123,7 @@ final class ScanJob implements Job {
         List<Repair.Records> lanes = requireNonNull(work.repair()).lanes();
         subtraction =
             new Subtraction(
-                bench,
+                context,
                 tally,
                 lanes.stream().map(lane -> lane.part(reading - parts, parts)).toList());
       }
@@ -134,13 +135,13 @@ final class ScanJob implements Job {
       subtraction = null;
     }
     Runs.Address run =
-        new RunWriter(bench, reading).write(tally.sorted(), work.layout().stretches());
+        new RunWriter(context, reading).write(tally.sorted(), work.layout().stretches());
     done.put(reading, new Piece(reading, run, emitted));
     tally.close();
-    tally = bench.limits().newTally(bench.capture());
+    tally = context.limits().newTally(context.capture());
     reading = NONE;
     publish(work);
-    bench.report();
+    context.report();
     return Slot.Step.BUSY;
   }
 
@@ -148,8 +149,8 @@ final class ScanJob implements Job {
     Map<Integer, Piece> news = new TreeMap<>(done);
     work.done().forEach(piece -> news.remove(piece.number()));
     answered = work;
-    bench
-        .duty()
+    context
+        .localTask()
         .scanning(
             new ScanState(
                 work.layout(),
@@ -163,13 +164,13 @@ final class ScanJob implements Job {
     close();
     Repair repair = work.repair();
     if (repair != null && !addsUpTo(repair.digest())) {
-      return bench.finish(new Mark.OutputLost(bench.placement(), bench.generation()));
+      return context.finish(new Mark.OutputLost(context.placement(), context.generation()));
     }
     Opened scan = requireNonNull(opened);
-    return bench.finish(
+    return context.finish(
         new Mark.Scanned(
-            bench.placement(),
-            bench.generation(),
+            context.placement(),
+            context.generation(),
             scan.read(),
             scan.token(),
             work.layout().stretches(),

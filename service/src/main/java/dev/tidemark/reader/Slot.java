@@ -6,8 +6,8 @@ import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.TableException;
-import dev.tidemark.task.Status;
 import dev.tidemark.task.Task;
+import dev.tidemark.task.TaskStatus;
 import dev.tidemark.task.Work;
 import java.util.List;
 import java.util.Optional;
@@ -37,13 +37,13 @@ public final class Slot implements AutoCloseable {
     IDLE
   }
 
-  private final Ports ports;
-  private final Desk desk;
+  private final ReadingPorts ports;
+  private final TaskQueue taskQueue;
   private final Supplier<Limits> limits;
   private final LongConsumer pace;
   private final Executor closer;
   private volatile @Nullable Session session;
-  private volatile @Nullable Duty duty;
+  private volatile @Nullable LocalTask localTask;
   private volatile boolean retiring;
   private @Nullable Job job;
   private long busyMillis;
@@ -53,9 +53,14 @@ public final class Slot implements AutoCloseable {
    * {@code pace} is told of the bytes read, and may block. {@code closer} closes the connections of
    * cancelled tasks, which may block too.
    */
-  public Slot(Ports ports, Desk desk, Supplier<Limits> limits, LongConsumer pace, Executor closer) {
+  public Slot(
+      ReadingPorts ports,
+      TaskQueue taskQueue,
+      Supplier<Limits> limits,
+      LongConsumer pace,
+      Executor closer) {
     this.ports = ports;
-    this.desk = desk;
+    this.taskQueue = taskQueue;
     this.limits = limits;
     this.pace = pace;
     this.closer = closer;
@@ -63,7 +68,7 @@ public final class Slot implements AutoCloseable {
 
   /** Does a task's next stage, so that a simulator can put other events between any two. */
   public Step step(long nowMillis) {
-    Duty current = duty;
+    LocalTask current = localTask;
     if (current == null) {
       return take(nowMillis);
     }
@@ -71,7 +76,9 @@ public final class Slot implements AutoCloseable {
     try {
       if (job == null) {
         job =
-            Job.of(new Bench(ports, desk, limits.get(), session(), current, pace, () -> retiring));
+            Job.of(
+                new JobContext(
+                    ports, taskQueue, limits.get(), session(), current, pace, () -> retiring));
       }
       current.checkCancelled();
       Step step = job.step(nowMillis);
@@ -80,7 +87,7 @@ public final class Slot implements AutoCloseable {
         return step;
       }
       restMillis = 0;
-      end(current, Status.Phase.FINISHED);
+      end(current, TaskStatus.Phase.FINISHED);
     } catch (ShapeChangedException e) {
       Task task = current.task();
       stop(new Mark.Stale(task.capture().placement(), task.generation(), task.capture().shape()));
@@ -101,12 +108,12 @@ public final class Slot implements AutoCloseable {
 
   /** Ends the task in hand. */
   public void abort() {
-    Optional.ofNullable(duty).ifPresent(Duty::cancel);
+    Optional.ofNullable(localTask).ifPresent(LocalTask::cancel);
   }
 
   /** How much would be lost if the task in hand were ended; zero if there is none. */
   long stake() {
-    Duty current = duty;
+    LocalTask current = localTask;
     if (current == null) {
       return 0;
     }
@@ -117,32 +124,32 @@ public final class Slot implements AutoCloseable {
   @Override
   public void close() {
     disconnect();
-    Optional.ofNullable(duty).ifPresent(current -> end(current, Status.Phase.FAILED));
+    Optional.ofNullable(localTask).ifPresent(current -> end(current, TaskStatus.Phase.FAILED));
   }
 
   private Step take(long nowMillis) {
     if (!retiring && nowMillis - busyMillis >= restMillis) {
-      duty = desk.take(this::closeSessionAside).orElse(null);
+      localTask = taskQueue.take(this::closeSessionAside).orElse(null);
     }
-    if (duty == null && nowMillis - busyMillis > IDLE_SESSION_MILLIS) {
+    if (localTask == null && nowMillis - busyMillis > IDLE_SESSION_MILLIS) {
       disconnect();
     }
-    return duty == null ? Step.IDLE : Step.BUSY;
+    return localTask == null ? Step.IDLE : Step.BUSY;
   }
 
   /** The read may have spent its connection. These marks carry no token, so any will do. */
   private void stop(Mark mark) {
-    Duty current = requireNonNull(duty);
+    LocalTask current = requireNonNull(localTask);
     try {
       disconnect();
       current.marked(session().mark(List.of(mark.encode())));
-      end(current, Status.Phase.FINISHED);
+      end(current, TaskStatus.Phase.FINISHED);
     } catch (RuntimeException e) {
       fail(current, e);
     }
   }
 
-  private void fail(Duty current, RuntimeException cause) {
+  private void fail(LocalTask current, RuntimeException cause) {
     if (!current.cancelled()) {
       // Resting leaves the tasks to nodes whose disk and connections work.
       restMillis = Math.clamp(2 * restMillis, 100, MAX_REST_MILLIS);
@@ -153,13 +160,13 @@ public final class Slot implements AutoCloseable {
       LOG.debug("Where the read failed", cause);
     }
     disconnect();
-    end(current, Status.Phase.FAILED);
+    end(current, TaskStatus.Phase.FAILED);
   }
 
-  private void end(Duty current, Status.Phase outcome) {
+  private void end(LocalTask current, TaskStatus.Phase outcome) {
     Job ended = job;
     job = null;
-    duty = null;
+    localTask = null;
     try {
       Optional.ofNullable(ended).ifPresent(Job::close);
     } catch (RuntimeException e) {
@@ -169,7 +176,7 @@ public final class Slot implements AutoCloseable {
     if (current.cancelled()) {
       disconnect();
     }
-    desk.report(current.shard());
+    taskQueue.report(current.shard());
   }
 
   private Session session() {

@@ -17,7 +17,7 @@ final class Subtraction {
   /** A commit shows in the progress topic a moment before it shows in every other. */
   private static final long PATIENCE_MILLIS = 1_000;
 
-  private final Bench bench;
+  private final JobContext context;
   private final Tally tally;
   private final Deque<Repair.Records> left;
   private Digest digest = Digest.EMPTY;
@@ -25,8 +25,8 @@ final class Subtraction {
   private OptionalLong retryMillis = OptionalLong.empty();
   private boolean missing;
 
-  Subtraction(Bench bench, Tally tally, List<Repair.Records> records) {
-    this.bench = bench;
+  Subtraction(JobContext context, Tally tally, List<Repair.Records> records) {
+    this.context = context;
     this.tally = tally;
     left = new ArrayDeque<>(records);
   }
@@ -40,9 +40,9 @@ final class Subtraction {
       return Slot.Step.WAITING;
     }
     Repair.Records next = left.removeFirst();
-    Lane lane = new Lane(bench.capture(), next.lane());
+    Lane lane = new Lane(context.capture(), next.lane());
     long reached =
-        bench
+        context
             .ports()
             .emitted()
             .read(lane, next.firstSeq(), next.lastSeq(), Long.MAX_VALUE, this::subtract);
@@ -50,9 +50,9 @@ final class Subtraction {
       missing = retryMillis.isPresent() && reached < next.firstSeq();
       retryMillis = OptionalLong.of(nowMillis + PATIENCE_MILLIS);
       left.addFirst(new Repair.Records(next.lane(), reached + 1, next.lastSeq(), next.last()));
-    } else if (next.last() && bench.capture().settings().format().hasTruncate()) {
+    } else if (next.last() && context.capture().settings().format().hasTruncate()) {
       // Consumers have applied whatever else was put there, and only a truncate undoes that.
-      missing = !bench.ports().emitted().endsAt(lane, next.lastSeq(), bench.generation());
+      missing = !context.ports().emitted().endsAt(lane, next.lastSeq(), context.generation());
     }
     return Slot.Step.BUSY;
   }
@@ -66,8 +66,8 @@ final class Subtraction {
     subtract(emission.before(), -emission.count());
     subtract(emission.after(), emission.count());
     if (++records % 1024 == 0) {
-      bench.duty().checkCancelled();
-      bench.duty().beat();
+      context.localTask().checkCancelled();
+      context.localTask().beat();
     }
   }
 

@@ -2,7 +2,7 @@
  * Reads tables for the planners of all shards.
  *
  * <pre>
- * Desk (queue, reports) ─► Slot (one connection) ─► Job
+ * TaskQueue ─► Slot (one connection) ─► Job
  *
  * read:  low mark ► snapshot ► tally ► close snapshot ► (stage ► high mark)+
  * scan:  low mark ► shared snapshot ► pieces, on many slots ► runs ► scanned mark

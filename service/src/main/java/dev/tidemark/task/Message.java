@@ -26,7 +26,7 @@ public sealed interface Message {
    *
    * @param sequence rises with each of the sender's reports
    */
-  record Report(long sequence, List<Status> tasks) implements Message {}
+  record Report(long sequence, List<TaskStatus> tasks) implements Message {}
 
   default byte[] encode() {
     return Envelope.sealJson(VERSION, this);

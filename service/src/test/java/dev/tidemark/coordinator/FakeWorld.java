@@ -35,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A source, catalog and mergers that do just enough for a table keeper. */
-final class FakeWorld implements Session, Catalog, ProgressView, Topics {
+final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
   final Map<TableName, Listing> tables = new TreeMap<>();
   final Map<TableName, String> refusals = new HashMap<>();
   final List<TableName> released = new ArrayList<>();

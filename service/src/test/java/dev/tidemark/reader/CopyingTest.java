@@ -28,7 +28,7 @@ class CopyingTest {
     Crew crew = crew(BY_ID, BYTES, row -> row % 50 == 0 ? null : (long) row * row * row);
     finish(crew);
     assertThat(crew.table.rowsRead).isEqualTo(ROWS);
-    assertThat(crew.nodes.values()).allMatch(node -> node.desk.rowsRead() > ROWS / 6);
+    assertThat(crew.nodes.values()).allMatch(node -> node.taskQueue.rowsRead() > ROWS / 6);
   }
 
   @Test
@@ -53,7 +53,7 @@ class CopyingTest {
     for (Crew crew : crews) {
       finish(crew);
       assertThat(crew.table.rowsRead).isEqualTo(ROWS);
-      assertThat(crew.nodes.values()).allMatch(node -> node.desk.rowsRead() > 0);
+      assertThat(crew.nodes.values()).allMatch(node -> node.taskQueue.rowsRead() > 0);
       assertThat(crew.blocks).isEmpty();
     }
   }
@@ -204,7 +204,7 @@ class CopyingTest {
   private static String busiest(Crew crew) {
     return Collections.max(
         crew.nodes.keySet(),
-        Comparator.comparingLong(node -> crew.nodes.get(node).desk.rowsRead()));
+        Comparator.comparingLong(node -> crew.nodes.get(node).taskQueue.rowsRead()));
   }
 
   private static void finish(Crew crew) {

@@ -68,7 +68,7 @@ final class Crew implements Runs {
         mail.remove().run();
       }
       for (Node node : nodes.values()) {
-        node.desk.tick(nowMillis);
+        node.taskQueue.tick(nowMillis);
         if (!node.stuck) {
           node.slots.forEach(slot -> slot.step(nowMillis));
         }
@@ -123,17 +123,18 @@ final class Crew implements Runs {
 
   /** A stuck node still reports, but its slots stand still. */
   final class Node implements Mailbox {
-    final Desk desk = new Desk(this);
+    final TaskQueue taskQueue = new TaskQueue(this);
     boolean stuck;
     private final String name;
     private final List<Slot> slots = new ArrayList<>();
 
     Node(String name) {
       this.name = name;
-      Ports ports = new Ports(only(Source.class), this, copy, Crew.this, copy, copy, random);
+      ReadingPorts ports =
+          new ReadingPorts(only(Source.class), this, copy, Crew.this, copy, copy, random);
       Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
       while (slots.size() < SLOTS) {
-        slots.add(new Slot(ports, desk, () -> limits, _ -> {}, Runnable::run));
+        slots.add(new Slot(ports, taskQueue, () -> limits, _ -> {}, Runnable::run));
       }
     }
 
@@ -149,7 +150,7 @@ final class Crew implements Runs {
         if (message instanceof Message.Report report && nodes.containsKey(name)) {
           planner.deliver(name, report);
         } else if (nodes.containsKey(node)) {
-          nodes.get(node).desk.accept(shard, message, nowMillis);
+          nodes.get(node).taskQueue.accept(shard, message, nowMillis);
         }
       });
     }

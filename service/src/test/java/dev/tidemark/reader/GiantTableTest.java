@@ -13,8 +13,8 @@ import dev.tidemark.source.Token;
 import dev.tidemark.staging.Staged;
 import dev.tidemark.table.Placement;
 import dev.tidemark.task.Message;
-import dev.tidemark.task.Status;
 import dev.tidemark.task.Task;
+import dev.tidemark.task.TaskStatus;
 import dev.tidemark.task.Work;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,9 +75,9 @@ class GiantTableTest implements Mailbox {
     assertThat(largestState).isLessThan(32 << 10);
   }
 
-  private Status run(Task task, long chunks) {
+  private TaskStatus run(Task task, long chunks) {
     Placement placement = task.capture().placement();
-    Status queued = Status.queued(task);
+    TaskStatus queued = TaskStatus.queued(task);
     Range range = queued.claim().range();
     long read = 0;
     if (task.work() instanceof Work.Survey(int parts)) {
@@ -105,12 +105,12 @@ class GiantTableTest implements Mailbox {
               false,
               true));
     }
-    return new Status(
+    return new TaskStatus(
         task.id(),
         queued.table(),
         task.generation(),
         queued.kind(),
-        Status.Phase.FINISHED,
+        TaskStatus.Phase.FINISHED,
         read,
         Chunk.of(range),
         0,

@@ -11,8 +11,8 @@ import dev.tidemark.cluster.Vitals;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
 import dev.tidemark.coordinator.TableKeeper;
+import dev.tidemark.coordinator.TableTopics;
 import dev.tidemark.coordinator.Throttle;
-import dev.tidemark.coordinator.Topics;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.relay.Relay;
 import dev.tidemark.shard.ShardLog;
@@ -40,7 +40,7 @@ import java.util.function.Supplier;
  * run on for a while, and does not guard the source's connections, so it is harsher than a real
  * one.
  */
-final class SimulatedNode implements Mailbox, Topics {
+final class SimulatedNode implements Mailbox, TableTopics {
   private record Run(LongConsumer step, Runnable close) {}
 
   final Host host;

@@ -3,10 +3,10 @@ package dev.tidemark.simulator;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.planner.Planner;
-import dev.tidemark.reader.Desk;
 import dev.tidemark.reader.Limits;
-import dev.tidemark.reader.Ports;
+import dev.tidemark.reader.ReadingPorts;
 import dev.tidemark.reader.Slot;
+import dev.tidemark.reader.TaskQueue;
 import dev.tidemark.shard.Planning;
 import dev.tidemark.source.Source;
 import dev.tidemark.task.Message;
@@ -20,9 +20,9 @@ import java.util.Map;
 final class SimulatedReading {
   private final World world;
   private final Host host;
-  private final Ports ports;
+  private final ReadingPorts ports;
   private final Limits limits;
-  private final Desk desk;
+  private final TaskQueue taskQueue;
   private final World.Bell ordered;
   private final Map<Integer, Planner> planners = new HashMap<>();
   private final Deque<Slot> slots = new ArrayDeque<>();
@@ -33,9 +33,9 @@ final class SimulatedReading {
     world = pipeline.broker().world;
     host = pipeline.host();
     SimulatedRuns runs = new SimulatedRuns(pipeline.broker(), host);
-    ports = new Ports(source, mailbox, pipeline, runs, pipeline, pipeline, world.random);
+    ports = new ReadingPorts(source, mailbox, pipeline, runs, pipeline, pipeline, world.random);
     limits = new Limits(setup.chunkBytes(), 1 << 20, spills);
-    desk = new Desk(mailbox);
+    taskQueue = new TaskQueue(mailbox);
     ordered = world.new Bell();
   }
 
@@ -55,7 +55,7 @@ final class SimulatedReading {
   void deliver(Network.Mail mail) {
     Message message = Message.decode(mail.message().toArray());
     if (!(message instanceof Message.Report report)) {
-      desk.accept(mail.shard(), message, world.now());
+      taskQueue.accept(mail.shard(), message, world.now());
       orders++;
       ordered.fire();
     } else if (planners.containsKey(mail.shard())) {
@@ -68,7 +68,7 @@ final class SimulatedReading {
   }
 
   void assign(Assignment assignment) {
-    desk.tick(world.now());
+    taskQueue.tick(world.now());
     int share = assignment.readers().getOrDefault(host.name, 0);
     while (slots.size() > share) {
       Slot slot = slots.removeLast();
@@ -76,7 +76,7 @@ final class SimulatedReading {
       world.after(300, slot::abort);
     }
     while (slots.size() < share) {
-      Slot slot = new Slot(ports, desk, () -> limits, _ -> {}, Runnable::run);
+      Slot slot = new Slot(ports, taskQueue, () -> limits, _ -> {}, Runnable::run);
       slots.add(slot);
       world.spawn(host, () -> work(slot));
     }

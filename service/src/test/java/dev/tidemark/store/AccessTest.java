@@ -1,6 +1,6 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.assertRefused;
+import static dev.tidemark.store.EmbeddedStore.assertRefused;
 import static dev.tidemark.store.protocol.StoreException.Reason.DENIED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,7 +38,7 @@ class AccessTest {
   void admitsOnlyThoseWhoKnowTheSecret() {
     StoreOptions open = StoreOptions.of(directory);
     assertThat(open.listen().getAddress().isLoopbackAddress()).isTrue();
-    try (TestStore store = new TestStore(open.withListen(open.listen(), "s3cret/+"))) {
+    try (EmbeddedStore store = new EmbeddedStore(open.withListen(open.listen(), "s3cret/+"))) {
       String address = store.url().address();
       for (String wrong : List.of("", ":guess@")) {
         assertRefused(DENIED, () -> StoreClient.connect("store://" + wrong + address, "x").close());

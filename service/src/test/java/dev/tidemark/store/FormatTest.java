@@ -1,7 +1,7 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.row;
-import static dev.tidemark.store.TestStore.same;
+import static dev.tidemark.store.EmbeddedStore.row;
+import static dev.tidemark.store.EmbeddedStore.same;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -94,7 +94,7 @@ class FormatTest {
         Files.copy(zip, file);
       }
     }
-    try (TestStore store = new TestStore(directory)) {
+    try (EmbeddedStore store = new EmbeddedStore(directory)) {
       List<Long> tables = store.client().list().stream().map(Reply.Listing::relation).toList();
       assertThat(store.client().status().cursors()).containsOnlyKeys("orders");
       assertThat(store.rows(tables.get(0))).containsOnlyKeys(row(1, 7, "a"), row(2));

@@ -1,6 +1,6 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.row;
+import static dev.tidemark.store.EmbeddedStore.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,7 +56,7 @@ class FuzzIT {
 
   @Test
   void wellFramedNonsenseLeavesTheStoreWhole(@TempDir Path directory) throws IOException {
-    try (TestStore store = new TestStore(directory)) {
+    try (EmbeddedStore store = new EmbeddedStore(directory)) {
       RandomWrites writes = RandomWrites.create(store.client());
       long table = writes.relations().get(1);
       Set<Kind> answers = new HashSet<>();
@@ -81,7 +81,7 @@ class FuzzIT {
 
   @Test
   void aStrangerGetsNoMemoryAndNoData(@TempDir Path directory) throws IOException {
-    try (TestStore store = new TestStore(directory);
+    try (EmbeddedStore store = new EmbeddedStore(directory);
         Socket socket = new Socket()) {
       socket.connect(StoreUrl.socketAddress(store.url().address()));
       Wire wire = new Wire(socket.getInputStream(), socket.getOutputStream());
@@ -103,7 +103,8 @@ class FuzzIT {
   private byte[] definition(int round) {
     ByteWriter out = new ByteWriter(64);
     out.writeByte(5);
-    out.writeSized(Slice.of(mutateJson(new Operation.Create(TestStore.keyedSpec("t" + round)))));
+    out.writeSized(
+        Slice.of(mutateJson(new Operation.Create(EmbeddedStore.keyedSpec("t" + round)))));
     return out.toArray();
   }
 
@@ -152,7 +153,7 @@ class FuzzIT {
   }
 
   /** Logs in, opens a snapshot, sends the frame and returns the kind of its answer. */
-  private static Kind send(TestStore store, Kind kind, byte[] body) throws IOException {
+  private static Kind send(EmbeddedStore store, Kind kind, byte[] body) throws IOException {
     try (Socket socket = new Socket()) {
       socket.connect(StoreUrl.socketAddress(store.url().address()));
       Wire wire = new Wire(socket.getInputStream(), socket.getOutputStream());

@@ -1,7 +1,7 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.row;
-import static dev.tidemark.store.TestStore.same;
+import static dev.tidemark.store.EmbeddedStore.row;
+import static dev.tidemark.store.EmbeddedStore.same;
 
 import dev.tidemark.row.Image;
 import dev.tidemark.store.client.StoreClient;
@@ -21,9 +21,9 @@ record RandomWrites(List<Long> relations) {
   static RandomWrites create(StoreClient client) {
     List<TableSpec> specs =
         List.of(
-            TestStore.keyedSpec("keyed"),
-            TestStore.keylessSpec("indexed", List.of(List.of(1), List.of(0, 2))),
-            TestStore.keylessSpec("heap", List.of()));
+            EmbeddedStore.keyedSpec("keyed"),
+            EmbeddedStore.keylessSpec("indexed", List.of(List.of(1), List.of(0, 2))),
+            EmbeddedStore.keylessSpec("heap", List.of()));
     return new RandomWrites(client.create(specs).stream().map(TableDefinition::relation).toList());
   }
 

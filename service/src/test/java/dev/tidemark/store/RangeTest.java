@@ -1,7 +1,7 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.row;
-import static dev.tidemark.store.TestStore.same;
+import static dev.tidemark.store.EmbeddedStore.row;
+import static dev.tidemark.store.EmbeddedStore.same;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -36,9 +36,9 @@ class RangeTest {
   void realWritesLieOnTopOfGeneratedRows(GeneratedRows.Access access) {
     RowGenerator generator = new RowGenerator(7);
     Map<Slice, Long> expected =
-        TestStore.count(
+        EmbeddedStore.count(
             images -> LongStream.rangeClosed(3, 999).mapToObj(generator::row).forEach(images));
-    try (TestStore store = new TestStore(directory.resolve("primary"))) {
+    try (EmbeddedStore store = new EmbeddedStore(directory.resolve("primary"))) {
       long table = store.create(new GeneratedRows(7, 1_000).table("public", "big", access));
       Transaction writes =
           new Transaction()
@@ -62,7 +62,7 @@ class RangeTest {
       store.restart();
 
       assertThat(store.rows(table)).isEqualTo(expected);
-      try (TestStore replica = store.replica(directory.resolve("replica"));
+      try (EmbeddedStore replica = store.replica(directory.resolve("replica"));
           StoreSnapshot snapshot = replica.client().snapshot(table, store.client().look(table))) {
         assertThat(byChunks(snapshot, table, 99)).isEqualTo(expected);
         assertThat(byPieces(snapshot, table, 7)).isEqualTo(expected);
@@ -76,7 +76,7 @@ class RangeTest {
 
   @Test
   void aTableOfTerabytesAnswersAtOnce() {
-    try (TestStore store = new TestStore(directory)) {
+    try (EmbeddedStore store = new EmbeddedStore(directory)) {
       GeneratedRows rows = new GeneratedRows(1, 150_000_000_000L);
       long table = store.create(rows.table("public", "big", GeneratedRows.Access.KEYED));
       store.commit(new Transaction().delete(table, same(0, 100_000_000_001L), 1));
@@ -87,7 +87,7 @@ class RangeTest {
                 .boundAfter(new Request.Read(table, BY_ID, from, List.of()), 5_000)
                 .orElseThrow();
         Request.Read range = new Request.Read(table, BY_ID, from, to);
-        Map<Slice, Long> read = TestStore.count(images -> snapshot.read(range, images));
+        Map<Slice, Long> read = EmbeddedStore.count(images -> snapshot.read(range, images));
         assertThat(read).hasSize(4_999);
         assertThat(read.keySet().stream().mapToInt(Slice::length).average().orElseThrow())
             .isBetween(0.95 * GeneratedRows.ROW_BYTES, 1.1 * GeneratedRows.ROW_BYTES);
@@ -97,8 +97,8 @@ class RangeTest {
 
   @Test
   void theSampleOfAStoredTableCutsItEvenly() {
-    try (TestStore store = new TestStore(directory)) {
-      long table = store.create(TestStore.keyedSpec("orders"));
+    try (EmbeddedStore store = new EmbeddedStore(directory)) {
+      long table = store.create(EmbeddedStore.keyedSpec("orders"));
       Transaction fill = new Transaction();
       IntStream.range(0, 40_000).forEach(id -> fill.insert(table, row(id * (long) id)));
       store.commit(fill);
@@ -115,7 +115,7 @@ class RangeTest {
   }
 
   private static Map<Slice, Long> byChunks(StoreSnapshot snapshot, long table, int rows) {
-    return TestStore.count(images -> {
+    return EmbeddedStore.count(images -> {
       List<String> from = List.of();
       do {
         Request.Read rest = new Request.Read(table, BY_ID, from, List.of());
@@ -127,7 +127,7 @@ class RangeTest {
   }
 
   private static Map<Slice, Long> byPieces(StoreSnapshot snapshot, long table, int pieces) {
-    return TestStore.count(images ->
+    return EmbeddedStore.count(images ->
         IntStream.range(0, pieces)
             .forEach(piece -> snapshot.readPiece(table, piece, pieces, images)));
   }

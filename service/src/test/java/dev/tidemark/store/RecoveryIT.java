@@ -1,7 +1,7 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.assertRefused;
-import static dev.tidemark.store.TestStore.row;
+import static dev.tidemark.store.EmbeddedStore.assertRefused;
+import static dev.tidemark.store.EmbeddedStore.row;
 import static dev.tidemark.store.protocol.StoreException.Reason.EXPIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,10 +31,10 @@ class RecoveryIT {
 
   @Test
   void keepsItsIdentityAndNeverReusesAnId(@TempDir Path otherDirectory) {
-    try (TestStore store = new TestStore(directory);
-        TestStore other = new TestStore(otherDirectory)) {
+    try (EmbeddedStore store = new EmbeddedStore(directory);
+        EmbeddedStore other = new EmbeddedStore(otherDirectory)) {
       String identity = store.client().identity();
-      long table = store.create(TestStore.keyedSpec("orders"));
+      long table = store.create(EmbeddedStore.keyedSpec("orders"));
       long lost = store.client().begin(new Transaction().insert(table, row(1))).txid();
       store.restart();
 
@@ -46,9 +46,9 @@ class RecoveryIT {
 
   @Test
   void aCheckpointKeepsTheLogOfACommitThatIsStillInvisible() {
-    try (TestStore store = new TestStore(directory)) {
-      long table = store.create(TestStore.keylessSpec("scans", List.of()));
-      long other = store.create(TestStore.keyedSpec("orders"));
+    try (EmbeddedStore store = new EmbeddedStore(directory)) {
+      long table = store.create(EmbeddedStore.keylessSpec("scans", List.of()));
+      long other = store.create(EmbeddedStore.keyedSpec("orders"));
       try (StoreClient slow = store.connect()) {
         slow.begin(new Transaction().insert(table, row(1))).log();
         store.commit(new Transaction().insert(table, row(1), 10));
@@ -63,8 +63,8 @@ class RecoveryIT {
   /** A power loss leaves any part of the last write, and the header from before it. */
   @Test
   void dropsATransactionThatWasTornAnywhere() throws IOException {
-    try (TestStore store = new TestStore(directory)) {
-      long table = store.create(TestStore.keylessSpec("scans", List.of()));
+    try (EmbeddedStore store = new EmbeddedStore(directory)) {
+      long table = store.create(EmbeddedStore.keylessSpec("scans", List.of()));
       store.commit(new Transaction().insert(table, row(1)));
       byte[] synced = Files.readAllBytes(logFiles().getLast());
       store.commit(new Transaction().insert(table, row(2, 2, "x".repeat(1_000)), 600));
@@ -89,8 +89,8 @@ class RecoveryIT {
 
   @Test
   void reportsDamageToAnyByteThatWasSynced() throws IOException {
-    try (TestStore store = new TestStore(directory)) {
-      long table = store.create(TestStore.keyedSpec("orders"));
+    try (EmbeddedStore store = new EmbeddedStore(directory)) {
+      long table = store.create(EmbeddedStore.keyedSpec("orders"));
       store.client().createCursor("orders");
       store.commit(new Transaction().insert(table, row(1)));
     }
@@ -103,7 +103,7 @@ class RecoveryIT {
         flipped[place] ^= (byte) (1 << place % 8);
         for (byte[] damaged : List.of(flipped, Arrays.copyOf(good, place))) {
           Files.write(file, damaged);
-          assertThatThrownBy(() -> new TestStore(directory).close())
+          assertThatThrownBy(() -> new EmbeddedStore(directory).close())
               .isInstanceOf(DamagedDataException.class);
         }
       }
@@ -114,8 +114,8 @@ class RecoveryIT {
   @Test
   void theLogExpiresBySizeThoughItsCursorHasNotMoved() throws Exception {
     StoreOptions options = StoreOptions.of(directory).withRetention(1 << 20, Duration.ofDays(1));
-    try (TestStore store = new TestStore(options)) {
-      long table = store.create(TestStore.keylessSpec("scans", List.of()));
+    try (EmbeddedStore store = new EmbeddedStore(options)) {
+      long table = store.create(EmbeddedStore.keylessSpec("scans", List.of()));
       long start = store.client().takeCursor("orders");
       for (int step = 0; step < 50; step++) {
         store.commit(new Transaction().insert(table, row(1, 1, "x".repeat(1_000)), 100));
@@ -134,9 +134,9 @@ class RecoveryIT {
   void theLogExpiresByAge() throws Exception {
     StoreOptions options =
         StoreOptions.of(directory).withRetention(1 << 30, Duration.ofMillis(200));
-    try (TestStore store = new TestStore(options)) {
+    try (EmbeddedStore store = new EmbeddedStore(options)) {
       long start = store.client().takeCursor("orders");
-      store.create(TestStore.keyedSpec("orders"));
+      store.create(EmbeddedStore.keyedSpec("orders"));
       while (store.client().status().logFloor() == start) {
         Thread.sleep(10);
       }
@@ -146,14 +146,14 @@ class RecoveryIT {
 
   @Test
   void aCursorOutlivesARestartAndAFolderServesOneStore() {
-    try (TestStore store = new TestStore(directory)) {
+    try (EmbeddedStore store = new EmbeddedStore(directory)) {
       store.client().takeCursor("orders");
       long pos = store.commit(new Transaction().message("orders", Slice.utf8("a"))).pos();
       store.client().confirm(pos);
       store.commit(new Transaction().message("orders", Slice.utf8("b")));
       store.restart();
       assertThat(store.client().takeCursor("orders")).isEqualTo(pos);
-      assertThatThrownBy(() -> new TestStore(directory).close())
+      assertThatThrownBy(() -> new EmbeddedStore(directory).close())
           .hasMessageContaining("another store is using");
     }
   }

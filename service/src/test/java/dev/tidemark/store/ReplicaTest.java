@@ -1,7 +1,7 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.assertRefused;
-import static dev.tidemark.store.TestStore.row;
+import static dev.tidemark.store.EmbeddedStore.assertRefused;
+import static dev.tidemark.store.EmbeddedStore.row;
 import static dev.tidemark.store.protocol.StoreException.Reason.INVALID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,19 +23,19 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class ReplicaTest {
   @TempDir private Path directory;
-  @AutoClose private TestStore store;
+  @AutoClose private EmbeddedStore store;
   private long table;
 
   @BeforeEach
   void fillOneTable() {
-    store = new TestStore(directory.resolve("primary"));
-    table = store.create(TestStore.keylessSpec("scans", List.of()));
+    store = new EmbeddedStore(directory.resolve("primary"));
+    table = store.create(EmbeddedStore.keylessSpec("scans", List.of()));
     store.commit(new Transaction().insert(table, row(1), 3));
   }
 
   @Test
   void oneThatComesBackEmptyCatchesUpThoughTheLogIsGone() {
-    try (TestStore replica = store.replica(directory.resolve("replica"))) {
+    try (EmbeddedStore replica = store.replica(directory.resolve("replica"))) {
       assertThat(store.rowsOn(replica, table)).isEqualTo(Map.of(row(1), 3L));
       replica.close();
       store.commit(new Transaction().delete(table, List.of(), 1));
@@ -51,7 +51,7 @@ class ReplicaTest {
       OpenTransaction unseen = slow.begin(new Transaction().insert(table, row(2)));
       unseen.log();
       store.commit(new Transaction().insert(table, row(3)));
-      try (TestStore replica = store.replica(directory.resolve("replica"))) {
+      try (EmbeddedStore replica = store.replica(directory.resolve("replica"))) {
         assertThat(store.rowsOn(replica, table)).containsOnlyKeys(row(1), row(3));
         unseen.finish();
         assertThat(store.rowsOn(replica, table))
@@ -63,22 +63,22 @@ class ReplicaTest {
   /** The new primary's ids are lower, so by its token alone the replica would seem up to date. */
   @Test
   void forgetsAPrimaryThatWasReplaced() {
-    try (TestStore replica = store.replica(directory.resolve("replica"))) {
+    try (EmbeddedStore replica = store.replica(directory.resolve("replica"))) {
       store.restart();
       store.commit(new Transaction().insert(table, row(2)));
       assertThat(store.rowsOn(replica, table)).hasSize(2);
 
       InetSocketAddress address = StoreUrl.socketAddress(store.url().address());
       store.close();
-      store = new TestStore(StoreOptions.of(directory.resolve("new")).withListen(address, ""));
-      assertThat(store.create(TestStore.keylessSpec("scans", List.of()))).isEqualTo(table);
+      store = new EmbeddedStore(StoreOptions.of(directory.resolve("new")).withListen(address, ""));
+      assertThat(store.create(EmbeddedStore.keylessSpec("scans", List.of()))).isEqualTo(table);
       assertThat(store.rowsOn(replica, table)).isEmpty();
     }
   }
 
   @Test
   void takesNoWritesAndNoReadOfUnknownAge() {
-    try (TestStore replica = store.replica(directory.resolve("replica"))) {
+    try (EmbeddedStore replica = store.replica(directory.resolve("replica"))) {
       assertRefused(INVALID, () -> replica.commit(new Transaction().insert(table, row(2))));
       assertRefused(INVALID, () -> replica.client().snapshot());
     }

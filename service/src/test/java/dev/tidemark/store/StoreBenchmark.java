@@ -1,6 +1,6 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.same;
+import static dev.tidemark.store.EmbeddedStore.same;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.store.client.CommitPipeline;

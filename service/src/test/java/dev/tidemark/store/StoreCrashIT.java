@@ -86,13 +86,13 @@ class StoreCrashIT {
 
   private void read(StoreClient client, long relation) {
     try (StoreSnapshot snapshot = client.snapshot()) {
-      Map<Slice, Long> rows = TestStore.count(images -> snapshot.readAll(relation, images));
+      Map<Slice, Long> rows = EmbeddedStore.count(images -> snapshot.readAll(relation, images));
       reads.add(new Read(relation, snapshot.visibility(), rows));
     }
   }
 
   private static void takeCheckpoint(StoreClient client, String name) {
-    long table = client.create(List.of(TestStore.keyedSpec(name))).getFirst().relation();
+    long table = client.create(List.of(EmbeddedStore.keyedSpec(name))).getFirst().relation();
     client.commit(new Transaction().define(new Operation.DropColumn(table, 2)));
   }
 

@@ -33,7 +33,7 @@ class TokenTest {
   void readsHoldExactlyTheCommitsThatTheirTokensSee(@TempDir Path directory) throws Exception {
     StoreOptions options =
         StoreOptions.of(directory.resolve("primary")).withVisibilityDelay(Duration.ofMillis(4));
-    try (TestStore store = new TestStore(options);
+    try (EmbeddedStore store = new EmbeddedStore(options);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       RandomWrites writes = RandomWrites.create(store.client());
       List<Future<?>> writers = new ArrayList<>();
@@ -42,7 +42,7 @@ class TokenTest {
         writers.add(threads.submit(() -> write(store, writes, random)));
       }
       List<Read> reads = new ArrayList<>();
-      try (TestStore replica = store.replica(directory.resolve("replica"))) {
+      try (EmbeddedStore replica = store.replica(directory.resolve("replica"))) {
         for (int turn = 0; turn < 600 && !writers.stream().allMatch(Future::isDone); turn++) {
           long relation = writes.relations().get(turn % 3);
           Reply.Sight before = store.client().look(relation);
@@ -71,7 +71,7 @@ class TokenTest {
     }
   }
 
-  private static void write(TestStore store, RandomWrites writes, Random random) {
+  private static void write(EmbeddedStore store, RandomWrites writes, Random random) {
     try (StoreClient client = store.connect()) {
       for (int step = 0; step < 300; step++) {
         writes.commitNext(client, random);
@@ -80,14 +80,14 @@ class TokenTest {
   }
 
   /** Reads by the second column, which is an index of two tables and a scan of the third. */
-  private static Read read(TestStore server, long relation, Reply.Sight atLeast) {
+  private static Read read(EmbeddedStore server, long relation, Reply.Sight atLeast) {
     try (StoreSnapshot snapshot = server.client().snapshot(relation, atLeast)) {
       Map<Slice, Long> rows =
-          TestStore.count(images -> {
+          EmbeddedStore.count(images -> {
             snapshot.read(new Request.Read(relation, List.of(1), List.of(), List.of("1")), images);
             snapshot.read(new Request.Read(relation, List.of(1), List.of("1"), List.of()), images);
           });
-      assertThat(TestStore.count(images -> snapshot.readAll(relation, images))).isEqualTo(rows);
+      assertThat(EmbeddedStore.count(images -> snapshot.readAll(relation, images))).isEqualTo(rows);
       return new Read(relation, snapshot.visibility(), rows);
     }
   }

@@ -1,8 +1,8 @@
 package dev.tidemark.store;
 
-import static dev.tidemark.store.TestStore.assertRefused;
-import static dev.tidemark.store.TestStore.row;
-import static dev.tidemark.store.TestStore.same;
+import static dev.tidemark.store.EmbeddedStore.assertRefused;
+import static dev.tidemark.store.EmbeddedStore.row;
+import static dev.tidemark.store.EmbeddedStore.same;
 import static dev.tidemark.store.protocol.StoreException.Reason.DUPLICATE;
 import static dev.tidemark.store.protocol.StoreException.Reason.INVALID;
 import static dev.tidemark.store.protocol.StoreException.Reason.NO_SUCH_TABLE;
@@ -37,15 +37,15 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class TransactionTest {
   @TempDir private Path directory;
-  @AutoClose private TestStore store;
+  @AutoClose private EmbeddedStore store;
   private long keyed;
   private long keyless;
 
   @BeforeEach
   void createTables() {
-    store = new TestStore(directory);
-    keyed = store.create(TestStore.keyedSpec("orders"));
-    keyless = store.create(TestStore.keylessSpec("scans", List.of(List.of(1))));
+    store = new EmbeddedStore(directory);
+    keyed = store.create(EmbeddedStore.keyedSpec("orders"));
+    keyless = store.create(EmbeddedStore.keylessSpec("scans", List.of(List.of(1))));
   }
 
   @Test
@@ -95,7 +95,7 @@ class TransactionTest {
             reason,
             () -> store.commit(new Transaction().insert(keyed, row(9)).insert(keyed, image))));
     assertRefused(NO_SUCH_TABLE, () -> store.commit(new Transaction().insert(999, row(1))));
-    assertRefused(DUPLICATE, () -> store.create(TestStore.keyedSpec("orders")));
+    assertRefused(DUPLICATE, () -> store.create(EmbeddedStore.keyedSpec("orders")));
 
     assertThat(store.rows(keyed)).containsOnlyKeys(row(1));
     assertThat(store.client().look(0).visibility().running()).isEmpty();
@@ -150,7 +150,7 @@ class TransactionTest {
       truncate.join();
 
       assertThat(store.rows(keyless)).isEmpty();
-      assertThat(TestStore.count(images -> before.readAll(keyless, images)))
+      assertThat(EmbeddedStore.count(images -> before.readAll(keyless, images)))
           .containsOnlyKeys(row(1));
     }
   }
@@ -183,7 +183,7 @@ class TransactionTest {
   @Test
   void rewritesSurviveARestartAndReachAReplica(@TempDir Path replicaDirectory) {
     store.commit(new Transaction().insert(keyless, row(1, 5, "a"), 2).insert(keyless, row(1, 5)));
-    try (TestStore replica = store.replica(replicaDirectory)) {
+    try (EmbeddedStore replica = store.replica(replicaDirectory)) {
       assertThat(store.rowsOn(replica, keyless)).hasSize(2);
       ColumnSpec flag = new ColumnSpec("flag", ColumnType.BOOLEAN, false);
       store.commit(new Transaction().define(new Operation.AddColumn(keyless, flag, "t")));

@@ -67,13 +67,13 @@ class MessageTest {
       messages.add(new Message.Order(new Task(6, capture, 4, Task.Urgency.BULK, work)));
     }
     ScanState state = new ScanState(LAYOUT, OPENED, "id", 0, List.of(PIECE));
-    Status status =
-        new Status(
+    TaskStatus status =
+        new TaskStatus(
             6,
             name,
             4,
-            Status.Kind.SCAN,
-            Status.Phase.RUNNING,
+            TaskStatus.Kind.SCAN,
+            TaskStatus.Phase.RUNNING,
             5,
             chunks.getFirst(),
             1,

@@ -59,7 +59,7 @@ final class Database implements AutoCloseable {
     properties.setProperty("preferQueryMode", replication ? "simple" : "extendedForPrepared");
     if (replication) {
       properties.setProperty("replication", "database");
-      properties.putIfAbsent("socketFactory", GulpingSockets.class.getName());
+      properties.putIfAbsent("socketFactory", BatchingSockets.class.getName());
     }
     Database database;
     try {

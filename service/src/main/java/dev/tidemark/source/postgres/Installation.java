@@ -57,7 +57,7 @@ record Installation(Names names, String role) {
                 """),
             row -> row.getString(1));
     if (remove && !found.isEmpty()) {
-      new Slot(database, names).drop();
+      new ReplicationSlot(database, names).drop();
       try {
         database.execute(String.join("\n", undo()));
       } catch (SourceException e) {

@@ -23,7 +23,7 @@ final class PostgresSession implements Session {
   private final SourceOptions options;
   private final String identity;
   private @Nullable Copier copier;
-  private @Nullable Sentry sentry;
+  private @Nullable BlockingReads blockingReads;
 
   PostgresSession(Database database, Installation installation, SourceOptions options) {
     this.database = database;
@@ -120,15 +120,15 @@ final class PostgresSession implements Session {
 
   @Override
   public OptionalLong headroomBytes() {
-    return new Slot(idle(), names).headroomBytes();
+    return new ReplicationSlot(idle(), names).headroomBytes();
   }
 
   @Override
   public int yieldToWriters() {
-    if (sentry == null) {
-      sentry = new Sentry(database, names);
+    if (blockingReads == null) {
+      blockingReads = new BlockingReads(database, names);
     }
-    return sentry.watch();
+    return blockingReads.watch();
   }
 
   @Override
@@ -137,7 +137,7 @@ final class PostgresSession implements Session {
         .find(
             "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND "
                 + "pid <> pg_backend_pid() AND "
-                + Sentry.OUR_ROLE,
+                + BlockingReads.OUR_ROLE,
             names.application(owner));
   }
 
@@ -148,8 +148,8 @@ final class PostgresSession implements Session {
 
   /** The connection, ready for a statement. */
   private Database idle() {
-    if (sentry != null) {
-      sentry.pause();
+    if (blockingReads != null) {
+      blockingReads.pause();
     }
     return database;
   }

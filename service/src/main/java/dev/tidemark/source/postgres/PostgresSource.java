@@ -56,7 +56,7 @@ public final class PostgresSource implements Source {
                 "have a superuser run the script that `tidemark check --sql` prints",
                 true));
       }
-      if (new Slot(database, names).position().isEmpty()
+      if (new ReplicationSlot(database, names).position().isEmpty()
           && database.test(
               """
               SELECT prepared < now() - interval '1 minute' FROM pg_prepared_xacts

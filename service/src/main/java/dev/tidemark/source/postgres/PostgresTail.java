@@ -124,7 +124,7 @@ final class PostgresTail implements LogTail {
 
   /** Returns the position to start from. */
   private long takeSlot(Names names, String guard) {
-    Slot slot = new Slot(database, names);
+    ReplicationSlot slot = new ReplicationSlot(database, names);
     slot.evict();
     boolean guarded =
         database.test(names.sql("SELECT guard = ? FROM @name@.tidemark_state"), guard);

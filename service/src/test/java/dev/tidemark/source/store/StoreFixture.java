@@ -1,12 +1,12 @@
 package dev.tidemark.source.store;
 
-import static dev.tidemark.store.TestStore.row;
-import static dev.tidemark.store.TestStore.same;
+import static dev.tidemark.store.EmbeddedStore.row;
+import static dev.tidemark.store.EmbeddedStore.same;
 
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceFixture;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.store.TestStore;
+import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.store.client.OpenTransaction;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.protocol.ColumnSpec;
@@ -24,24 +24,24 @@ import java.util.Set;
 
 /** A new store for the conformance suite, whose reads go to a replica if it has one. */
 final class StoreFixture implements SourceFixture {
-  private final TestStore store;
-  private final List<TestStore> replicas = new ArrayList<>();
+  private final EmbeddedStore store;
+  private final List<EmbeddedStore> replicas = new ArrayList<>();
   private final Map<TableName, Long> relations = new HashMap<>();
   private final Path directory;
 
   StoreFixture(Path directory, int replicaCount) {
     this.directory = directory;
-    store = new TestStore(directory.resolve("primary"));
+    store = new EmbeddedStore(directory.resolve("primary"));
     while (replicas.size() < replicaCount) {
       replicas.add(store.replica(directory.resolve("replica" + replicas.size())));
     }
   }
 
-  TestStore store() {
+  EmbeddedStore store() {
     return store;
   }
 
-  List<TestStore> replicas() {
+  List<EmbeddedStore> replicas() {
     return replicas;
   }
 
@@ -93,7 +93,7 @@ final class StoreFixture implements SourceFixture {
 
   @Override
   public void close() {
-    replicas.forEach(TestStore::close);
+    replicas.forEach(EmbeddedStore::close);
     store.close();
   }
 

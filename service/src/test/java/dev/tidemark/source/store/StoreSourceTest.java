@@ -1,6 +1,6 @@
 package dev.tidemark.source.store;
 
-import static dev.tidemark.store.TestStore.row;
+import static dev.tidemark.store.EmbeddedStore.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.chunk.Range;
@@ -10,7 +10,7 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
-import dev.tidemark.store.TestStore;
+import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.Transaction;
 import dev.tidemark.table.Column;
@@ -33,7 +33,7 @@ class StoreSourceTest {
   @Test
   void anExcludedColumnIsInNoShapeReadOrChange() {
     try (StoreFixture database = new StoreFixture(directory, 0)) {
-      long table = database.store().create(TestStore.keyedSpec("orders"));
+      long table = database.store().create(EmbeddedStore.keyedSpec("orders"));
       Source source = database.source("orders", Set.of("id"));
       try (Session session = source.connect("node");
           LogRecorder log = new LogRecorder(source.tail("node"))) {
@@ -49,7 +49,7 @@ class StoreSourceTest {
                 new LogRecorder.Changed(table, shape.layout(), null, row(7)));
         try (Snapshot snapshot = session.snapshot(shape)) {
           Range range = new Range(List.of("5"), List.of());
-          assertThat(TestStore.count(images -> snapshot.read(List.of(0), range, images)))
+          assertThat(EmbeddedStore.count(images -> snapshot.read(List.of(0), range, images)))
               .containsOnlyKeys(row(7));
         }
       }
@@ -59,7 +59,7 @@ class StoreSourceTest {
   @Test
   void aTableThatLosesAnExcludedColumnIsRefusedAndGivesNoRows() {
     try (StoreFixture database = new StoreFixture(directory, 0)) {
-      long table = database.store().create(TestStore.keyedSpec("orders"));
+      long table = database.store().create(EmbeddedStore.keyedSpec("orders"));
       Source source = database.source("orders", Set.of("note"));
       try (Session session = source.connect("node");
           LogRecorder log = new LogRecorder(source.tail("node"))) {
@@ -98,7 +98,7 @@ class StoreSourceTest {
   @Test
   void readsGoToAReplicaThatIsUpOrElseToThePrimary() {
     try (StoreFixture database = new StoreFixture(directory, 2)) {
-      database.store().create(TestStore.keyedSpec("orders"));
+      database.store().create(EmbeddedStore.keyedSpec("orders"));
       Source source = database.source();
       try (Session session = source.connect("node")) {
         database.replicas().getFirst().close();

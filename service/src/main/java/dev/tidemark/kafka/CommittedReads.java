@@ -11,7 +11,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads the committed records of a partition once through. Safe to share between threads. */
-final class Scans implements AutoCloseable {
+final class CommittedReads implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int FETCH_BYTES = 2 << 20;
@@ -21,7 +21,7 @@ final class Scans implements AutoCloseable {
   private final Topics topics;
   private final Deque<KafkaConsumer<byte[], byte[]>> idle = new ConcurrentLinkedDeque<>();
 
-  Scans(Clients clients, Topics topics) {
+  CommittedReads(Clients clients, Topics topics) {
     this.clients = clients;
     this.topics = topics;
   }

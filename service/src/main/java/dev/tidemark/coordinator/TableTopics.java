@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The topics that tables are written to. */
-public interface Topics {
+public interface TableTopics {
   /** The topic for a table that has no placement yet. */
   String topicFor(TableName table);
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param pos what writing the task's last mark returned, or zero
  * @param rows read from the source so far, as are {@code bytes}
  */
-public record Status(
+public record TaskStatus(
     long id,
     TableName table,
     long generation,
@@ -49,7 +49,7 @@ public record Status(
     }
   }
 
-  public static Status queued(Task task) {
+  public static TaskStatus queued(Task task) {
     Chunk all = Chunk.of(Range.ALL);
     return switch (task.work()) {
       case Work.Survey _ -> queued(task, Kind.SURVEY, 0, all);
@@ -61,9 +61,9 @@ public record Status(
     };
   }
 
-  private static Status queued(Task task, Kind kind, long read, Chunk claim) {
+  private static TaskStatus queued(Task task, Kind kind, long read, Chunk claim) {
     TableName table = task.capture().name();
-    return new Status(
+    return new TaskStatus(
         task.id(), table, task.generation(), kind, Phase.QUEUED, read, claim, 0, 0, 0, 0, null);
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Public only so that the driver can load it.
  */
-public final class GulpingSockets extends SocketFactory {
+public final class BatchingSockets extends SocketFactory {
   private static final int SIP_BYTES = 16 << 10;
   private static final long PAUSE_NANOS = 1_000_000;
 

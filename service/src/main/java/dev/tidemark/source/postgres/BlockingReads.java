@@ -13,7 +13,7 @@ import java.time.Duration;
  * <p>It ends the connection rather than cancel its statement, as a backend that is writing to a
  * frozen reader ignores a cancel.
  */
-final class Sentry {
+final class BlockingReads {
   /** Other users can choose any {@code application_name}, so the role must match too. */
   static final String OUR_ROLE = "usename = session_user AND datname = current_database()";
 
@@ -51,7 +51,7 @@ final class Sentry {
   private int working;
   private long heardNanos;
 
-  Sentry(Database database, Names names) {
+  BlockingReads(Database database, Names names) {
 
     wire = database.wire();
     loop = names.sql(LOOP);

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** A store in this process, with one client, that can be restarted on the same port. */
-public final class TestStore implements AutoCloseable {
+public final class EmbeddedStore implements AutoCloseable {
   /** {@code id}, {@code depot} and {@code note}. */
   public static final List<ColumnSpec> COLUMNS =
       List.of(
@@ -39,11 +39,11 @@ public final class TestStore implements AutoCloseable {
   private StoreServer server;
   private StoreClient client;
 
-  public TestStore(Path directory) {
+  public EmbeddedStore(Path directory) {
     this(StoreOptions.of(directory));
   }
 
-  public TestStore(StoreOptions options) {
+  public EmbeddedStore(StoreOptions options) {
     this.options = options;
     start();
   }
@@ -88,8 +88,8 @@ public final class TestStore implements AutoCloseable {
     start();
   }
 
-  public TestStore replica(Path directory) {
-    return new TestStore(StoreOptions.of(directory).asReplicaOf(url()));
+  public EmbeddedStore replica(Path directory) {
+    return new EmbeddedStore(StoreOptions.of(directory).asReplicaOf(url()));
   }
 
   public StoreUrl url() {
@@ -119,7 +119,7 @@ public final class TestStore implements AutoCloseable {
   }
 
   /** What a replica gives for a read that begins now. */
-  public Map<Slice, Long> rowsOn(TestStore replica, long relation) {
+  public Map<Slice, Long> rowsOn(EmbeddedStore replica, long relation) {
     try (StoreSnapshot snapshot = replica.client.snapshot(relation, client.look(relation))) {
       return count(images -> snapshot.readAll(relation, images));
     }

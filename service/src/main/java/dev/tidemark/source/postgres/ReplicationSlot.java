@@ -6,8 +6,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The pipeline's replication slot. */
-record Slot(Database database, Names names) {
-  private static final Logger LOG = LoggerFactory.getLogger(Slot.class);
+record ReplicationSlot(Database database, Names names) {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicationSlot.class);
 
   private static final String ROW =
       " FROM pg_replication_slots WHERE slot_name = ? AND database = current_database()";

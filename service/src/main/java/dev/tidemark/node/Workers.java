@@ -10,13 +10,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The workers of a node, by role. For the control thread. */
-final class Staff {
+final class Workers {
   private final Consumer<Throwable> onBug;
 
   /** Stopped workers stay until they have ended, so that successors can wait for them. */
   private final Map<String, Worker> workers = new TreeMap<>();
 
-  Staff(Consumer<Throwable> onBug) {
+  Workers(Consumer<Throwable> onBug) {
     this.onBug = onBug;
   }
 

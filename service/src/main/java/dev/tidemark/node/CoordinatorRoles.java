@@ -5,8 +5,8 @@ import dev.tidemark.config.Config;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
 import dev.tidemark.coordinator.TableKeeper;
+import dev.tidemark.coordinator.TableTopics;
 import dev.tidemark.coordinator.Throttle;
-import dev.tidemark.coordinator.Topics;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
@@ -21,7 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** The coordinator's three duties in one term, as roles for workers. */
-final class Office {
+final class CoordinatorRoles {
   static final String TABLES = "tables";
 
   private final String self;
@@ -32,7 +32,7 @@ final class Office {
   private final Throttle throttle;
   private volatile boolean opened;
 
-  Office(String self, Config config, Pipeline pipeline, Gate gate, Bulletin bulletin) {
+  CoordinatorRoles(String self, Config config, Pipeline pipeline, Gate gate, Bulletin bulletin) {
     this.self = self;
     this.config = config;
     this.pipeline = pipeline;
@@ -121,7 +121,7 @@ final class Office {
     }
   }
 
-  private record KafkaTopics(Pipeline pipeline, ExecutorService creator) implements Topics {
+  private record KafkaTopics(Pipeline pipeline, ExecutorService creator) implements TableTopics {
     @Override
     public String topicFor(TableName table) {
       return pipeline.topicFor(table);

@@ -15,17 +15,17 @@ import java.util.function.LongFunction;
  *
  * @param retiring whether the slot is being taken away
  */
-record Bench(
-    Ports ports,
-    Desk desk,
+record JobContext(
+    ReadingPorts ports,
+    TaskQueue taskQueue,
     Limits limits,
     Session session,
-    Duty duty,
+    LocalTask localTask,
     LongConsumer pace,
     BooleanSupplier retiring) {
 
   Capture capture() {
-    return duty.task().capture();
+    return localTask.task().capture();
   }
 
   Placement placement() {
@@ -33,17 +33,17 @@ record Bench(
   }
 
   long generation() {
-    return duty.task().generation();
+    return localTask.task().generation();
   }
 
   long mark(Mark mark) {
-    duty.checkCancelled();
+    localTask.checkCancelled();
     return session.mark(List.of(mark.encode()));
   }
 
   /** Writes the task's last mark. */
   Slot.Step finish(Mark mark) {
-    duty.marked(mark(mark));
+    localTask.marked(mark(mark));
     return Slot.Step.IDLE;
   }
 
@@ -54,13 +54,13 @@ record Bench(
 
   long openWindow(LongFunction<Mark> opening) {
     long read = ports.random().nextLong(1, Long.MAX_VALUE);
-    duty.opened(read);
+    localTask.opened(read);
     mark(opening.apply(read));
     return read;
   }
 
   /** Tells the planner now, as it has more to hand out once it knows. */
   void report() {
-    desk.report(duty.shard());
+    taskQueue.report(localTask.shard());
   }
 }

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.LongAdder;
  * A node's tasks: it queues them, hands them to slots and reports on them to each shard's present
  * owner. Safe to share between threads.
  */
-public final class Desk {
+public final class TaskQueue {
   private static final long REPORT_MILLIS = 200;
 
   /** A scan holds its snapshot until it is told to stop, so it must not outlive all planners. */
@@ -30,18 +30,18 @@ public final class Desk {
 
   private final Mailbox mailbox;
   private final Map<Integer, ShardTasks> shards = new TreeMap<>();
-  private final Map<Urgency, Set<Duty>> queues = new TreeMap<>();
+  private final Map<Urgency, Set<LocalTask>> queues = new TreeMap<>();
   private final LongAdder rowsRead = new LongAdder();
   private final LongAdder bytesRead = new LongAdder();
   private long sequence;
   private long reportedMillis;
 
   private static final class ShardTasks {
-    final Map<Long, Duty> duties = new LinkedHashMap<>();
+    final Map<Long, LocalTask> byId = new LinkedHashMap<>();
     long heardMillis;
   }
 
-  public Desk(Mailbox mailbox) {
+  public TaskQueue(Mailbox mailbox) {
     this.mailbox = mailbox;
     for (Urgency urgency : Urgency.values()) {
       queues.put(urgency, new LinkedHashSet<>());
@@ -53,13 +53,13 @@ public final class Desk {
     tasks.heardMillis = nowMillis;
     switch (message) {
       case Message.Order(Task task) -> {
-        Duty duty = new Duty(shard, task);
-        if (tasks.duties.putIfAbsent(task.id(), duty) == null) {
-          queueOf(duty).add(duty);
+        LocalTask localTask = new LocalTask(shard, task);
+        if (tasks.byId.putIfAbsent(task.id(), localTask) == null) {
+          queueOf(localTask).add(localTask);
         }
       }
       case Message.Amend(long id, Work.Scan work) ->
-          Optional.ofNullable(tasks.duties.get(id)).ifPresent(duty -> duty.amend(work));
+          Optional.ofNullable(tasks.byId.get(id)).ifPresent(localTask -> localTask.amend(work));
       case Message.Release(List<Long> ids) -> ids.forEach(id -> release(tasks, id));
       case Message.Report _ -> throw new IllegalArgumentException("a report is for a planner");
     }
@@ -73,7 +73,7 @@ public final class Desk {
     reportedMillis = nowMillis;
     shards.forEach((shard, tasks) -> {
       if (nowMillis - tasks.heardMillis > LEASE_MILLIS) {
-        List.copyOf(tasks.duties.keySet()).forEach(id -> release(tasks, id));
+        List.copyOf(tasks.byId.keySet()).forEach(id -> release(tasks, id));
       }
       report(shard);
     });
@@ -87,13 +87,13 @@ public final class Desk {
     return bytesRead.sum();
   }
 
-  synchronized Optional<Duty> take(Runnable abort) {
-    for (Set<Duty> queue : queues.values()) {
-      if (!queue.isEmpty()) {
-        Duty duty = queue.iterator().next();
-        queue.remove(duty);
-        duty.start(abort);
-        return Optional.of(duty);
+  synchronized Optional<LocalTask> take(Runnable abort) {
+    for (Set<LocalTask> waiting : queues.values()) {
+      if (!waiting.isEmpty()) {
+        LocalTask localTask = waiting.iterator().next();
+        waiting.remove(localTask);
+        localTask.start(abort);
+        return Optional.of(localTask);
       }
     }
     return Optional.empty();
@@ -105,10 +105,11 @@ public final class Desk {
   }
 
   synchronized void report(int shard) {
-    Collection<Duty> duties = requireNonNull(shards.get(shard)).duties.values();
+    Collection<LocalTask> byId = requireNonNull(shards.get(shard)).byId.values();
     Optional<Assignment> assignment = mailbox.assignment();
-    if (!duties.isEmpty() && assignment.isPresent()) {
-      Message report = new Message.Report(++sequence, duties.stream().map(Duty::status).toList());
+    if (!byId.isEmpty() && assignment.isPresent()) {
+      Message report =
+          new Message.Report(++sequence, byId.stream().map(LocalTask::status).toList());
       mailbox.send(assignment.get().mergers().get(shard), shard, report.encode());
     }
   }
@@ -119,14 +120,14 @@ public final class Desk {
   }
 
   private void release(ShardTasks tasks, long id) {
-    Duty duty = tasks.duties.remove(id);
-    if (duty != null) {
-      queueOf(duty).remove(duty);
-      duty.cancel();
+    LocalTask localTask = tasks.byId.remove(id);
+    if (localTask != null) {
+      queueOf(localTask).remove(localTask);
+      localTask.cancel();
     }
   }
 
-  private Set<Duty> queueOf(Duty duty) {
-    return requireNonNull(queues.get(duty.task().urgency()));
+  private Set<LocalTask> queueOf(LocalTask localTask) {
+    return requireNonNull(queues.get(localTask.task().urgency()));
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * a long query or a huge transaction, so silence only raises a doubt, and a new connection settles
  * it. Safe to share between threads.
  */
-final class Lifeline {
+final class SourceHealth {
   /** Three times as long as the relay and the coordinator go without an answer when all is well. */
   static final long PROOF_LASTS_MILLIS = 600;
 
@@ -33,7 +33,7 @@ final class Lifeline {
   private boolean probing;
   private int probes;
 
-  Lifeline(Source source, String owner) {
+  SourceHealth(Source source, String owner) {
     this.source = source;
     this.owner = owner;
   }

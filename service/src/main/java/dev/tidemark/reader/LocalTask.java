@@ -3,18 +3,18 @@ package dev.tidemark.reader;
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.task.ScanState;
-import dev.tidemark.task.Status;
 import dev.tidemark.task.Task;
+import dev.tidemark.task.TaskStatus;
 import dev.tidemark.task.Work;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
-/** A task on this node: what its slot and the desk both see of it. */
-final class Duty {
+/** A task on this node: what its slot and the queue both see of it. */
+final class LocalTask {
   private final int shard;
-  private final Status queued;
+  private final TaskStatus queued;
   private Task task;
-  private Status.Phase phase = Status.Phase.QUEUED;
+  private TaskStatus.Phase phase = TaskStatus.Phase.QUEUED;
   private long read;
   private Chunk claim;
   private long beats;
@@ -26,10 +26,10 @@ final class Duty {
   private boolean cancelled;
   private Runnable abort = () -> {};
 
-  Duty(int shard, Task task) {
+  LocalTask(int shard, Task task) {
     this.shard = shard;
     this.task = task;
-    queued = Status.queued(task);
+    queued = TaskStatus.queued(task);
     read = queued.read();
     claim = queued.claim();
   }
@@ -42,14 +42,14 @@ final class Duty {
     return task;
   }
 
-  synchronized Status.Phase phase() {
+  synchronized TaskStatus.Phase phase() {
     return phase;
   }
 
-  synchronized Status status() {
+  synchronized TaskStatus status() {
     // Time spent under the rate cap must not make the planner race this task.
     beats += paced ? 1 : 0;
-    return new Status(
+    return new TaskStatus(
         queued.id(),
         queued.table(),
         queued.generation(),
@@ -71,10 +71,10 @@ final class Duty {
   /** {@code abort} must end whatever call the task is blocked in. */
   synchronized void start(Runnable abort) {
     this.abort = abort;
-    phase = Status.Phase.RUNNING;
+    phase = TaskStatus.Phase.RUNNING;
   }
 
-  synchronized void end(Status.Phase outcome) {
+  synchronized void end(TaskStatus.Phase outcome) {
     abort = () -> {};
     phase = outcome;
   }

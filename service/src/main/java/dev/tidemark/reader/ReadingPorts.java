@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random draws the ids of tasks and reads, which must never repeat; safe to share
  */
-public record Ports(
+public record ReadingPorts(
     Source source,
     Mailbox mailbox,
     StagingWriter staging,
