@@ -27,6 +27,9 @@ Each of these had passed review, and the tests on real processes that existed th
 | 1204 | A negative count | A restored log brought back old start and high marks. | A start mark names its epoch. |
 | 1006, 6430 | A table failed, or never healed | A gap hid a chunk from one lane of a `debezium` table. | Marks tell lanes whether any of them has rows. |
 | 9430 | Two early records with one `seq` | A journal loss took a table's start with it. | New tables of that shard begin with a jump. |
+| 99389 | A negative count | After a restore, the relay's resend filled a hole in the journal with the new history, before it got far enough to notice. | After a restart of the source, compare first and send nothing. |
+| 72822, 101748, 110775 | `seq` jumped with no truncate | A lane with no rows skipped the record. | Always emit one. |
+| 253102 | A resend with another `last` | A journal loss cut a transaction in half, and the half was committed. | Drop the Kafka transaction and start over. |
 
 Our wrong guess was that the merge rule would be where the bugs are. None was. All lay in recovery,
 and most needed two faults at once.

@@ -225,6 +225,7 @@ final class Lifecycle {
   private static void outputLost(LaneState lane) {
     if (lane.canTruncate()) {
       lane.ledger.skipStrays();
+      lane.written = true;
       lane.tryToEmpty();
       lane.freeze();
     } else {

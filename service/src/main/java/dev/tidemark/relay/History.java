@@ -5,14 +5,18 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.Entry;
 import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -20,11 +24,13 @@ import java.util.TreeMap;
  * restored or replaced, and then starts a new epoch.
  *
  * <p>Each shard's last batch names a transaction. The source must have that very transaction at
- * that position. What a relay sends before it gets there only repeats positions, so mergers ignore
- * it. The journal is read before the tail opens, so that another relay's newer batches cannot make
- * the source look short.
+ * that position. Nothing is sent before that is known, as it could fill a hole in the journal with
+ * another history's changes. The journal is read before the tail opens, so that another relay's
+ * newer batches cannot make the source look short.
  */
 final class History {
+  private static final int WAIT_MILLIS = 100;
+
   /** The furthest transaction in a shard. A batch that only repeats passes on the one it knew. */
   private record Head(long pos, long stamp) {
     static final Head NONE = new Head(0, 0);
@@ -38,6 +44,7 @@ final class History {
   }
 
   private final List<Head> heads = new ArrayList<>();
+  private final Set<Long> boots = new HashSet<>();
   private final Catalog catalog;
   private final Optional<Catalog.Binding> bound;
   private final NavigableMap<Long, Long> expectedStamps = new TreeMap<>();
@@ -46,13 +53,13 @@ final class History {
     this.catalog = catalog;
     this.bound = catalog.binding();
     for (int shard = 0; shard < journal.shards(); shard++) {
-      Head head =
+      Optional<Batch> last =
           journal
               .last(shard)
               .flatMap(History::parse)
-              .filter(batch -> batch.lineage().epoch() == epoch())
-              .map(Head::of)
-              .orElse(Head.NONE);
+              .filter(batch -> batch.lineage().epoch() == epoch());
+      last.ifPresent(batch -> boots.add(batch.lineage().boot()));
+      Head head = last.map(Head::of).orElse(Head.NONE);
       heads.add(head);
       expectedStamps.put(head.pos(), head.stamp());
     }
@@ -97,12 +104,27 @@ final class History {
     return next;
   }
 
-  /** Called for each transaction before it is relayed. */
-  void check(Catalog.Binding binding, long pos, long stamp) {
-    if (expectedStamps.isEmpty() || pos < expectedStamps.firstKey()) {
+  /**
+   * If the source has restarted since the journal was written, reads the log up to the journal's
+   * heads and compares. Returns whether it did, and so used the tail up.
+   */
+  boolean compare(Catalog.Binding binding, LogTail tail) {
+    if (expectedStamps.isEmpty() || boots.equals(Set.of(tail.boot()))) {
+      return false;
+    }
+    LogListener comparer = new BeginListener(begin -> check(binding, begin));
+    while (!expectedStamps.isEmpty()) {
+      tail.poll(comparer, WAIT_MILLIS);
+    }
+    return true;
+  }
+
+  private void check(Catalog.Binding binding, Entry.Begin begin) {
+    if (expectedStamps.isEmpty() || begin.pos() < expectedStamps.firstKey()) {
       return;
     }
-    if (!Map.entry(pos, stamp).equals(expectedStamps.pollFirstEntry())) {
+    long stamp = stamp(begin.txid(), begin.commitMicros());
+    if (!Map.entry(begin.pos(), stamp).equals(expectedStamps.pollFirstEntry())) {
       catalog.bind(new Catalog.Binding(binding.address(), binding.identity(), binding.epoch() + 1));
       throw new SourceException("the source was restored; every table will be copied again");
     }

@@ -4,6 +4,7 @@ import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -51,18 +52,19 @@ public final class Relay implements AutoCloseable {
       History history = new History(catalog, journal);
       opened = source.tail(owner);
       Catalog.Binding binding = history.open(source.address(), opened);
+      if (history.compare(binding, opened)) {
+        long boot = opened.boot();
+        opened.close();
+        opened = source.tail(owner);
+        if (opened.boot() != boot) {
+          throw new SourceException("the source has restarted again");
+        }
+      }
       tail = opened;
       batcher = new Batcher(outbox, history.lineages(binding, tail), tail.start(), splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
-      router =
-          new Router(
-              batcher,
-              journal.shards(),
-              routes,
-              begin ->
-                  history.check(
-                      binding, begin.pos(), History.stamp(begin.txid(), begin.commitMicros())));
+      router = new Router(batcher, journal.shards(), routes);
     } catch (RuntimeException e) {
       if (opened != null) {
         opened.close();

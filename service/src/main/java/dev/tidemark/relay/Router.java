@@ -7,30 +7,27 @@ import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each entry of the log to the shards that need it. */
 final class Router implements LogListener {
   private final Batcher batcher;
-  private final Consumer<Entry.Begin> check;
+
   private final Routes routes = new Routes();
   private final int[] allShards;
   private long number;
 
-  Router(Batcher batcher, int shards, List<Catalog.Route> known, Consumer<Entry.Begin> check) {
+  Router(Batcher batcher, int shards, List<Catalog.Route> known) {
     this.batcher = batcher;
-    this.check = check;
+
     this.allShards = IntStream.range(0, shards).toArray();
     known.forEach(route -> routes.add(route.relation(), route.placement()));
   }
 
   @Override
   public void begin(long pos, long txid, long commitMicros) {
-    Entry.Begin begin = new Entry.Begin(pos, txid, commitMicros);
-    check.accept(begin);
-    batcher.begin(begin);
+    batcher.begin(new Entry.Begin(pos, txid, commitMicros));
     number = 0;
   }
 

@@ -111,6 +111,10 @@ final class Playback implements AutoCloseable {
     try {
       fetched = log.poll(waitMillis);
     } catch (JournalLostException e) {
+      if (phase == Phase.EMIT && !isAtRest()) {
+        // Half a transaction must not be committed. The next owner meets the loss before it.
+        throw e;
+      }
       lost(e, -1);
       return;
     }

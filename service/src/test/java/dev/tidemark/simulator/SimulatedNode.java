@@ -15,6 +15,7 @@ import dev.tidemark.coordinator.TableTopics;
 import dev.tidemark.coordinator.Throttle;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.relay.Relay;
+import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.shard.ShardRunner;
 import dev.tidemark.source.Session;
@@ -243,7 +244,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
       } finally {
         run.close().run();
       }
-    } catch (SourceException | Broker.Unreachable e) {
+    } catch (SourceException | Broker.Unreachable | JournalLostException e) {
       world.sleep(50);
     }
   }
