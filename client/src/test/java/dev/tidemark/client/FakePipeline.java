@@ -121,6 +121,10 @@ final class FakePipeline {
     topics.trim(partition, random.nextLong(topics.end(partition) + 1));
   }
 
+  void deleteAllRecords() {
+    lanes.forEach(lane -> topics.trim(lane.partition, topics.end(lane.partition)));
+  }
+
   private void addLane(String table, int index, int shard) {
     Lane lane = new Lane();
     lane.table = table;

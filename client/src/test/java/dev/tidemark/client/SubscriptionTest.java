@@ -52,6 +52,15 @@ class SubscriptionTest {
   }
 
   @Test
+  void emptiedTopicsGiveAnErrorThoughNothingFollows() {
+    FakePipeline pipeline = new Run(1, false).play(false).pipeline;
+    pipeline.deleteAllRecords();
+    Subscription late = Subscription.to("p", Map.of()).open(pipeline.topics.connect());
+    assertThatThrownBy(() -> late.poll(Duration.ofSeconds(10)))
+        .isInstanceOf(MissingRecordsException.class);
+  }
+
+  @Test
   void aTableCanBeAddedToABookmarkAndAnUnknownOneIsAbsent() {
     for (int seed = 0; seed < 20; seed++) {
       Run run = new Run(seed, false);
