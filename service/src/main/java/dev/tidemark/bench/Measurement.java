@@ -3,10 +3,14 @@ package dev.tidemark.bench;
 import dev.tidemark.load.Load;
 import dev.tidemark.load.Percentiles;
 import dev.tidemark.load.Report;
+import dev.tidemark.load.Table;
 import dev.tidemark.load.Traffic;
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.table.TableName;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -27,6 +31,7 @@ final class Measurement implements AutoCloseable {
   private final Supplier<Cpu> cpu;
   private @Nullable Traffic traffic;
   private @Nullable LagProbe probe;
+  private final List<Double> quarterSeconds = new ArrayList<>();
   private long startUpNanos;
 
   /** Running counts at one moment. */
@@ -36,6 +41,7 @@ final class Measurement implements AutoCloseable {
   record Figures(
       double seconds,
       double startUpSeconds,
+      List<Double> quarterSeconds,
       Cpu cpu,
       long rows,
       long bytes,
@@ -89,8 +95,20 @@ final class Measurement implements AutoCloseable {
           "the copy to begin", () -> watch.startedLanes() > data.tidewater().tables().size());
     });
     Moment begin = begin();
+    timeQuarters(begin);
     awaitAllLive();
     return end(begin, data.big(), 0);
+  }
+
+  /** Writes may delete rows, so a copy can end before it reaches a quarter. */
+  private void timeQuarters(Moment begin) {
+    Set<TableName> big =
+        data.bigTables().stream().map(Table::tableName).collect(Collectors.toSet());
+    for (int quarter = 0; quarter < 4; quarter++) {
+      long rows = data.big().filledRows() * quarter / 4;
+      watch.await("rows to be copied", () -> watch.rows(big) > rows || isAllLive());
+      quarterSeconds.add(Result.rounded((System.nanoTime() - begin.nanos) / 1e9));
+    }
   }
 
   private Figures start() {
@@ -160,10 +178,14 @@ final class Measurement implements AutoCloseable {
   }
 
   private void awaitAllLive() {
+    watch.await("every table to be live", this::isAllLive);
+  }
+
+  private boolean isAllLive() {
     long lanes =
         data.tidewater().tables().size()
             + (long) data.bigTables().size() * scenario.number("partitions");
-    watch.await("every table to be live", () -> watch.liveLanes() >= lanes);
+    return watch.liveLanes() >= lanes;
   }
 
   private void warmUp() {
@@ -207,6 +229,7 @@ final class Measurement implements AutoCloseable {
     return new Figures(
         (end.nanos - begin.nanos) / 1e9,
         startUpNanos / 1e9,
+        List.copyOf(quarterSeconds),
         end.cpu.minus(begin.cpu),
         copied == null ? 0 : copied.filledRows(),
         copied == null ? 0 : copied.filledBytes(),

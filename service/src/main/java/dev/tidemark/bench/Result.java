@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.checker.Verdict;
 import dev.tidemark.load.Percentiles;
 import dev.tidemark.load.Report;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -13,6 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
  * The figures of one run. Rates and CPU times cover {@code seconds}.
  *
  * @param secondsWithStartUp adds the time to start the nodes and for them to take up the work
+ * @param quarterSeconds when a copy had committed its first row, and one to three quarters of all
  * @param rows that the copied tables held at the start; zero if no copy was timed
  * @param changes written, or drained, during the measurement
  * @param nodeCpuSecondsPerMillion for each million of rows and changes together
@@ -29,6 +31,7 @@ public record Result(
     @Nullable Percentiles lag,
     double secondsWithStartUp,
     double seconds,
+    List<Double> quarterSeconds,
     Cpu cpuSeconds,
     double nodeCpuSecondsPerMillion,
     long rows,
@@ -51,6 +54,7 @@ public record Result(
         figures.lag(),
         rounded(seconds + figures.startUpSeconds()),
         rounded(seconds),
+        figures.quarterSeconds(),
         figures.cpu(),
         rounded(figures.cpu().nodes() * 1e6 / Math.max(1, figures.rows() + figures.changes())),
         figures.rows(),
@@ -72,7 +76,10 @@ public record Result(
   public String summary() {
     StringBuilder line = new StringBuilder(scenario).append(": ");
     if (rows > 0) {
-      line.append(rowsPerSecond).append(" rows/s, ");
+      line.append(rowsPerSecond)
+          .append(" rows/s, quarters at ")
+          .append(quarterSeconds)
+          .append(", ");
     }
     if (changes > 0) {
       line.append(changesPerSecond).append(" changes/s, ");

@@ -8,6 +8,7 @@ import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ProgressView;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.progress.TableState;
+import dev.tidemark.table.TableName;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -45,6 +46,14 @@ final class Watch implements AutoCloseable {
     return lanes()
         .filter(lane -> lane.state() == TableState.COPYING || lane.state() == TableState.LIVE)
         .count();
+  }
+
+  /** The rows that the committed output of these tables adds up to. */
+  long rows(Set<TableName> tables) {
+    return lanes()
+        .filter(lane -> tables.contains(lane.placement().table()))
+        .mapToLong(lane -> lane.digest().rows())
+        .sum();
   }
 
   long liveLanes() {

@@ -78,6 +78,9 @@ final class Attempts {
           case NETWORK_EXCEPTION -> "Kafka does not answer";
           default -> error.name() + ": " + error.message();
         };
-    return new PipelineException("cannot " + what + ": " + cause);
+    String message = "cannot " + what + ": " + cause;
+    return error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+        ? new PipelineException(message, error.exception())
+        : new PipelineException(message);
   }
 }

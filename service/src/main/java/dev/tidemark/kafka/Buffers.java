@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Buffers {
   /** Enough to keep every encoder busy on one table while a commit is under way. */
-  private static final int BATCHES_PER_SENDER = 8;
+  private static final int BATCHES_PER_SENDER = 12;
 
   /** Twice a chunk of the default size, as it is held compressed and plain for a moment. */
   private static final long CHUNK_BYTES = 8 << 20;

@@ -22,7 +22,12 @@ final class KafkaJournalWriter implements JournalWriter {
     shards = topics.shards();
     sender =
         new Sender(
-            "sender-journal", clients.link("relay"), null, topics::createFixed, clients.buffers());
+            "sender-journal",
+            clients.link("relay"),
+            clients.links(),
+            null,
+            topics::createFixed,
+            clients.buffers());
   }
 
   @Override

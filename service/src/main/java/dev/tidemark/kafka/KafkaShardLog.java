@@ -60,7 +60,12 @@ final class KafkaShardLog implements ShardLog {
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL));
       sender =
           new Sender(
-              "sender-" + shard, link, transactions, this::recreateTopics, clients.buffers());
+              "sender-" + shard,
+              link,
+              clients.links(),
+              transactions,
+              this::recreateTopics,
+              clients.buffers());
     } catch (RuntimeException e) {
       link.close();
       throw PipelineException.of("open shard " + shard, e);

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each turn takes everything up to the newest waiting commit and ends it as one transaction. So
  * a commit never queues behind others: the slower Kafka is, the more each transaction carries. A
- * partition has one batch in flight, so a retry cannot reorder anything.
+ * partition has one batch in flight, so a retry cannot reorder anything, but for long runs: see
+ * {@link Overlap}.
  */
 final class Sender implements AutoCloseable {
   /** After this long with no work it takes an empty turn, which settles the last commit. */
   private static final int IDLE_MILLIS = 500;
 
+  private static final long HEAD_START_NANOS = Duration.ofMillis(10).toNanos();
   private static final long PUT_OFF_NANOS = Duration.ofMillis(250).toNanos();
 
   private sealed interface Job {}
@@ -37,6 +40,7 @@ final class Sender implements AutoCloseable {
   private final Appends appends;
   private final @Nullable Transactions transactions;
   private final Runnable recreateTopics;
+  private final @Nullable Overlap overlap;
   private final Buffers buffers;
   private final Thread thread;
   private final Deque<Job> jobs = new ArrayDeque<>();
@@ -53,6 +57,7 @@ final class Sender implements AutoCloseable {
   Sender(
       String name,
       Link link,
+      Links spareLinks,
       @Nullable Transactions transactions,
       Runnable recreateTopics,
       Buffers buffers) {
@@ -61,6 +66,8 @@ final class Sender implements AutoCloseable {
     this.recreateTopics = recreateTopics;
     this.buffers = buffers;
     appends = new Appends(link, transactions == null ? null : transactions.id(), recreateTopics);
+    overlap =
+        transactions == null ? null : new Overlap(spareLinks, transactions.id(), recreateTopics);
     thread = Thread.ofPlatform().name(name).daemon().start(this::run);
   }
 
@@ -109,7 +116,8 @@ final class Sender implements AutoCloseable {
   }
 
   private void run() {
-    try (link) {
+    try (link;
+        overlap) {
       while (true) {
         turn(take());
       }
@@ -157,7 +165,11 @@ final class Sender implements AutoCloseable {
       transactions.join(queues.keySet(), recreateTopics);
     }
     while (!queues.isEmpty()) {
+      long startNanos = System.nanoTime();
       sendHeads(queues);
+      if (queues.size() == 1) {
+        overlapRest(queues, Math.min((System.nanoTime() - startNanos) / 3, HEAD_START_NANOS));
+      }
     }
     if (endsAtCommit && !mayPutOffCommit()) {
       if (transactions != null) {
@@ -191,10 +203,33 @@ final class Sender implements AutoCloseable {
     }
     Map<TopicPartition, Long> offsets = appends.append(batches);
     heads.forEach(draft -> draft.stored(requireNonNull(offsets.get(draft.partition()))));
-    synchronized (this) {
-      hold(-heads.stream().mapToLong(Draft::bytes).sum());
-      notifyAll();
+    release(heads.stream().mapToLong(Draft::bytes).sum());
+  }
+
+  /** Call only when the one partition that is left has stored a batch of this transaction. */
+  private void overlapRest(Map<TopicPartition, Deque<Draft>> queues, long headStartNanos) {
+    TopicPartition partition = queues.keySet().iterator().next();
+    Deque<Draft> queue = requireNonNull(queues.get(partition));
+    if (overlap != null && queue.size() > 1) {
+      queues.clear();
+      // Each draft leaves the queue as it is sent, so that its memory is freed in step.
+      var batches = Stream.generate(queue::remove).limit(queue.size()).map(this::numbered);
+      overlap.send(partition, batches.iterator(), headStartNanos);
     }
+  }
+
+  private Overlap.Batch numbered(Draft draft) {
+    return new Overlap.Batch(
+        requireNonNull(transactions).number(draft.partition(), draft.batch()),
+        offset -> {
+          draft.stored(offset);
+          release(draft.bytes());
+        });
+  }
+
+  private synchronized void release(long bytes) {
+    hold(-bytes);
+    notifyAll();
   }
 
   private void hold(long bytes) {

@@ -1,0 +1,82 @@
+package dev.tidemark.kafka;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * Writes a run of one partition's batches two at a time. A broker takes one request at a time from
+ * a connection, so a second connection lets the next batch travel while the last is being stored.
+ *
+ * <p>The batches are numbered, and the partition must already hold one of the open transaction. The
+ * broker then refuses a batch that overtakes another, so the order is safe whatever the timing.
+ * After a refusal the rest of the run goes one at a time.
+ */
+final class Overlap implements AutoCloseable {
+  /** {@code stored} is given the batch's offset, on the caller's thread and in order. */
+  record Batch(MemoryRecords records, LongConsumer stored) {}
+
+  private record Flight(Batch batch, Future<Long> offset) {}
+
+  private final Links links;
+  private final String transactionalId;
+  private final Runnable recreateTopics;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
+
+  Overlap(Links links, String transactionalId, Runnable recreateTopics) {
+    this.links = links;
+    this.transactionalId = transactionalId;
+    this.recreateTopics = recreateTopics;
+  }
+
+  /** Returns once all are stored. The first batch's head start keeps the second from passing it. */
+  void send(TopicPartition partition, Iterator<Batch> batches, long headStartNanos) {
+    Deque<Flight> flights = new ArrayDeque<>();
+    int width = 2;
+    for (int sent = 0; batches.hasNext() || !flights.isEmpty(); ) {
+      for (; flights.size() < width && batches.hasNext(); sent++) {
+        LockSupport.parkNanos(sent == 1 ? headStartNanos : 0);
+        Batch batch = batches.next();
+        flights.add(new Flight(batch, threads.submit(() -> append(partition, batch))));
+      }
+      Flight oldest = flights.remove();
+      long offset;
+      try {
+        offset = oldest.offset().get();
+      } catch (ExecutionException | InterruptedException e) {
+        if (e.getCause() == null
+            || !(e.getCause().getCause() instanceof OutOfOrderSequenceException)) {
+          throw PipelineException.of("write to " + partition, e);
+        }
+        width = 1;
+        offset = append(partition, oldest.batch());
+      }
+      oldest.batch().stored().accept(offset);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  private long append(TopicPartition partition, Batch batch) {
+    Map<TopicPartition, MemoryRecords> one = Map.of(partition, batch.records());
+    return links
+        .use(link -> new Appends(link, transactionalId, recreateTopics).append(one))
+        .values()
+        .iterator()
+        .next();
+  }
+}
