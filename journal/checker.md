@@ -42,7 +42,7 @@ high mark and asserts that it saw the first delete and not the second.
 - The progress topic is trimmed, and may begin with partial reports. The checker follows it from the
   start, and skips a shard's reports until its first full one.
 - `seq` in `early` jumps after a lost journal, with no truncate there to announce it. The checker
-  allows one such jump for each jump at a truncate in the table's own topic.
+  allows it only to a `seq` that the table's own topic jumped to.
 
 ## What the process tests found
 

@@ -62,7 +62,7 @@ final class KafkaOutput implements Output {
     Writer writer = writer(lane);
     drafts.add(
         early,
-        Framer.bytesOf(change),
+        writer.framer().weightOf(change),
         true,
         batch ->
             writer

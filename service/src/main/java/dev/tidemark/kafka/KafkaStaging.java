@@ -60,10 +60,7 @@ final class KafkaStaging implements StagingWriter {
       return Optional.of(List.of());
     }
     try {
-      return links
-          .use(link ->
-              new Fetches(link, topics::createFixed).from(partition(shard), staged.offset(), 1))
-          .stream()
+      return links.use(link -> fetch(link, partition(shard), staged.offset())).stream()
           .findFirst()
           .map(Fetches.Fetched::value)
           .filter(record -> StagingCodec.hash(record) == staged.hash())
@@ -85,6 +82,21 @@ final class KafkaStaging implements StagingWriter {
     } finally {
       turns.release();
     }
+  }
+
+  /**
+   * A lost chunk costs its table a fresh copy. A deposed leader lacks the latest ones and still
+   * answers reads, but it can take no write, so a write finds the broker that is to be believed.
+   */
+  private List<Fetches.Fetched> fetch(Link link, TopicPartition partition, long offset) {
+    Fetches fetches = new Fetches(link, topics::createFixed);
+    List<Fetches.Fetched> found = fetches.from(partition, offset, 1);
+    if (!found.isEmpty()) {
+      return found;
+    }
+    MemoryRecords nothing = EncodedBatch.of(Slice.utf8("")).seal();
+    new Appends(link, null, topics::createFixed).append(Map.of(partition, nothing));
+    return fetches.from(partition, offset, 1);
   }
 
   private TopicPartition partition(int shard) {

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Segment;
 import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
 import dev.tidemark.table.Format;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,9 @@ public final class Framer {
    */
   private static final int RUN_BYTES = 256 << 10;
 
+  /** A piece of rows is cut to weigh about this much, so that Kafka takes its batch. */
+  private static final long PIECE_BYTES = 4 << 20;
+
   /** Takes pieces in order. */
   public interface Pieces {
     /** {@code piece} writes at least one record, and holds about {@code bytes} of memory. */
@@ -33,6 +37,7 @@ public final class Framer {
 
   private final Codec codec;
   private final Format format;
+  private final long rowWeightBytes;
   private final @Nullable RowHasher keys;
   private final Pieces pieces;
 
@@ -42,6 +47,7 @@ public final class Framer {
   // Rows that are being cut anew, and what they have in common.
   private final Segment.Builder recut = new Segment.Builder(this::addRecut);
   private final List<Counted> heldReads = new ArrayList<>();
+  private int recutEntries;
   private long heldKey;
   private long nextSeq;
   private long endSeq;
@@ -53,10 +59,30 @@ public final class Framer {
     this.pieces = pieces;
     codec = Codec.of(capture);
     format = capture.settings().format();
+    rowWeightBytes = weigh(capture);
     keys = capture.shape().key().isEmpty() ? null : new RowHasher(capture.shape().key());
   }
 
-  public static long bytesOf(Change change) {
+  /**
+   * What a row weighs beyond its image. Its record names every column, even one that is NULL, so a
+   * wide table's can be thousands of times its size. Names compress well, and count an eighth.
+   */
+  private static long weigh(Capture capture) {
+    long perColumn = capture.settings().debeziumSchemas() ? 160 : 8;
+    long copies = capture.settings().debeziumSchemas() ? 3 : 1;
+    long bytes = 0;
+    for (Column column : capture.shape().columns()) {
+      bytes += copies * column.name().length() + perColumn;
+    }
+    return Math.max(16, bytes / 8);
+  }
+
+  /** What a change's record weighs, in any format. */
+  public long weightOf(Change change) {
+    return bytesOf(change) + rowWeightBytes;
+  }
+
+  private static long bytesOf(Change change) {
     Slice before = change.before();
     Slice after = change.after();
     return (long) RECORD_BYTES
@@ -83,7 +109,8 @@ public final class Framer {
     RowHasher byKey = isRepair ? keys : null;
     if (byKey == null) {
       releaseReads();
-      if (format.hasCounts() || rows.copies() == rows.entries()) {
+      boolean fits = rows.entries() * rowWeightBytes <= PIECE_BYTES;
+      if (fits && (format.hasCounts() || rows.copies() == rows.entries())) {
         add(firstSeq, rowsPos, rows, isRepair, last);
         return;
       }
@@ -115,7 +142,8 @@ public final class Framer {
   private void endRun(Ending last) {
     if (!run.isEmpty()) {
       List<Change> changes = List.copyOf(run);
-      pieces.add(runBytes, sink -> codec.changes(changes, last, sink));
+      pieces.add(
+          runBytes + rowWeightBytes * changes.size(), sink -> codec.changes(changes, last, sink));
       run.clear();
       runBytes = 0;
     }
@@ -149,23 +177,31 @@ public final class Framer {
   /** Without counts, one entry can stand for millions of records, which no batch could hold. */
   private void put(Slice image, long count) {
     if (format.hasCounts()) {
-      recut.add(0, image, count);
+      putEntry(image, count);
       return;
     }
     for (long copy = Math.abs(count); copy > 0; copy--) {
-      recut.add(0, image, Long.signum(count));
+      putEntry(image, Long.signum(count));
+    }
+  }
+
+  private void putEntry(Slice image, long count) {
+    recutEntries++;
+    recut.add(0, image, count);
+    if (recutEntries * rowWeightBytes >= PIECE_BYTES) {
+      recut.flush();
     }
   }
 
   private void addRecut(Segment rows) {
+    recutEntries = 0;
     long firstSeq = nextSeq;
     nextSeq += seqs(rows);
     add(firstSeq, pos, rows, repair, nextSeq == endSeq ? ending : Ending.MORE);
   }
 
   private void add(long firstSeq, long rowsPos, Segment rows, boolean isRepair, Ending last) {
-    // The narrowest rows take far more room as records than as images.
-    long bytes = rows.rows().length() + 16L * rows.entries();
+    long bytes = rows.rows().length() + rowWeightBytes * rows.entries();
     pieces.add(bytes, sink -> codec.rows(firstSeq, rowsPos, rows, isRepair, last, sink));
   }
 

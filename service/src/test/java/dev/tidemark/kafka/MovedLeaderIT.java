@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.local.Broker;
+import dev.tidemark.output.Samples;
+import dev.tidemark.row.Segment;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.table.Placement;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -69,46 +76,77 @@ class MovedLeaderIT {
   }
 
   @Test
-  void aDeposedLeaderThatWakesCannotHideTheCatalogsEnd(@TempDir Path directory) throws Exception {
+  void aDeposedLeaderThatWakesHidesNeitherTheCatalogsEndNorAChunk(@TempDir Path directory)
+      throws Exception {
     List<Broker> brokers = Broker.startCluster(directory, 3);
     String bootstrap = brokers.getFirst().bootstrap();
     Catalog.Binding first = new Catalog.Binding("a", "x", 1);
     Catalog.Binding second = new Catalog.Binding("a", "x", 2);
-    try (Pipeline idle = Observe.create(bootstrap, "p", Map.of("request.timeout.ms", "60000"));
-        Pipeline busy =
-            Pipeline.open(
-                new KafkaOptions("p", bootstrap, Map.of("request.timeout.ms", "2000"), 2, false));
-        Admin admin = Admin.create(idle.clientProperties())) {
-      idle.catalog().bind(first);
-      var topic = admin.describeTopics(List.of("p._catalog")).allTopicNames().get().values();
-      long leader =
-          brokers
-              .get(topic.iterator().next().partitions().getFirst().leader().id())
-              .process()
-              .pid();
-      Programs.signal(leader, "STOP");
-      CompletableFuture<Catalog.Binding> found;
-      try {
-        Observe.await(() -> binds(busy, second));
-        found =
-            CompletableFuture.supplyAsync(
-                () -> idle.catalog().bind(first), Thread::startVirtualThread);
-        Thread.sleep(200);
-      } finally {
-        Programs.signal(leader, "CONT");
+    List<Segment> rows = Samples.segments(1, Samples.images(10));
+    try (Pipeline binder = open(bootstrap, 60_000);
+        Pipeline merger = open(bootstrap, 60_000);
+        Pipeline busy = open(bootstrap, 2_000);
+        Admin admin = Admin.create(binder.clientProperties())) {
+      binder.create();
+      binder.catalog().bind(first);
+      int leader = leaders(admin, "p._catalog").getFirst();
+      int shard = leaders(admin, "p._staging").indexOf(leader);
+      Placement table = Samples.placement("p", "t", shard);
+      merger.stagingWriter().stage(table, List.of(rows));
+      try (ShardLog log = merger.openShard(shard, "a")) {
+        long pid = brokers.get(leader).process().pid();
+        Programs.signal(pid, "STOP");
+        CompletableFuture<Catalog.Binding> bound;
+        CompletableFuture<Optional<List<Segment>>> fetched;
+        try {
+          retry(() -> busy.catalog().bind(second));
+          retry(() -> busy.stagingWriter().stage(table, List.of(rows)));
+          Staged staged = retry(() -> busy.stagingWriter().stage(table, List.of(rows))).getFirst();
+          bound =
+              CompletableFuture.supplyAsync(
+                  () -> binder.catalog().bind(first), Thread::startVirtualThread);
+          fetched =
+              CompletableFuture.supplyAsync(
+                  () -> log.staging().fetch(staged), Thread::startVirtualThread);
+          Thread.sleep(200);
+        } finally {
+          Programs.signal(pid, "CONT");
+        }
+        assertThat(bound.get()).isEqualTo(second);
+        assertThat(fetched.get()).contains(rows);
       }
-      assertThat(found.get()).isEqualTo(second);
     } finally {
       brokers.forEach(Broker::close);
     }
   }
 
-  private static boolean binds(Pipeline pipeline, Catalog.Binding binding) {
-    try {
-      return pipeline.catalog().bind(binding).equals(binding);
-    } catch (PipelineException noLeaderYet) {
-      return false;
-    }
+  private static Pipeline open(String bootstrap, int requestMillis) {
+    Map<String, String> properties = Map.of("request.timeout.ms", String.valueOf(requestMillis));
+    return Pipeline.open(new KafkaOptions("p", bootstrap, properties, 3, false));
+  }
+
+  private static List<Integer> leaders(Admin admin, String topic) throws Exception {
+    return admin
+        .describeTopics(List.of(topic))
+        .allTopicNames()
+        .get()
+        .get(topic)
+        .partitions()
+        .stream()
+        .map(partition -> partition.leader().id())
+        .toList();
+  }
+
+  private static <T> T retry(Supplier<T> call) {
+    List<T> results = new ArrayList<>();
+    Observe.await(() -> {
+      try {
+        return results.add(call.get());
+      } catch (PipelineException noLeaderYet) {
+        return false;
+      }
+    });
+    return results.getFirst();
   }
 
   private static void reassign(Admin admin, Integer... replicas) throws Exception {

@@ -29,9 +29,12 @@ import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.Staged;
 import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -335,6 +338,27 @@ class PipelineIT {
     }
     assertThat(emitted(pipeline, lane, 1, 1))
         .containsExactly(new Emission(1, 10, Op.UPDATE, 1, before, after, 5, 5, null));
+  }
+
+  @Test
+  void nearlyEmptyRowsOfAVeryWideTableFit() {
+    Random random = new Random(1);
+    List<Column> columns =
+        IntStream.range(0, 1500)
+            .mapToObj(_ -> Samples.column(new BigInteger(200, random).toString(36), "text"))
+            .toList();
+    Capture narrow = lane("wide", Format.JSON).capture();
+    Lane lane =
+        new Lane(Samples.capture(narrow.placement(), narrow.settings(), columns, List.of()), 0);
+    List<Slice> images = IntStream.range(0, 2500).mapToObj(row -> image("" + row)).toList();
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().rows(lane, 1, 10, Samples.segments(1, images).getFirst(), false, Ending.LAST);
+      for (int row = 0; row < images.size(); row++) {
+        log.output().early(lane, insert(row + 1, 10, images.get(row)));
+      }
+      commit(pipeline, log, 10);
+    }
+    assertThat(emitted(pipeline, lane, 1, 2500).stream().map(Emission::after)).isEqualTo(images);
   }
 
   @Test
