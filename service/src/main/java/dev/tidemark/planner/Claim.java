@@ -97,11 +97,17 @@ final class Claim {
     return is(Phase.FINISHED) ? pos < status.pos() : !raced;
   }
 
-  /** Whether the merger's view now shows all that the task did. */
-  boolean settled(long pos, Set<Long> windows, long nowMillis) {
-    if (mergedMillis == NEVER && is(Phase.FINISHED) && pos >= status.pos()) {
+  /** Takes the mergers' position, and returns whether it has just now passed the task's marks. */
+  boolean passedBy(long pos, long nowMillis) {
+    boolean passed = mergedMillis == NEVER && is(Phase.FINISHED) && pos >= status.pos();
+    if (passed) {
       mergedMillis = nowMillis;
     }
+    return passed;
+  }
+
+  /** Whether the merger's view now shows all that the task did. */
+  boolean settled(Set<Long> windows, long nowMillis) {
     // The window was opened below that position, so if it is gone, the last mark has closed it.
     boolean closed = status.read() != 0 && !windows.contains(status.read());
     return mergedMillis != NEVER

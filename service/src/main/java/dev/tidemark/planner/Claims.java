@@ -27,6 +27,7 @@ final class Claims {
    */
   private long patienceMillis = RACE_MILLIS;
 
+  private final Pace pace = new Pace();
   private long backOffMillis;
   private long failedMillis;
 
@@ -49,6 +50,10 @@ final class Claims {
       count += !claim.is(Kind.SCAN) && claim.inFlight(pos) ? 1 : 0;
     }
     return count;
+  }
+
+  Pace pace() {
+    return pace;
   }
 
   boolean backingOff() {
@@ -87,7 +92,10 @@ final class Claims {
       claim.excuse(unwatchedMillis);
       boolean hasSlots = dispatcher.hasSlots(claim.node);
       if (claim.is(Phase.FINISHED)) {
-        if (claim.settled(pos, windows, now)) {
+        if (claim.passedBy(pos, now) && (claim.is(Kind.READ) || claim.is(Kind.FOLD))) {
+          pace.merged(claim.millisInPhase(now));
+        }
+        if (claim.settled(windows, now)) {
           claims.remove(claim.id());
         }
       } else if (claim.silent(now, hasSlots)) {

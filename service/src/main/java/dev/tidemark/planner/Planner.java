@@ -175,7 +175,7 @@ public final class Planner implements Planning {
   /** Each slot has a task in hand, and one that is queued or waits for the merger. */
   private int limit(TablePlan table) {
     int lanes = table.table().capture().placement().lanes();
-    return Math.clamp(2L * dispatcher.slots(), 4, MAX_TASKS_PER_LANE * lanes);
+    return table.allowance(Math.clamp(2L * dispatcher.slots(), 4, MAX_TASKS_PER_LANE * lanes));
   }
 
   private static long size(TablePlan table) {

@@ -108,6 +108,11 @@ final class TablePlan {
     return Math.max(table.estimatedBytes(), table.copiedBytes()) < SMALL_CHUNKS * chunkBytes;
   }
 
+  /** How many tasks the table may have. Those of a small table are too few to cause lag. */
+  int allowance(int most) {
+    return small() ? most : claims.pace().chunks(most);
+  }
+
   boolean idle() {
     return claims.inFlight(Long.MAX_VALUE) == 0;
   }
