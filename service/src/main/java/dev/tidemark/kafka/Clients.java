@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes a process's Kafka clients, and holds what they share. Nothing starts before it is used. */
 final class Clients implements AutoCloseable {
   private static final int REQUEST_MILLIS = 15_000;
+  private static final String LOOKUP_MILLIS = "1500";
 
   /** The most that a stock broker allows. A merger commits only between source transactions. */
   private static final String TRANSACTION_MILLIS = "900000";
@@ -38,7 +39,7 @@ final class Clients implements AutoCloseable {
       pool("encoder-", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
   private final ExecutorService fetchers =
       pool("fetcher-", buffers.prefetches().availablePermits());
-  private @Nullable Admin admin;
+  private final Map<String, Admin> admins = new HashMap<>();
   private boolean closed;
 
   Clients(KafkaOptions options) {
@@ -64,18 +65,36 @@ final class Clients implements AutoCloseable {
     return properties(Map.of());
   }
 
-  synchronized Admin admin() {
+  Admin admin() {
+    return admin("admin", Map.of());
+  }
+
+  /**
+   * For the small questions that a role asks as it starts. A connection carries one call at a time,
+   * so a request lost in a partition would hold up every role until it timed out. This client soon
+   * asks again on a new connection.
+   */
+  Admin lookups() {
+    int millis =
+        Integer.parseInt(option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, LOOKUP_MILLIS));
+    return admin("lookups", Map.of(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, millis));
+  }
+
+  private synchronized Admin admin(String role, Map<String, Object> overrides) {
     if (closed) {
       throw new PipelineException("the pipeline is closed");
     }
-    if (admin == null) {
-      try {
-        admin = Admin.create(tuned("admin"));
-      } catch (KafkaException e) {
-        throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
-      }
+    try {
+      return admins.computeIfAbsent(
+          role,
+          _ -> {
+            Map<String, Object> properties = tuned(role);
+            properties.putAll(overrides);
+            return Admin.create(properties);
+          });
+    } catch (KafkaException e) {
+      throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
     }
-    return admin;
   }
 
   Link link(String role) {
@@ -154,9 +173,7 @@ final class Clients implements AutoCloseable {
     encoders.shutdown();
     fetchers.shutdownNow();
     links.close();
-    if (admin != null) {
-      admin.close(Duration.ZERO);
-    }
+    admins.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 
   private String option(String name, String otherwise) {

@@ -83,7 +83,7 @@ final class Topics {
 
   /** The id of a fixed topic, which is created anew if it has been deleted. */
   Uuid id(String topic) {
-    TopicDescription found = maker().describe(List.of(topic)).get(topic);
+    TopicDescription found = new TopicMaker(clients.lookups()).describe(List.of(topic)).get(topic);
     if (found == null || found.partitions().size() < shards()) {
       createFixed();
       found = requireNonNull(maker().awaitAll(List.of(topic)).get(topic));
@@ -94,7 +94,7 @@ final class Topics {
   /** Whether a broker knows no such topic, or another one. False if none answers. */
   CompletableFuture<Boolean> mayDiffer(String topic, Uuid id) {
     return requireNonNull(
-            clients.admin().describeTopics(List.of(topic)).topicNameValues().get(topic))
+            clients.lookups().describeTopics(List.of(topic)).topicNameValues().get(topic))
         .toCompletionStage()
         .handle((found, failure) ->
             found != null
@@ -104,8 +104,8 @@ final class Topics {
   }
 
   Extent extent(TopicPartition partition) {
-    var start = clients.admin().listOffsets(Map.of(partition, OffsetSpec.earliest()));
-    var end = clients.admin().listOffsets(Map.of(partition, OffsetSpec.latest()));
+    var start = clients.lookups().listOffsets(Map.of(partition, OffsetSpec.earliest()));
+    var end = clients.lookups().listOffsets(Map.of(partition, OffsetSpec.latest()));
     return new Extent(
         Futures.await("read " + partition, start.partitionResult(partition)).offset(),
         Futures.await("read " + partition, end.partitionResult(partition)).offset());

@@ -1,6 +1,5 @@
 package dev.tidemark.planner;
 
-
 /**
  * How many of a table's chunks may be on their way at once. Live changes queue behind chunks that
  * wait for a merger, so that wait is the lag that the copy causes. As in delay-based congestion
