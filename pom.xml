@@ -14,6 +14,7 @@
     <module>client</module>
     <module>examples</module>
     <module>compatibility</module>
+    <module>acceptance</module>
   </modules>
 
   <properties>

@@ -1,0 +1,106 @@
+package dev.tidemark.acceptance;
+
+import dev.tidemark.acceptance.history.Burden;
+import dev.tidemark.acceptance.history.Claim;
+import dev.tidemark.acceptance.history.Delivery;
+import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Outcome;
+import dev.tidemark.acceptance.history.Sent;
+import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Stretch;
+import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.promises.Conduct;
+import dev.tidemark.acceptance.promises.Promise;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Faults to plant in a sound history, each with the promise that it breaks. */
+enum Plant {
+  ONE_COPY_TOO_MANY(Promise.EXACT),
+  WRONG_FOR_A_WHILE(Promise.EXACT),
+  EXACT_DURING_COPY(Promise.EXACT),
+  LOST_TRUNCATE_OR_DELETE(Promise.EXACT),
+  LOST_EARLY_EVENT(Promise.NOTHING_LOST),
+  EVENT_IN_BOTH_TOPICS(Promise.NOTHING_LOST),
+  ROLLED_BACK_BUT_EMITTED(Promise.NOTHING_LOST),
+  NEEDLESS_GAP(Promise.NOTHING_LOST),
+  SWAPPED_RECORDS(Promise.STABLE),
+  DIFFERENT_RESEND(Promise.STABLE),
+  REPEATED_EARLY_EVENT(Promise.EARLY),
+  TOO_MANY_CONNECTIONS(Promise.HARMLESS),
+  BLOCKED_WRITER(Promise.HARMLESS),
+  TABLE_LOCK(Promise.HARMLESS),
+  LATE_EVENT(Promise.PROMPT),
+  PROGRESS_AHEAD_OF_OUTPUT(Promise.PROGRESS),
+  UNANNOUNCED_COLUMN(Promise.SCHEMAS),
+  WRONG_EXIT_CODE(Promise.COMMANDS),
+  PASSWORD_IN_LOG(Promise.DISCREET);
+
+  final Promise breaks;
+
+  Plant(Promise breaks) {
+    this.breaks = breaks;
+  }
+
+  void into(History history) {
+    List<Event> events = history.events;
+    switch (this) {
+      case ONE_COPY_TOO_MANY ->
+          replace(events, e -> e.is("read") && e.count() > 1, e -> copy(e, e.pos(), e.count() + 1, false, 0));
+      case WRONG_FOR_A_WHILE -> {
+        // The end is right, but one row comes a position too soon.
+        Event insert = last(events, e -> e.lane().table() == Table.ORDERS && e.is("insert") && e.exact());
+        Event earlier = last(events, e -> e.lane().equals(insert.lane()) && e.pos() < insert.pos());
+        replace(events, insert::equals, e -> copy(e, earlier.pos(), e.count(), true, 0));
+      }
+      case EXACT_DURING_COPY ->
+          replace(events, e -> e.lane().table() == Table.ORDERS && e.is("read") && e.last() && !e.exact(), e -> copy(e, e.pos(), e.count(), true, 0));
+      case LOST_TRUNCATE_OR_DELETE ->
+          events.remove(last(events, e -> e.lane().table() == Table.EMPTIED && (e.is("truncate") || e.is("delete"))));
+      case LOST_EARLY_EVENT -> history.early.removeLast();
+      case EVENT_IN_BOTH_TOPICS -> history.early.add(last(events, Event::isBusiness));
+      case ROLLED_BACK_BUT_EMITTED -> {
+        long pos = last(events, Event::isBusiness).pos();
+        replace(history.sent, s -> s.stamp() != null && s.stamp().pos() == pos,
+            s -> new Sent(s.receipt(), s.steps(), Sent.Answer.ROLLED_BACK, s.answerMillis(), null));
+      }
+      case NEEDLESS_GAP -> replace(history.claims, Claim::live, c -> copy(c, c.seq(), new Stretch(0, c.pos())));
+      case SWAPPED_RECORDS -> events.add(events.removeFirst());
+      case DIFFERENT_RESEND -> {
+        Delivery sent = history.committed.getFirst();
+        history.uncommitted.add(new Delivery(sent.id(), sent.topic(), sent.partition(), sent.hash() + 1));
+      }
+      case REPEATED_EARLY_EVENT -> history.early.add(history.early.getLast());
+      case TOO_MANY_CONNECTIONS -> history.burdens.add(new Burden(1, Setup.MAX_CONNECTIONS + 1, 0, Set.of()));
+      case BLOCKED_WRITER -> history.burdens.add(new Burden(1, 1, 1_001, Set.of()));
+      case TABLE_LOCK -> history.burdens.add(new Burden(1, 1, 0, Set.of("ShareLock")));
+      case LATE_EVENT -> events.replaceAll(e -> copy(e, e.pos(), e.count(), e.exact(), 5_100));
+      case PROGRESS_AHEAD_OF_OUTPUT -> replace(history.claims, Claim::live, c -> copy(c, c.seq() + 1, c.gap()));
+      case UNANNOUNCED_COLUMN -> history.shapes.removeIf(s -> s.columns().size() > Table.COLUMNS.size());
+      case WRONG_EXIT_CODE ->
+          replace(history.outcomes, o -> o.exit() == 2, o -> new Outcome(o.command(), 2, o.expectedText(), 1, o.output()));
+      case PASSWORD_IN_LOG -> history.diagnostics.add("cannot log in as capture:" + Conduct.SECRET);
+    }
+  }
+
+  private static <T> T last(List<T> list, Predicate<T> wanted) {
+    return list.reversed().stream().filter(wanted).findFirst().orElseThrow();
+  }
+
+  private static <T> void replace(List<T> list, Predicate<T> wanted, UnaryOperator<T> change) {
+    T first = list.stream().filter(wanted).findFirst().orElseThrow();
+    list.set(list.indexOf(first), change.apply(first));
+  }
+
+  private static Event copy(Event e, long pos, long count, boolean exact, long delayMillis) {
+    return new Event(e.lane(), e.seq(), e.part(), pos, e.op(), count, e.before(), e.after(), e.txid(), e.origin(),
+        e.last(), exact, e.key(), e.arrivalMillis() + delayMillis);
+  }
+
+  private static Claim copy(Claim c, long seq, Stretch gap) {
+    return new Claim(c.lane(), c.pos(), c.state(), seq, c.earlySeq(), c.rows(), c.digest(), gap);
+  }
+}

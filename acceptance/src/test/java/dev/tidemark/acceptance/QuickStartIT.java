@@ -1,0 +1,99 @@
+package dev.tidemark.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.acceptance.process.Installation;
+import dev.tidemark.acceptance.process.Ports;
+import dev.tidemark.acceptance.source.Psql;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs the commands of docs/quick-start.md on a database with stock settings. Only the ports are
+ * changed. The bundled PostgreSQL has no psql, so the test does what the page asks of PostgreSQL's
+ * programs, with the arguments that the shell gives them.
+ */
+class QuickStartIT {
+  private static final Pattern BLOCK = Pattern.compile("```sh\\n(.*?)```", Pattern.DOTALL);
+  private static final Pattern COMMAND = Pattern.compile("[^\\n]*<<'END'\\n.*?\\nEND\\n|[^\\n]+\\n", Pattern.DOTALL);
+
+  @TempDir(cleanup = ON_SUCCESS)
+  Path folder;
+
+  @Test
+  void endsWithAVerifiedCopyAndLeavesNothingBehind() throws Exception {
+    Installation installation = Installation.in(folder);
+    try (PostgresServer server = PostgresServer.start("wal_level = replica", "max_slot_wal_keep_size = -1")) {
+      server.execute("CREATE DATABASE orders");
+      Psql.run(server, "orders", """
+          CREATE TABLE shipments (id bigint PRIMARY KEY, state text);
+          INSERT INTO shipments SELECT generate_series(1, 1000), 'sent';
+          CREATE TABLE scan_log AS SELECT 7 AS depot_id FROM generate_series(1, 500);
+          """);
+      shell(installation, "tar -czf tidemark-0.tar.gz bin");
+
+      String output = follow(installation, server);
+
+      assertThat(output).contains("\"after\":{\"id\":1,\"state\":\"delivered\"}", "Exact: 2 tables, 1,500 rows");
+      try (Connection connection = server.connect("orders");
+          Statement statement = connection.createStatement();
+          ResultSet left = statement.executeQuery("""
+              SELECT slot_name FROM pg_replication_slots UNION ALL SELECT evtname FROM pg_event_trigger
+              UNION ALL SELECT pubname FROM pg_publication
+              """)) {
+        assertThat(left.next()).isFalse();
+      }
+    } finally {
+      installation.run("down", "--dir", "run");
+    }
+  }
+
+  private String follow(Installation installation, PostgresServer server) throws Exception {
+    String page = Files.readString(Installation.CHECKOUT.resolve("docs/quick-start.md"))
+        .replace(":5432", ":" + server.port()).replace(":9092", ":" + Ports.free());
+    List<String> commands = BLOCK.matcher(page).results()
+        .flatMap(block -> COMMAND.matcher(block.group(1)).results()).map(command -> command.group()).toList();
+    StringBuilder exports = new StringBuilder();
+    StringBuilder output = new StringBuilder();
+    for (String command : commands) {
+      if (command.startsWith("export ")) {
+        exports.append(command);
+      } else if (command.equals("pg_ctl restart\n")) {
+        server.restart();
+      } else if (command.startsWith("psql ")) {
+        psql(server, shell(installation, exports + "printf '%s\\n' " + command).lines().toList());
+      } else {
+        output.append(shell(installation, exports + command));
+      }
+    }
+    return output.toString();
+  }
+
+  private void psql(PostgresServer server, List<String> words) throws Exception {
+    String database = words.get(words.indexOf("-d") + 1);
+    for (int i = 1; i < words.size(); i += 2) {
+      String value = words.get(i + 1);
+      switch (words.get(i)) {
+        case "-c" -> Psql.run(server, database, value + ";");
+        case "-f" -> Psql.run(server, database, Files.readString(folder.resolve(value)));
+        default -> assertThat(words.get(i)).isIn("-d", "-v");
+      }
+    }
+  }
+
+  private String shell(Installation installation, String script) throws Exception {
+    Installation.Result result = installation.run(new ProcessBuilder("sh", "-c", script).directory(folder.toFile()));
+    assertThat(result.exit()).as("%s gave %s", script, result).isEqualTo(script.endsWith("# exits 1\n") ? 1 : 0);
+    return result.output();
+  }
+}

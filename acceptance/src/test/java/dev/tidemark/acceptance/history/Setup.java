@@ -1,0 +1,24 @@
+package dev.tidemark.acceptance.history;
+
+import java.util.List;
+
+/** A trial's settings. The format "mixed" gives the tables all three in turn. */
+public record Setup(String source, String format, String topics, int shards) {
+  public static final String PIPELINE = "trial";
+  public static final int MAX_CONNECTIONS = 10;
+
+  public String formatOf(Table table) {
+    return format.equals("mixed")
+        ? List.of("json", "debezium", "arrow").get(table.ordinal() % 3)
+        : format;
+  }
+
+  public String topicOf(Table table) {
+    return PIPELINE + "." + (topics.equals("shared") ? "tables" : table.toString());
+  }
+
+  @Override
+  public String toString() {
+    return source + "-" + format + "-" + topics;
+  }
+}

@@ -1,0 +1,15 @@
+package dev.tidemark.acceptance.history;
+
+
+/** One statement of a transaction. */
+public sealed interface Step {
+  Table table();
+
+  /** An insert has no before, and a delete no after. */
+  record Change(Table table, Row before, Row after, int count) implements Step {}
+
+  record Truncate(Table table) implements Step {}
+
+  /** Adds a text column. The fill is its default, or null. */
+  record AddColumn(Table table, String name, String fill) implements Step {}
+}

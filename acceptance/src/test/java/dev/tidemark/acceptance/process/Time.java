@@ -1,0 +1,26 @@
+package dev.tidemark.acceptance.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.Callable;
+
+public final class Time {
+  private Time() {}
+
+  public static void sleepMillis(long millis) {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Fails if the condition does not come true within three minutes. */
+  public static void await(String what, Callable<Boolean> condition) throws Exception {
+    long deadlineMillis = System.currentTimeMillis() + 180_000;
+    while (!condition.call()) {
+      assertThat(System.currentTimeMillis()).as("waiting for " + what).isLessThan(deadlineMillis);
+      sleepMillis(200);
+    }
+  }
+}

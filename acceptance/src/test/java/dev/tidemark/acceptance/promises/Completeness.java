@@ -1,0 +1,108 @@
+package dev.tidemark.acceptance.promises;
+
+import dev.tidemark.acceptance.history.Claim;
+import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Lane;
+import dev.tidemark.acceptance.history.Row;
+import dev.tidemark.acceptance.history.Sent;
+import dev.tidemark.acceptance.history.Step;
+import dev.tidemark.acceptance.history.Stretch;
+import dev.tidemark.acceptance.history.Table;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** P2: each committed change is one event, in its table's topic or in early, and nothing else is. */
+final class Completeness {
+  private Completeness() {}
+
+  private record Pair(Row before, Row after) {}
+
+  static void check(History history, Verdict verdict) {
+    for (Sent sent : history.sent) {
+      verdict.count("transactions " + sent.answer(), 1);
+      if (sent.answer() == (sent.stamp() == null ? Sent.Answer.ACKNOWLEDGED : Sent.Answer.ROLLED_BACK)) {
+        verdict.broken(Promise.SOUND_TRIAL, "the source's log contradicts its answer to %d", sent.receipt());
+      }
+    }
+    NavigableMap<Long, Sent> log = history.log();
+    for (Table table : Table.values()) {
+      checkTable(history, table, log, verdict);
+    }
+    verdict.count("early events", history.early.size());
+  }
+
+  private static void checkTable(History history, Table table, NavigableMap<Long, Sent> log, Verdict verdict) {
+    Map<Long, List<Event>> events =
+        Stream.concat(history.events.stream(), history.early.stream())
+            .filter(event -> event.lane().table() == table && event.isBusiness())
+            .collect(Collectors.groupingBy(Event::pos));
+    events.forEach((pos, found) -> {
+      Sent sent = log.get(pos);
+      for (Event event : found) {
+        if (sent == null || !Objects.equals(event.txid(), sent.stamp().txid())) {
+          verdict.broken(Promise.NOTHING_LOST, "no writer committed %s", event);
+        }
+      }
+    });
+    List<Claim> claims = history.claims.stream().filter(c -> c.lane().table() == table).toList();
+    long copyingPos = copyingFrom(claims);
+    Set<Stretch> gaps = gaps(history, claims, verdict);
+    // Only these keep every update whole: lanes and Debezium's changes of key split it in two.
+    boolean whole = table.lanes == 1 && !(table.keyed() && history.setup.formatOf(table).equals("debezium"));
+    log.forEach((pos, sent) -> {
+      List<Step> steps = sent.steps().stream().filter(step -> step.table() == table).toList();
+      if (!steps.stream().allMatch(Step.Change.class::isInstance)) {
+        return;
+      }
+      Bag<Pair> missing = new Bag<>();
+      for (Step step : steps) {
+        Step.Change change = (Step.Change) step;
+        add(missing, table.published(change.before()), table.published(change.after()), change.count(), whole);
+      }
+      events.getOrDefault(pos, List.of()).forEach(e -> add(missing, e.before(), e.after(), -e.count(), whole));
+      boolean owed = pos > copyingPos && gaps.stream().noneMatch(gap -> gap.holds(pos));
+      if (missing.items().stream().anyMatch(pair -> owed || missing.count(pair) < 0)) {
+        verdict.broken(Promise.NOTHING_LOST, "%s at %s, changes minus events: %s", table, sent.stamp(), missing);
+      }
+      verdict.count("commits matched to events", owed && !steps.isEmpty() ? 1 : 0);
+    });
+  }
+
+  private static void add(Bag<Pair> bag, Row before, Row after, long count, boolean whole) {
+    if (whole || before == null || after == null) {
+      bag.add(new Pair(before, after), count);
+    } else {
+      bag.add(new Pair(before, null), count);
+      bag.add(new Pair(null, after), count);
+    }
+  }
+
+  /** The position at which the last of the table's lanes was first reported to have started. */
+  private static long copyingFrom(List<Claim> claims) {
+    Map<Lane, Long> starts = new HashMap<>();
+    claims.stream().filter(c -> !c.state().equals("pending")).forEach(c -> starts.putIfAbsent(c.lane(), c.pos()));
+    return starts.values().stream().max(Long::compare).orElse(0L);
+  }
+
+  /** A gap excuses missing events, so it must itself be excused by discarded log. */
+  private static Set<Stretch> gaps(History history, List<Claim> claims, Verdict verdict) {
+    Set<Stretch> gaps = new HashSet<>();
+    for (Claim claim : claims) {
+      Stretch gap = claim.gap();
+      if (gap != null && gaps.add(gap)
+          && history.discards.stream().noneMatch(lost -> lost.holds(gap.from()) && lost.holds(gap.to()))) {
+        verdict.broken(Promise.NOTHING_LOST, "a gap outside the discarded log %s: %s", history.discards, claim);
+      }
+    }
+    verdict.peak("gaps", gaps.size());
+    return gaps;
+  }
+}

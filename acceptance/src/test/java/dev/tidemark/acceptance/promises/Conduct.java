@@ -1,0 +1,69 @@
+package dev.tidemark.acceptance.promises;
+
+import dev.tidemark.acceptance.history.Burden;
+import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Outcome;
+import dev.tidemark.acceptance.history.Sent;
+import dev.tidemark.acceptance.history.Setup;
+import java.util.NavigableMap;
+import java.util.Set;
+
+/** P4, P5, exit codes, and that diagnostics hold no secret. */
+public final class Conduct {
+  /** Every note in a row, and the source's password, has this in it. */
+  public static final String SECRET = "s3cr3t";
+
+  private static final long MAX_BLOCKED_MILLIS = 1_000;
+  private static final long MAX_LAG_MILLIS = 5_000;
+
+  /** A read's, and that of adding a table to the publication. Neither conflicts with a write. */
+  private static final Set<String> HARMLESS_LOCKS = Set.of("AccessShareLock", "ShareUpdateExclusiveLock");
+
+  private Conduct() {}
+
+  static void check(History history, Verdict verdict) {
+    checkHarm(history, verdict);
+    checkLag(history, verdict);
+    for (Outcome outcome : history.outcomes) {
+      if (outcome.exit() != outcome.expectedExit() || !outcome.output().contains(outcome.expectedText())) {
+        verdict.broken(Promise.COMMANDS, "%s", outcome);
+      }
+    }
+    history.diagnostics.stream()
+        .flatMap(String::lines)
+        .filter(line -> line.contains(SECRET))
+        .forEach(line -> verdict.broken(Promise.DISCREET, "%s", line));
+  }
+
+  private static void checkHarm(History history, Verdict verdict) {
+    history.writeErrors.forEach(error -> verdict.broken(Promise.HARMLESS, "a write failed: %s", error));
+    for (Burden burden : history.burdens) {
+      if (burden.connections() > Setup.MAX_CONNECTIONS
+          || burden.blockedMillis() > MAX_BLOCKED_MILLIS
+          || !HARMLESS_LOCKS.containsAll(burden.lockModes())) {
+        verdict.broken(Promise.HARMLESS, "%s", burden);
+      }
+      if (burden.connections() == 0) {
+        verdict.broken(Promise.SOUND_TRIAL, "Tidemark was never seen in the source: %s", burden);
+      }
+      verdict.peak("most connections", burden.connections());
+      verdict.peak("longest block in ms", burden.blockedMillis());
+    }
+  }
+
+  private static void checkLag(History history, Verdict verdict) {
+    NavigableMap<Long, Sent> log = history.log();
+    for (Event event : history.events) {
+      Sent sent = event.isBusiness() ? log.get(event.pos()) : null;
+      if (sent != null && history.calms.stream().anyMatch(calm -> calm.holds(sent.answerMillis()))) {
+        long lagMillis = event.arrivalMillis() - sent.answerMillis();
+        verdict.count("calm events", 1);
+        verdict.peak("worst calm lag in ms", lagMillis);
+        if (lagMillis >= MAX_LAG_MILLIS) {
+          verdict.broken(Promise.PROMPT, "%d ms late: %s", lagMillis, event);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package dev.tidemark.acceptance.promises;
+
+
+public enum Promise {
+  EXACT,
+  NOTHING_LOST,
+  STABLE,
+  HARMLESS,
+  PROMPT,
+  PROGRESS,
+  EARLY,
+  SCHEMAS,
+  COMMANDS,
+  DISCREET,
+  /** Not Tidemark's promise: the history must agree with the source, and must have tested something. */
+  SOUND_TRIAL
+}

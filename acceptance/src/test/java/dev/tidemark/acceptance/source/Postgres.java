@@ -1,0 +1,147 @@
+package dev.tidemark.acceptance.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.acceptance.history.Burden;
+import dev.tidemark.acceptance.history.Row;
+import dev.tidemark.acceptance.history.Sent;
+import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.process.Installation;
+import dev.tidemark.acceptance.process.Time;
+import dev.tidemark.acceptance.promises.Conduct;
+import dev.tidemark.testing.PostgresServer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** PostgreSQL, which Tidemark reads as an ordinary role. A slot of the trial's own gives positions. */
+public final class Postgres implements Database {
+  private static final String TIDEMARK_SLOT = "tidemark_" + Setup.PIPELINE;
+
+  // With so little memory for decoding, the big transactions are streamed before they commit.
+  private final PostgresServer server = PostgresServer.start("logical_decoding_work_mem = 256kB");
+  private final PostgresWatch watch = new PostgresWatch(server);
+
+  public Postgres() {
+    for (Table table : Table.values()) {
+      server.execute(
+          "CREATE TABLE %s (id bigint %s, depot bigint, note text, amount numeric, flag boolean)"
+              .formatted(table, table.keyed() ? "PRIMARY KEY" : ""));
+      if (table.access == Table.Access.INDEX) {
+        server.execute("CREATE INDEX ON " + table + " (depot)");
+      }
+    }
+    server.execute(
+        "CREATE ROLE capture LOGIN",
+        "CREATE SCHEMA witness",
+        "CREATE TABLE witness.receipts (id bigint PRIMARY KEY)",
+        "CREATE PUBLICATION witness FOR TABLE witness.receipts",
+        "SELECT pg_create_logical_replication_slot('witness', 'pgoutput')");
+  }
+
+  @Override
+  public String url() {
+    return "postgresql://capture:" + Conduct.SECRET + "@127.0.0.1:" + server.port() + "/postgres";
+  }
+
+  @Override
+  public Session connect() throws SQLException {
+    return new PostgresSession(server.connect());
+  }
+
+  @Override
+  public void prepare(Installation installation, String config) throws Exception {
+    server.execute("ANALYZE");
+    Installation.Result script = installation.run("check", "--config", config, "--sql");
+    assertThat(script.exit()).as(script.errors()).isZero();
+    Psql.run(server, "postgres", script.output());
+  }
+
+  @Override
+  public long position() {
+    return Long.parseLong(server.query("SELECT pg_current_wal_lsn() - '0/0'"));
+  }
+
+  @Override
+  public void awaitRead(Table table) {
+    String held = "SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid)"
+        + " WHERE usename = 'capture' AND relation = '" + table + "'::regclass";
+    long deadlineMillis = System.currentTimeMillis() + 5_000;
+    while (server.query(held) == null && System.currentTimeMillis() < deadlineMillis) {
+      Time.sleepMillis(10);
+    }
+  }
+
+  @Override
+  public void crashAndRestart() {
+    server.crash();
+    Time.sleepMillis(1_000);
+    server.resume();
+  }
+
+  /** Lowering max_slot_wal_keep_size would take the trial's own slot as well. */
+  @Override
+  public void discardLog() throws Exception {
+    String drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+        + " WHERE NOT active AND slot_name = '" + TIDEMARK_SLOT + "'";
+    Time.await("the slot to be free", () -> server.query(drop) != null);
+  }
+
+  /** In pgoutput, an Insert's first value starts at byte 14, and a Commit is reported at its end. */
+  @Override
+  public Map<Long, Sent.Stamp> stamps() throws SQLException {
+    String sql = """
+        SELECT chr(get_byte(data, 0)), xid::text::bigint, lsn - '0/0', substring(data FROM 14)
+        FROM pg_logical_slot_peek_binary_changes(
+          'witness', NULL, NULL, 'proto_version', '1', 'publication_names', 'witness')
+        """;
+    Map<Long, Sent.Stamp> stamps = new HashMap<>();
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement();
+        ResultSet messages = statement.executeQuery(sql)) {
+      long receipt = -1;
+      while (messages.next()) {
+        if (messages.getString(1).equals("I")) {
+          receipt = Long.parseLong(new String(messages.getBytes(4), UTF_8));
+        } else if (messages.getString(1).equals("C")) {
+          stamps.putIfAbsent(receipt, new Sent.Stamp(messages.getLong(2), messages.getLong(3)));
+        }
+      }
+    }
+    return stamps;
+  }
+
+  @Override
+  public List<Row> rows(Table table, List<String> columns) throws SQLException {
+    List<Row> rows = new ArrayList<>();
+    try (Connection connection = server.connect();
+        Statement statement = connection.createStatement();
+        ResultSet found = statement.executeQuery("SELECT * FROM " + table)) {
+      while (found.next()) {
+        List<String> values = new ArrayList<>();
+        for (String column : columns) {
+          values.add(found.getString(column));
+        }
+        rows.add(Row.of(columns, values));
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public List<Burden> burdens() {
+    return List.of(watch.burden());
+  }
+
+  @Override
+  public void close() {
+    watch.close();
+    server.close();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tidemark.acceptance.source;
+
+import dev.tidemark.acceptance.history.Burden;
+import dev.tidemark.acceptance.process.Time;
+import dev.tidemark.testing.PostgresServer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Samples what Tidemark's role holds in PostgreSQL, and whom it keeps waiting, 50 times a second. */
+final class PostgresWatch implements AutoCloseable {
+  private static final String SAMPLE = """
+      WITH own AS (SELECT pid FROM pg_stat_activity
+                   WHERE usename = 'capture' AND backend_type IN ('client backend', 'walsender')),
+           locks AS (SELECT * FROM pg_locks)
+      SELECT (SELECT count(*) FROM own),
+             (SELECT max(extract(epoch FROM statement_timestamp() - waitstart) * 1000)::bigint FROM locks
+              WHERE NOT granted AND pid NOT IN (TABLE own) AND pg_blocking_pids(pid) && ARRAY(TABLE own)),
+             (SELECT string_agg(DISTINCT mode, ' ') FROM locks JOIN pg_class c ON c.oid = relation
+              WHERE relnamespace = 'public'::regnamespace AND pid IN (TABLE own))
+      """;
+
+  private final Set<String> lockModes = new TreeSet<>();
+  private long samples;
+  private int connections;
+  private long blockedMillis;
+  private volatile boolean closed;
+
+  PostgresWatch(PostgresServer server) {
+    Thread.ofPlatform().daemon().start(() -> watch(server));
+  }
+
+  private void watch(PostgresServer server) {
+    while (!closed) {
+      try (Connection connection = server.connect();
+          Statement statement = connection.createStatement()) {
+        while (!closed) {
+          try (ResultSet sample = statement.executeQuery(SAMPLE)) {
+            sample.next();
+            add(sample.getInt(1), sample.getLong(2), sample.getString(3));
+          }
+          Time.sleepMillis(20);
+        }
+      } catch (SQLException serverIsDown) {
+        Time.sleepMillis(50);
+      }
+    }
+  }
+
+  private synchronized void add(int open, long waitedMillis, String modes) {
+    samples++;
+    connections = Math.max(connections, open);
+    blockedMillis = Math.max(blockedMillis, waitedMillis);
+    if (modes != null) {
+      lockModes.addAll(List.of(modes.split(" ", -1)));
+    }
+  }
+
+  synchronized Burden burden() {
+    return new Burden(samples, connections, blockedMillis, Set.copyOf(lockModes));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,171 @@
+package dev.tidemark.acceptance.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.acceptance.history.Burden;
+import dev.tidemark.acceptance.history.Row;
+import dev.tidemark.acceptance.history.Sent;
+import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.process.Daemon;
+import dev.tidemark.acceptance.process.Installation;
+import dev.tidemark.acceptance.process.Ports;
+import dev.tidemark.acceptance.process.Time;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Image;
+import dev.tidemark.store.client.LogHandler;
+import dev.tidemark.store.client.LogReader;
+import dev.tidemark.store.client.StoreClient;
+import dev.tidemark.store.client.StoreSnapshot;
+import dev.tidemark.store.protocol.ColumnSpec;
+import dev.tidemark.store.protocol.ColumnType;
+import dev.tidemark.store.protocol.TableDefinition;
+import dev.tidemark.store.protocol.TableSpec;
+
+/** The store, with commits that become visible some time after they are logged. */
+public final class Store implements Database {
+  private static final String READY = "The store is ready";
+
+  private final int port = Ports.free();
+  private final Daemon daemon;
+  private final Map<Table, Long> relations = new EnumMap<>(Table.class);
+  private final Map<Table, List<String>> columns = new ConcurrentHashMap<>();
+  private final Map<Long, Sent.Stamp> stamps = new ConcurrentHashMap<>();
+  private final long receipts;
+
+  public Store(Installation installation) throws Exception {
+    daemon = new Daemon(installation, "store", "store", "--dir", "store", "--listen", "127.0.0.1:" + port,
+        "--visibility-delay-millis", "20");
+    Time.await("the store", () -> daemon.log().contains(READY));
+    try (StoreClient client = client()) {
+      for (Table table : Table.values()) {
+        relations.put(table, client.create(List.of(spec(table))).getFirst().relation());
+        columns.put(table, Table.COLUMNS);
+      }
+      List<ColumnSpec> id = List.of(new ColumnSpec("id", ColumnType.INTEGER, false));
+      receipts = client.create(List.of(TableSpec.of("witness", "receipts", id, List.of(0), List.of()))).getFirst().relation();
+    }
+  }
+
+  private static TableSpec spec(Table table) {
+    return TableSpec.of("public", table.simpleName(),
+        List.of(new ColumnSpec("id", ColumnType.INTEGER, !table.keyed()), new ColumnSpec("depot", ColumnType.INTEGER, true),
+            new ColumnSpec("note", ColumnType.TEXT, true), new ColumnSpec("amount", ColumnType.DECIMAL, true),
+            new ColumnSpec("flag", ColumnType.BOOLEAN, true)),
+        table.keyed() ? List.of(0) : List.of(),
+        table.access == Table.Access.INDEX ? List.of(List.of(1)) : List.of());
+  }
+
+  private StoreClient client() {
+    return StoreClient.connect(url(), "application");
+  }
+
+  @Override
+  public String url() {
+    return "store://127.0.0.1:" + port;
+  }
+
+  @Override
+  public Session connect() {
+    return new StoreSession(client(), relations, columns, receipts, stamps);
+  }
+
+  @Override
+  public void prepare(Installation installation, String config) {
+    // The store needs no setting up.
+  }
+
+  @Override
+  public long position() {
+    try (StoreClient client = client()) {
+      return client.status().logEnd();
+    }
+  }
+
+  @Override
+  public void awaitRead(Table table) {
+    // Its reads take no locks.
+  }
+
+  @Override
+  public void crashAndRestart() throws Exception {
+    daemon.kill();
+    int logged = daemon.log().length();
+    daemon.start();
+    Time.await("the store", () -> daemon.log().indexOf(READY, logged) >= 0);
+  }
+
+  @Override
+  public void discardLog() {
+    readLog();
+    try (StoreClient client = client()) {
+      client.expireLog();
+    }
+  }
+
+  @Override
+  public Map<Long, Sent.Stamp> stamps() {
+    readLog();
+    return stamps;
+  }
+
+  /** An acknowledgement carries its stamp. This finds those of commits whose answer was lost. */
+  private void readLog() {
+    LogHandler handler = new LogHandler() {
+      private Sent.Stamp stamp;
+
+      @Override
+      public void begin(long pos, long txid, long timeMicros) {
+        stamp = new Sent.Stamp(txid, pos);
+      }
+
+      @Override
+      public void change(TableDefinition table, Slice before, Slice after) {
+        if (table.relation() == receipts && before == null) {
+          Sent.Stamp acknowledged = stamps.put(Long.parseLong(Image.values(after, 1).getFirst()), stamp);
+          assertThat(acknowledged).isIn(null, stamp);
+        }
+      }
+
+      @Override
+      public void defined(TableDefinition table, TableDefinition.Cause cause) {}
+
+      @Override
+      public void message(String prefix, Slice payload) {}
+
+      @Override
+      public void commit() {}
+    };
+    long endPos = position();
+    try (StoreClient client = client()) {
+      LogReader log = client.log(client.status().logStart());
+      while (log.pos() < endPos) {
+        log.poll(handler, 100);
+      }
+    }
+  }
+
+  @Override
+  public List<Row> rows(Table table, List<String> names) {
+    List<Row> rows = new ArrayList<>();
+    try (StoreClient client = client();
+        StoreSnapshot snapshot = client.snapshot()) {
+      snapshot.readAll(relations.get(table), image -> rows.add(Row.of(names, Image.values(image, names.size()))));
+    }
+    return rows;
+  }
+
+  @Override
+  public List<Burden> burdens() {
+    return List.of();
+  }
+
+  @Override
+  public void close() {
+    daemon.close();
+  }
+}
