@@ -1,6 +1,9 @@
 package dev.tidemark.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.promises.Verdict;
 import dev.tidemark.acceptance.trial.Fault;
@@ -10,10 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-
-import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
-import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
-
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -35,7 +34,12 @@ class LongTrialsIT {
     "store, arrow, shared, 4",
     "store, mixed, per-table, 4"
   })
-  void keepsEveryPromise(String source, String format, String topics, int shards, @TempDir(cleanup = ON_SUCCESS) Path folder)
+  void keepsEveryPromise(
+      String source,
+      String format,
+      String topics,
+      int shards,
+      @TempDir(cleanup = ON_SUCCESS) Path folder)
       throws Exception {
     Setup setup = new Setup(source, format, topics, shards);
     // Each setup has the faults in an order of its own, the same in every run.
@@ -48,7 +52,9 @@ class LongTrialsIT {
     Verdict verdict = Verdict.on(new Trial(setup, 0.02, duringCopy, duringFollow).run(folder));
 
     System.out.println(setup + " " + verdict);
-    assertThat(verdict.brokenPromises()).as("%s, with logs in %s: %s", setup, folder, verdict).isEmpty();
+    assertThat(verdict.brokenPromises())
+        .as("%s, with logs in %s: %s", setup, folder, verdict)
+        .isEmpty();
   }
 
   private static List<Fault> shuffled(Random random) {

@@ -49,39 +49,59 @@ enum Plant {
     List<Event> events = history.events;
     switch (this) {
       case ONE_COPY_TOO_MANY ->
-          replace(events, e -> e.is("read") && e.count() > 1, e -> copy(e, e.pos(), e.count() + 1, false, 0));
+          replace(
+              events,
+              e -> e.is("read") && e.count() > 1,
+              e -> copy(e, e.pos(), e.count() + 1, false, 0));
       case WRONG_FOR_A_WHILE -> {
         // The end is right, but one row comes a position too soon.
-        Event insert = last(events, e -> e.lane().table() == Table.ORDERS && e.is("insert") && e.exact());
+        Event insert =
+            last(events, e -> e.lane().table() == Table.ORDERS && e.is("insert") && e.exact());
         Event earlier = last(events, e -> e.lane().equals(insert.lane()) && e.pos() < insert.pos());
         replace(events, insert::equals, e -> copy(e, earlier.pos(), e.count(), true, 0));
       }
       case EXACT_DURING_COPY ->
-          replace(events, e -> e.lane().table() == Table.ORDERS && e.is("read") && e.last() && !e.exact(), e -> copy(e, e.pos(), e.count(), true, 0));
+          replace(
+              events,
+              e -> e.lane().table() == Table.ORDERS && e.is("read") && e.last() && !e.exact(),
+              e -> copy(e, e.pos(), e.count(), true, 0));
       case LOST_TRUNCATE_OR_DELETE ->
-          events.remove(last(events, e -> e.lane().table() == Table.EMPTIED && (e.is("truncate") || e.is("delete"))));
+          events.remove(
+              last(
+                  events,
+                  e -> e.lane().table() == Table.EMPTIED && (e.is("truncate") || e.is("delete"))));
       case LOST_EARLY_EVENT -> history.early.removeLast();
       case EVENT_IN_BOTH_TOPICS -> history.early.add(last(events, Event::isBusiness));
       case ROLLED_BACK_BUT_EMITTED -> {
         long pos = last(events, Event::isBusiness).pos();
-        replace(history.sent, s -> s.stamp() != null && s.stamp().pos() == pos,
+        replace(
+            history.sent,
+            s -> s.stamp() != null && s.stamp().pos() == pos,
             s -> new Sent(s.receipt(), s.steps(), Sent.Answer.ROLLED_BACK, s.answerMillis(), null));
       }
-      case NEEDLESS_GAP -> replace(history.claims, Claim::live, c -> copy(c, c.seq(), new Stretch(0, c.pos())));
+      case NEEDLESS_GAP ->
+          replace(history.claims, Claim::live, c -> copy(c, c.seq(), new Stretch(0, c.pos())));
       case SWAPPED_RECORDS -> events.add(events.removeFirst());
       case DIFFERENT_RESEND -> {
         Delivery sent = history.committed.getFirst();
-        history.uncommitted.add(new Delivery(sent.id(), sent.topic(), sent.partition(), sent.hash() + 1));
+        history.uncommitted.add(
+            new Delivery(sent.id(), sent.topic(), sent.partition(), sent.hash() + 1));
       }
       case REPEATED_EARLY_EVENT -> history.early.add(history.early.getLast());
-      case TOO_MANY_CONNECTIONS -> history.burdens.add(new Burden(1, Setup.MAX_CONNECTIONS + 1, 0, Set.of()));
+      case TOO_MANY_CONNECTIONS ->
+          history.burdens.add(new Burden(1, Setup.MAX_CONNECTIONS + 1, 0, Set.of()));
       case BLOCKED_WRITER -> history.burdens.add(new Burden(1, 1, 1_001, Set.of()));
       case TABLE_LOCK -> history.burdens.add(new Burden(1, 1, 0, Set.of("ShareLock")));
       case LATE_EVENT -> events.replaceAll(e -> copy(e, e.pos(), e.count(), e.exact(), 5_100));
-      case PROGRESS_AHEAD_OF_OUTPUT -> replace(history.claims, Claim::live, c -> copy(c, c.seq() + 1, c.gap()));
-      case UNANNOUNCED_COLUMN -> history.shapes.removeIf(s -> s.columns().size() > Table.COLUMNS.size());
+      case PROGRESS_AHEAD_OF_OUTPUT ->
+          replace(history.claims, Claim::live, c -> copy(c, c.seq() + 1, c.gap()));
+      case UNANNOUNCED_COLUMN ->
+          history.shapes.removeIf(s -> s.columns().size() > Table.COLUMNS.size());
       case WRONG_EXIT_CODE ->
-          replace(history.outcomes, o -> o.exit() == 2, o -> new Outcome(o.command(), 2, o.expectedText(), 1, o.output()));
+          replace(
+              history.outcomes,
+              o -> o.exit() == 2,
+              o -> new Outcome(o.command(), 2, o.expectedText(), 1, o.output()));
       case PASSWORD_IN_LOG -> history.diagnostics.add("cannot log in as capture:" + Conduct.SECRET);
     }
   }
@@ -96,8 +116,21 @@ enum Plant {
   }
 
   private static Event copy(Event e, long pos, long count, boolean exact, long delayMillis) {
-    return new Event(e.lane(), e.seq(), e.part(), pos, e.op(), count, e.before(), e.after(), e.txid(), e.origin(),
-        e.last(), exact, e.key(), e.arrivalMillis() + delayMillis);
+    return new Event(
+        e.lane(),
+        e.seq(),
+        e.part(),
+        pos,
+        e.op(),
+        count,
+        e.before(),
+        e.after(),
+        e.txid(),
+        e.origin(),
+        e.last(),
+        exact,
+        e.key(),
+        e.arrivalMillis() + delayMillis);
   }
 
   private static Claim copy(Claim c, long seq, Stretch gap) {

@@ -1,10 +1,12 @@
 package dev.tidemark.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tidemark.testing.PostgresServer;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Ports;
 import dev.tidemark.acceptance.source.Psql;
+import dev.tidemark.testing.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,9 +15,6 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-
-import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
-
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -25,7 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class QuickStartIT {
   private static final Pattern BLOCK = Pattern.compile("```sh\\n(.*?)```", Pattern.DOTALL);
-  private static final Pattern COMMAND = Pattern.compile("[^\\n]*<<'END'\\n.*?\\nEND\\n|[^\\n]+\\n", Pattern.DOTALL);
+  private static final Pattern COMMAND =
+      Pattern.compile("[^\\n]*<<'END'\\n.*?\\nEND\\n|[^\\n]+\\n", Pattern.DOTALL);
 
   @TempDir(cleanup = ON_SUCCESS)
   Path folder;
@@ -33,9 +33,13 @@ class QuickStartIT {
   @Test
   void endsWithAVerifiedCopyAndLeavesNothingBehind() throws Exception {
     Installation installation = Installation.in(folder);
-    try (PostgresServer server = PostgresServer.start("wal_level = replica", "max_slot_wal_keep_size = -1")) {
+    try (PostgresServer server =
+        PostgresServer.start("wal_level = replica", "max_slot_wal_keep_size = -1")) {
       server.execute("CREATE DATABASE orders");
-      Psql.run(server, "orders", """
+      Psql.run(
+          server,
+          "orders",
+          """
           CREATE TABLE shipments (id bigint PRIMARY KEY, state text);
           INSERT INTO shipments SELECT generate_series(1, 1000), 'sent';
           CREATE TABLE scan_log AS SELECT 7 AS depot_id FROM generate_series(1, 500);
@@ -44,13 +48,16 @@ class QuickStartIT {
 
       String output = follow(installation, server);
 
-      assertThat(output).contains("\"after\":{\"id\":1,\"state\":\"delivered\"}", "Exact: 2 tables, 1,500 rows");
+      assertThat(output)
+          .contains("\"after\":{\"id\":1,\"state\":\"delivered\"}", "Exact: 2 tables, 1,500 rows");
       try (Connection connection = server.connect("orders");
           Statement statement = connection.createStatement();
-          ResultSet left = statement.executeQuery("""
-              SELECT slot_name FROM pg_replication_slots UNION ALL SELECT evtname FROM pg_event_trigger
-              UNION ALL SELECT pubname FROM pg_publication
-              """)) {
+          ResultSet left =
+              statement.executeQuery(
+                  """
+                  SELECT slot_name FROM pg_replication_slots UNION ALL SELECT evtname FROM pg_event_trigger
+                  UNION ALL SELECT pubname FROM pg_publication
+                  """)) {
         assertThat(left.next()).isFalse();
       }
     } finally {
@@ -59,10 +66,17 @@ class QuickStartIT {
   }
 
   private String follow(Installation installation, PostgresServer server) throws Exception {
-    String page = Files.readString(Installation.CHECKOUT.resolve("docs/quick-start.md"))
-        .replace(":5432", ":" + server.port()).replace(":9092", ":" + Ports.free());
-    List<String> commands = BLOCK.matcher(page).results()
-        .flatMap(block -> COMMAND.matcher(block.group(1)).results()).map(command -> command.group()).toList();
+    String page =
+        Files.readString(Installation.CHECKOUT.resolve("docs/quick-start.md"))
+            .replace(":5432", ":" + server.port())
+            .replace(":9092", ":" + Ports.free());
+    List<String> commands =
+        BLOCK
+            .matcher(page)
+            .results()
+            .flatMap(block -> COMMAND.matcher(block.group(1)).results())
+            .map(command -> command.group())
+            .toList();
     StringBuilder exports = new StringBuilder();
     StringBuilder output = new StringBuilder();
     for (String command : commands) {
@@ -92,8 +106,11 @@ class QuickStartIT {
   }
 
   private String shell(Installation installation, String script) throws Exception {
-    Installation.Result result = installation.run(new ProcessBuilder("sh", "-c", script).directory(folder.toFile()));
-    assertThat(result.exit()).as("%s gave %s", script, result).isEqualTo(script.endsWith("# exits 1\n") ? 1 : 0);
+    Installation.Result result =
+        installation.run(new ProcessBuilder("sh", "-c", script).directory(folder.toFile()));
+    assertThat(result.exit())
+        .as("%s gave %s", script, result)
+        .isEqualTo(script.endsWith("# exits 1\n") ? 1 : 0);
     return result.output();
   }
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.promises.Verdict;
@@ -8,11 +10,8 @@ import dev.tidemark.acceptance.trial.Fault;
 import dev.tidemark.acceptance.trial.Trial;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-
-import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
-
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,10 +25,18 @@ class ShortTrialIT {
 
   @BeforeAll
   static void runTrial() throws Exception {
-    history = new Trial(new Setup("postgres", "mixed", "per-table", 4), 0.04,
-            List.of(Fault.KILL_RELAY, Fault.ADD_COLUMN, Fault.FREEZE_COORDINATOR, Fault.CRASH_SOURCE),
-            List.of(Fault.TRUNCATE, Fault.REWRITE_UNDER_READ, Fault.RESNAPSHOT, Fault.CRASH_BROKER))
-        .run(folder);
+    history =
+        new Trial(
+                new Setup("postgres", "mixed", "per-table", 4),
+                0.04,
+                List.of(
+                    Fault.KILL_RELAY,
+                    Fault.ADD_COLUMN,
+                    Fault.FREEZE_COORDINATOR,
+                    Fault.CRASH_SOURCE),
+                List.of(
+                    Fault.TRUNCATE, Fault.REWRITE_UNDER_READ, Fault.RESNAPSHOT, Fault.CRASH_BROKER))
+            .run(folder);
   }
 
   @Test

@@ -1,10 +1,10 @@
 package dev.tidemark.acceptance.consumer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidemark.acceptance.history.Lane;
 import dev.tidemark.acceptance.history.Table;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-
 import org.apache.kafka.common.header.Header;
 
 /** Reads a record's headers. */

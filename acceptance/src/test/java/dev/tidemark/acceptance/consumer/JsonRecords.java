@@ -24,28 +24,60 @@ final class JsonRecords {
 
   static Event json(ConsumerRecord<byte[], byte[]> record) {
     JsonNode value = parse(record.value());
-    return new Event(new Headers(record).lane(), value.get("seq").longValue(), 0, value.get("pos").longValue(),
-        value.get("op").stringValue(), value.path("count").asLong(0),
-        row(value.path("before")), row(value.path("after")),
+    return new Event(
+        new Headers(record).lane(),
+        value.get("seq").longValue(),
+        0,
+        value.get("pos").longValue(),
+        value.get("op").stringValue(),
+        value.path("count").asLong(0),
+        row(value.path("before")),
+        row(value.path("after")),
         value.hasNonNull("txid") ? value.get("txid").longValue() : null,
-        value.path("origin").stringValue(null), value.get("last").booleanValue(), value.get("exact").booleanValue(),
-        key(record), System.currentTimeMillis());
+        value.path("origin").stringValue(null),
+        value.get("last").booleanValue(),
+        value.get("exact").booleanValue(),
+        key(record),
+        System.currentTimeMillis());
   }
 
   static Event debezium(ConsumerRecord<byte[], byte[]> record) {
     Headers headers = new Headers(record);
     int part = (int) headers.number("part");
     if (record.value() == null) {
-      return new Event(headers.lane(), headers.number("seq"), part, headers.number("pos"), Event.TOMBSTONE, 0,
-          null, null, null, null, false, false, key(record), System.currentTimeMillis());
+      return new Event(
+          headers.lane(),
+          headers.number("seq"),
+          part,
+          headers.number("pos"),
+          Event.TOMBSTONE,
+          0,
+          null,
+          null,
+          null,
+          null,
+          false,
+          false,
+          key(record),
+          System.currentTimeMillis());
     }
     JsonNode value = parse(record.value());
     JsonNode source = value.get("source");
-    return new Event(headers.lane(), source.get("seq").longValue(), part, source.get("lsn").longValue(),
-        DEBEZIUM_OPS.get(value.get("op").stringValue()), 1, debeziumRow(value, "before"), debeziumRow(value, "after"),
+    return new Event(
+        headers.lane(),
+        source.get("seq").longValue(),
+        part,
+        source.get("lsn").longValue(),
+        DEBEZIUM_OPS.get(value.get("op").stringValue()),
+        1,
+        debeziumRow(value, "before"),
+        debeziumRow(value, "after"),
         source.hasNonNull("txId") ? source.get("txId").longValue() : null,
-        source.path("origin").stringValue(null), source.path("last").asBoolean(false), source.path("exact").asBoolean(false),
-        key(record), System.currentTimeMillis());
+        source.path("origin").stringValue(null),
+        source.path("last").asBoolean(false),
+        source.path("exact").asBoolean(false),
+        key(record),
+        System.currentTimeMillis());
   }
 
   /** The encoding of a decimal drops its trailing zeros, and the text in source has them. */
@@ -77,7 +109,8 @@ final class JsonRecords {
   /** Throws if the cell has another JSON type than is documented for its column's. */
   private static String text(String column, JsonNode cell) {
     if (column.equals("amount") && cell.isObject()) {
-      BigInteger unscaled = new BigInteger(Base64.getDecoder().decode(cell.get("value").stringValue()));
+      BigInteger unscaled =
+          new BigInteger(Base64.getDecoder().decode(cell.get("value").stringValue()));
       return new BigDecimal(unscaled, cell.get("scale").intValue()).toPlainString();
     }
     return switch (column) {

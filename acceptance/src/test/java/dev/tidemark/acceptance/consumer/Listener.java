@@ -6,15 +6,14 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.TopicPartition;
-
-import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
@@ -27,13 +26,28 @@ final class Listener implements AutoCloseable {
   private volatile boolean finishing;
   private volatile boolean closed;
 
-  Listener(String bootstrap, String isolation, Consumer<ConsumerRecord<byte[], byte[]>> receiver, Consumer<TopicPartition> skipped) {
+  Listener(
+      String bootstrap,
+      String isolation,
+      Consumer<ConsumerRecord<byte[], byte[]>> receiver,
+      Consumer<TopicPartition> skipped) {
     this.receiver = receiver;
     this.skipped = skipped;
-    consumer = new KafkaConsumer<>(
-        Map.of("bootstrap.servers", bootstrap, "isolation.level", isolation, "auto.offset.reset", "none",
-            "allow.auto.create.topics", "false", "max.poll.records", "20000"),
-        new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers",
+                bootstrap,
+                "isolation.level",
+                isolation,
+                "auto.offset.reset",
+                "none",
+                "allow.auto.create.topics",
+                "false",
+                "max.poll.records",
+                "20000"),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer());
     Thread.ofPlatform().daemon().start(task);
   }
 
@@ -47,8 +61,11 @@ final class Listener implements AutoCloseable {
         }
         poll();
       }
-      Map<TopicPartition, Long> ends = closed ? Map.of() : consumer.endOffsets(consumer.assignment());
-      while (!closed && ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+      Map<TopicPartition, Long> ends =
+          closed ? Map.of() : consumer.endOffsets(consumer.assignment());
+      while (!closed
+          && ends.entrySet().stream()
+              .anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
         poll();
       }
     }
@@ -58,11 +75,15 @@ final class Listener implements AutoCloseable {
     Set<TopicPartition> known = Set.copyOf(consumer.assignment());
     Set<TopicPartition> found = new HashSet<>();
     try {
-      consumer.listTopics(Duration.ofSeconds(1)).forEach((topic, partitions) -> {
-        if (topic.startsWith(Setup.PIPELINE + ".") && !topic.startsWith(Setup.PIPELINE + "._")) {
-          partitions.forEach(partition -> found.add(new TopicPartition(topic, partition.partition())));
-        }
-      });
+      consumer
+          .listTopics(Duration.ofSeconds(1))
+          .forEach((topic, partitions) -> {
+            if (topic.startsWith(Setup.PIPELINE + ".")
+                && !topic.startsWith(Setup.PIPELINE + "._")) {
+              partitions.forEach(
+                  partition -> found.add(new TopicPartition(topic, partition.partition())));
+            }
+          });
     } catch (TimeoutException brokerIsDown) {
       return;
     }

@@ -1,6 +1,9 @@
 package dev.tidemark.acceptance.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.acceptance.history.Delivery;
 import dev.tidemark.acceptance.history.Event;
 import dev.tidemark.acceptance.history.History;
@@ -9,9 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 
 /** Writes into a history what consumers receive under both isolation levels. */
 public final class Recorder implements AutoCloseable {
@@ -26,11 +26,17 @@ public final class Recorder implements AutoCloseable {
 
   public Recorder(String bootstrap, History history) {
     this.history = history;
-    committed = new Listener(bootstrap, "read_committed", this::committed, partition -> {
-      requireProgress(partition);
-      reports.skipped(partition.partition());
-    });
-    uncommitted = new Listener(bootstrap, "read_uncommitted", this::uncommitted, Recorder::requireProgress);
+    committed =
+        new Listener(
+            bootstrap,
+            "read_committed",
+            this::committed,
+            partition -> {
+              requireProgress(partition);
+              reports.skipped(partition.partition());
+            });
+    uncommitted =
+        new Listener(bootstrap, "read_uncommitted", this::uncommitted, Recorder::requireProgress);
   }
 
   private static void requireProgress(TopicPartition partition) {
@@ -42,7 +48,9 @@ public final class Recorder implements AutoCloseable {
       case PROGRESS -> history.claims.addAll(reports.read(record));
       case SCHEMAS -> history.shapes.add(Reports.shape(record));
       case EARLY -> history.early.addAll(decode(record, "json"));
-      default -> history.events.addAll(decode(record, history.setup.formatOf(new Headers(record).lane().table())));
+      default ->
+          history.events.addAll(
+              decode(record, history.setup.formatOf(new Headers(record).lane().table())));
     }
     delivery(record).ifPresent(history.committed::add);
   }
@@ -59,9 +67,14 @@ public final class Recorder implements AutoCloseable {
           default -> List.of(JsonRecords.json(record));
         };
     Headers headers = new Headers(record);
-    assertThat(List.of(headers.number("seq"), headers.number("pos"), headers.number(format.equals("arrow") ? "last_seq" : "seq")))
+    assertThat(
+            List.of(
+                headers.number("seq"),
+                headers.number("pos"),
+                headers.number(format.equals("arrow") ? "last_seq" : "seq")))
         .as("the headers seq, pos and last_seq")
-        .isEqualTo(List.of(events.getFirst().seq(), events.getLast().pos(), events.getLast().seq()));
+        .isEqualTo(
+            List.of(events.getFirst().seq(), events.getLast().pos(), events.getLast().seq()));
     return events;
   }
 
@@ -74,7 +87,12 @@ public final class Recorder implements AutoCloseable {
     hash.putNullable(record.value(), (bytes, sink) -> sink.putByteArray(bytes));
     record.headers().forEach(header -> hash.putString(header.key()).putByteArray(header.value()));
     Headers headers = new Headers(record);
-    Delivery.Id id = new Delivery.Id(headers.lane(), record.topic().equals(EARLY), headers.number("seq"), (int) headers.number("part"));
+    Delivery.Id id =
+        new Delivery.Id(
+            headers.lane(),
+            record.topic().equals(EARLY),
+            headers.number("seq"),
+            (int) headers.number("part"));
     return Optional.of(new Delivery(id, record.topic(), record.partition(), hash.getAsLong()));
   }
 

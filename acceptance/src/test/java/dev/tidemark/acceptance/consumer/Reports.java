@@ -12,7 +12,9 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import tools.jackson.databind.JsonNode;
 
-/** Turns the progress topic's full and partial reports into a claim for every lane at every report. */
+/**
+ * Turns the progress topic's full and partial reports into a claim for every lane at every report.
+ */
 final class Reports {
   private final Map<Integer, Map<Lane, JsonNode>> shards = new HashMap<>();
 
@@ -36,14 +38,23 @@ final class Reports {
 
   private static Claim claim(long pos, JsonNode lane) {
     JsonNode gap = lane.get("gap");
-    return new Claim(laneOf(lane), pos, lane.get("state").stringValue(), lane.get("seq").longValue(),
-        lane.get("early_seq").longValue(), lane.get("rows").longValue(), lane.get("digest").stringValue(),
+    return new Claim(
+        laneOf(lane),
+        pos,
+        lane.get("state").stringValue(),
+        lane.get("seq").longValue(),
+        lane.get("early_seq").longValue(),
+        lane.get("rows").longValue(),
+        lane.get("digest").stringValue(),
         gap == null ? null : new Stretch(gap.get("from").longValue(), gap.get("to").longValue()));
   }
 
   static Shape shape(ConsumerRecord<byte[], byte[]> record) {
     JsonNode shape = JsonRecords.parse(record.value());
-    return new Shape(laneOf(shape), shape.get("seq").longValue(), shape.get("format").stringValue(),
+    return new Shape(
+        laneOf(shape),
+        shape.get("seq").longValue(),
+        shape.get("format").stringValue(),
         shape.get("columns").valueStream().map(column -> column.get("name").stringValue()).toList(),
         shape.get("key").valueStream().map(JsonNode::stringValue).toList());
   }

@@ -1,9 +1,15 @@
 package dev.tidemark.acceptance.history;
 
-
 /** What a report in the progress topic says about one lane. The gap may be null. */
 public record Claim(
-    Lane lane, long pos, String state, long seq, long earlySeq, long rows, String digest, Stretch gap) {
+    Lane lane,
+    long pos,
+    String state,
+    long seq,
+    long earlySeq,
+    long rows,
+    String digest,
+    Stretch gap) {
 
   public boolean live() {
     return state.equals("live");

@@ -1,10 +1,21 @@
 package dev.tidemark.acceptance.history;
 
-
 /** A record of any format, with the fields of json. The key is the id in its Kafka key, or null. */
 public record Event(
-    Lane lane, long seq, int part, long pos, String op, long count, Row before, Row after,
-    Long txid, String origin, boolean last, boolean exact, String key, long arrivalMillis) {
+    Lane lane,
+    long seq,
+    int part,
+    long pos,
+    String op,
+    long count,
+    Row before,
+    Row after,
+    Long txid,
+    String origin,
+    boolean last,
+    boolean exact,
+    String key,
+    long arrivalMillis) {
 
   public static final String TOMBSTONE = "tombstone";
 

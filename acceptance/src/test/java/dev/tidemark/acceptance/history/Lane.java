@@ -1,6 +1,5 @@
 package dev.tidemark.acceptance.history;
 
-
 public record Lane(Table table, int number) {
   @Override
   public String toString() {

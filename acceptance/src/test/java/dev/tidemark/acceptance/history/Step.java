@@ -1,6 +1,5 @@
 package dev.tidemark.acceptance.history;
 
-
 /** One statement of a transaction. */
 public sealed interface Step {
   Table table();

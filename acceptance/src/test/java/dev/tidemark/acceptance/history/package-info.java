@@ -1,4 +1,6 @@
-/** What writers sent and consumers received. Plain values, so that a test can plant faults in them. */
+/**
+ * What writers sent and consumers received. Plain values, so that a test can plant faults in them.
+ */
 @NullMarked
 package dev.tidemark.acceptance.history;
 

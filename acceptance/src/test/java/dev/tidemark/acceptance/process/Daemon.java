@@ -2,6 +2,7 @@ package dev.tidemark.acceptance.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,11 +17,16 @@ public final class Daemon implements AutoCloseable {
 
   public Daemon(Installation installation, String name, String... arguments) throws IOException {
     log = installation.folder().resolve(name + ".log");
-    builder = installation.command(arguments).redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    builder =
+        installation
+            .command(arguments)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     // Many JVMs share the cores, and none lives long enough to repay the optimizing compiler.
-    builder.environment().put("TIDEMARK_JAVA_OPTS", "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1");
+    builder
+        .environment()
+        .put("TIDEMARK_JAVA_OPTS", "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1");
     start();
     Runtime.getRuntime().addShutdownHook(cleanUp);
   }
@@ -56,7 +62,8 @@ public final class Daemon implements AutoCloseable {
 
   private void signal(String name) throws Exception {
     assertThat(isAlive()).as("%s runs", log).isTrue();
-    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid()).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid()).start().waitFor())
+        .isZero();
   }
 
   public String log() throws IOException {

@@ -42,7 +42,8 @@ public record Installation(Path folder) {
     Path output = folder.resolve("command.out");
     Path errors = folder.resolve("command.err");
     command.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    Process process = command.redirectOutput(output.toFile()).redirectError(errors.toFile()).start();
+    Process process =
+        command.redirectOutput(output.toFile()).redirectError(errors.toFile()).start();
     if (!process.waitFor(5, TimeUnit.MINUTES)) {
       process.destroyForcibly();
       throw new AssertionError(command.command() + " hangs");

@@ -1,12 +1,13 @@
 package dev.tidemark.acceptance.process;
 
 import java.io.IOException;
-
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Free loopback ports, below those that an outgoing connection could take while a server is down. */
+/**
+ * Free loopback ports, below those that an outgoing connection could take while a server is down.
+ */
 public final class Ports {
   private Ports() {}
 

@@ -1,6 +1,7 @@
 package dev.tidemark.acceptance.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.concurrent.Callable;
 
 public final class Time {

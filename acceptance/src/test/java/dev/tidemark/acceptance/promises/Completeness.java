@@ -19,7 +19,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** P2: each committed change is one event, in its table's topic or in early, and nothing else is. */
+/**
+ * P2: each committed change is one event, in its table's topic or in early, and nothing else is.
+ */
 final class Completeness {
   private Completeness() {}
 
@@ -28,8 +30,10 @@ final class Completeness {
   static void check(History history, Verdict verdict) {
     for (Sent sent : history.sent) {
       verdict.count("transactions " + sent.answer(), 1);
-      if (sent.answer() == (sent.stamp() == null ? Sent.Answer.ACKNOWLEDGED : Sent.Answer.ROLLED_BACK)) {
-        verdict.broken(Promise.SOUND_TRIAL, "the source's log contradicts its answer to %d", sent.receipt());
+      if (sent.answer()
+          == (sent.stamp() == null ? Sent.Answer.ACKNOWLEDGED : Sent.Answer.ROLLED_BACK)) {
+        verdict.broken(
+            Promise.SOUND_TRIAL, "the source's log contradicts its answer to %d", sent.receipt());
       }
     }
     NavigableMap<Long, Sent> log = history.log();
@@ -39,7 +43,8 @@ final class Completeness {
     verdict.count("early events", history.early.size());
   }
 
-  private static void checkTable(History history, Table table, NavigableMap<Long, Sent> log, Verdict verdict) {
+  private static void checkTable(
+      History history, Table table, NavigableMap<Long, Sent> log, Verdict verdict) {
     Map<Long, List<Event>> events =
         Stream.concat(history.events.stream(), history.early.stream())
             .filter(event -> event.lane().table() == table && event.isBusiness())
@@ -56,7 +61,8 @@ final class Completeness {
     long copyingPos = copyingFrom(claims);
     Set<Stretch> gaps = gaps(history, claims, verdict);
     // Only these keep every update whole: lanes and Debezium's changes of key split it in two.
-    boolean whole = table.lanes == 1 && !(table.keyed() && history.setup.formatOf(table).equals("debezium"));
+    boolean whole =
+        table.lanes == 1 && !(table.keyed() && history.setup.formatOf(table).equals("debezium"));
     log.forEach((pos, sent) -> {
       List<Step> steps = sent.steps().stream().filter(step -> step.table() == table).toList();
       if (!steps.stream().allMatch(Step.Change.class::isInstance)) {
@@ -65,12 +71,24 @@ final class Completeness {
       Bag<Pair> missing = new Bag<>();
       for (Step step : steps) {
         Step.Change change = (Step.Change) step;
-        add(missing, table.published(change.before()), table.published(change.after()), change.count(), whole);
+        add(
+            missing,
+            table.published(change.before()),
+            table.published(change.after()),
+            change.count(),
+            whole);
       }
-      events.getOrDefault(pos, List.of()).forEach(e -> add(missing, e.before(), e.after(), -e.count(), whole));
+      events
+          .getOrDefault(pos, List.of())
+          .forEach(e -> add(missing, e.before(), e.after(), -e.count(), whole));
       boolean owed = pos > copyingPos && gaps.stream().noneMatch(gap -> gap.holds(pos));
       if (missing.items().stream().anyMatch(pair -> owed || missing.count(pair) < 0)) {
-        verdict.broken(Promise.NOTHING_LOST, "%s at %s, changes minus events: %s", table, sent.stamp(), missing);
+        verdict.broken(
+            Promise.NOTHING_LOST,
+            "%s at %s, changes minus events: %s",
+            table,
+            sent.stamp(),
+            missing);
       }
       verdict.count("commits matched to events", owed && !steps.isEmpty() ? 1 : 0);
     });
@@ -88,7 +106,9 @@ final class Completeness {
   /** The position at which the last of the table's lanes was first reported to have started. */
   private static long copyingFrom(List<Claim> claims) {
     Map<Lane, Long> starts = new HashMap<>();
-    claims.stream().filter(c -> !c.state().equals("pending")).forEach(c -> starts.putIfAbsent(c.lane(), c.pos()));
+    claims.stream()
+        .filter(c -> !c.state().equals("pending"))
+        .forEach(c -> starts.putIfAbsent(c.lane(), c.pos()));
     return starts.values().stream().max(Long::compare).orElse(0L);
   }
 
@@ -97,9 +117,15 @@ final class Completeness {
     Set<Stretch> gaps = new HashSet<>();
     for (Claim claim : claims) {
       Stretch gap = claim.gap();
-      if (gap != null && gaps.add(gap)
-          && history.discards.stream().noneMatch(lost -> lost.holds(gap.from()) && lost.holds(gap.to()))) {
-        verdict.broken(Promise.NOTHING_LOST, "a gap outside the discarded log %s: %s", history.discards, claim);
+      if (gap != null
+          && gaps.add(gap)
+          && history.discards.stream()
+              .noneMatch(lost -> lost.holds(gap.from()) && lost.holds(gap.to()))) {
+        verdict.broken(
+            Promise.NOTHING_LOST,
+            "a gap outside the discarded log %s: %s",
+            history.discards,
+            claim);
       }
     }
     verdict.peak("gaps", gaps.size());

@@ -18,7 +18,8 @@ public final class Conduct {
   private static final long MAX_LAG_MILLIS = 5_000;
 
   /** A read's, and that of adding a table to the publication. Neither conflicts with a write. */
-  private static final Set<String> HARMLESS_LOCKS = Set.of("AccessShareLock", "ShareUpdateExclusiveLock");
+  private static final Set<String> HARMLESS_LOCKS =
+      Set.of("AccessShareLock", "ShareUpdateExclusiveLock");
 
   private Conduct() {}
 
@@ -26,7 +27,8 @@ public final class Conduct {
     checkHarm(history, verdict);
     checkLag(history, verdict);
     for (Outcome outcome : history.outcomes) {
-      if (outcome.exit() != outcome.expectedExit() || !outcome.output().contains(outcome.expectedText())) {
+      if (outcome.exit() != outcome.expectedExit()
+          || !outcome.output().contains(outcome.expectedText())) {
         verdict.broken(Promise.COMMANDS, "%s", outcome);
       }
     }
@@ -37,7 +39,8 @@ public final class Conduct {
   }
 
   private static void checkHarm(History history, Verdict verdict) {
-    history.writeErrors.forEach(error -> verdict.broken(Promise.HARMLESS, "a write failed: %s", error));
+    history.writeErrors.forEach(
+        error -> verdict.broken(Promise.HARMLESS, "a write failed: %s", error));
     for (Burden burden : history.burdens) {
       if (burden.connections() > Setup.MAX_CONNECTIONS
           || burden.blockedMillis() > MAX_BLOCKED_MILLIS
@@ -56,7 +59,8 @@ public final class Conduct {
     NavigableMap<Long, Sent> log = history.log();
     for (Event event : history.events) {
       Sent sent = event.isBusiness() ? log.get(event.pos()) : null;
-      if (sent != null && history.calms.stream().anyMatch(calm -> calm.holds(sent.answerMillis()))) {
+      if (sent != null
+          && history.calms.stream().anyMatch(calm -> calm.holds(sent.answerMillis()))) {
         long lagMillis = event.arrivalMillis() - sent.answerMillis();
         verdict.count("calm events", 1);
         verdict.peak("worst calm lag in ms", lagMillis);

@@ -1,15 +1,15 @@
 package dev.tidemark.acceptance.promises;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.tidemark.acceptance.history.Event;
-import dev.tidemark.acceptance.history.Row;
-import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.List;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.Row;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
 
 /** The rows and digest of a lane, as docs/formats.md defines them. */
 final class Digest {

@@ -28,12 +28,15 @@ final class Exactness {
     NavigableMap<Long, Sent> log = history.log();
     for (Table table : Table.values()) {
       NavigableMap<Long, Sent> writes = new TreeMap<>(log);
-      writes.values().removeIf(sent -> sent.steps().stream().noneMatch(step -> step.table() == table));
+      writes
+          .values()
+          .removeIf(sent -> sent.steps().stream().noneMatch(step -> step.table() == table));
       List<Event> events = history.events.stream().filter(e -> e.lane().table() == table).toList();
       Map<Object, Integer> lanes = learnLanes(events, verdict);
       for (int number = 0; number < table.lanes; number++) {
         Integer own = number;
-        Predicate<Row> belongs = row -> table.lanes == 1 || own.equals(lanes.get(identity(table, row)));
+        Predicate<Row> belongs =
+            row -> table.lanes == 1 || own.equals(lanes.get(identity(table, row)));
         checkLane(history, new Lane(table, number), writes, new Replay(table, belongs), verdict);
       }
       checkEnd(history, table, writes.values(), events, verdict);
@@ -49,7 +52,8 @@ final class Exactness {
     for (Event event : events) {
       for (Row row : Arrays.asList(event.before(), event.after())) {
         int number = event.lane().number();
-        if (row != null && lanes.computeIfAbsent(identity(event.lane().table(), row), _ -> number) != number) {
+        if (row != null
+            && lanes.computeIfAbsent(identity(event.lane().table(), row), _ -> number) != number) {
           verdict.broken(Promise.EXACT, "a row is in two lanes: %s", event);
         }
       }
@@ -63,8 +67,13 @@ final class Exactness {
 
   private static void checkLane(
       History history, Lane lane, NavigableMap<Long, Sent> writes, Replay replay, Verdict verdict) {
-    Map<Long, List<Event>> events = history.eventsOf(lane).stream().collect(Collectors.groupingBy(Event::pos));
-    Set<Long> live = history.claimsOf(lane).stream().filter(Claim::live).map(Claim::pos).collect(Collectors.toSet());
+    Map<Long, List<Event>> events =
+        history.eventsOf(lane).stream().collect(Collectors.groupingBy(Event::pos));
+    Set<Long> live =
+        history.claimsOf(lane).stream()
+            .filter(Claim::live)
+            .map(Claim::pos)
+            .collect(Collectors.toSet());
     Set<Long> positions = new TreeSet<>(writes.keySet());
     positions.addAll(events.keySet());
     positions.addAll(live);
@@ -88,7 +97,8 @@ final class Exactness {
       }
       for (Row row : due) {
         if (replay.output.count(row) != 0 && replay.output.count(row) != replay.source.count(row)) {
-          verdict.broken(Promise.EXACT, "%s at %d has a wrong count of %s", lane, pos, replay.describe(row));
+          verdict.broken(
+              Promise.EXACT, "%s at %d has a wrong count of %s", lane, pos, replay.describe(row));
         }
       }
       replay.settle();
@@ -96,8 +106,13 @@ final class Exactness {
         wasLive = true;
         verdict.count("exact comparisons", 1);
         if (!replay.differing.isEmpty()) {
-          verdict.broken(Promise.EXACT, "%s should be exact at %d, but %d rows differ, such as %s",
-              lane, pos, replay.differing.size(), replay.describe(replay.differing.iterator().next()));
+          verdict.broken(
+              Promise.EXACT,
+              "%s should be exact at %d, but %d rows differ, such as %s",
+              lane,
+              pos,
+              replay.differing.size(),
+              replay.describe(replay.differing.iterator().next()));
         }
       }
     }
@@ -113,7 +128,8 @@ final class Exactness {
       whole.output.add(table.published(row), -1);
     }
     if (!whole.source.isEmpty()) {
-      verdict.broken(Promise.SOUND_TRIAL, "%s is not what the writers sent: %s", table, whole.source);
+      verdict.broken(
+          Promise.SOUND_TRIAL, "%s is not what the writers sent: %s", table, whole.source);
     }
     if (!whole.output.isEmpty()) {
       verdict.broken(Promise.EXACT, "%s ends unlike the source: %s", table, whole.output);

@@ -32,10 +32,13 @@ final class Progress {
     }
   }
 
-  private static void checkLane(History history, Lane lane, List<Claim> claims, Digest sum, Verdict verdict) {
+  private static void checkLane(
+      History history, Lane lane, List<Claim> claims, Digest sum, Verdict verdict) {
     Deque<Event> events = new ArrayDeque<>(history.eventsOf(lane));
     NavigableMap<Long, Long> earlySeqs = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
-    history.early.stream().filter(e -> e.lane().equals(lane)).forEach(e -> earlySeqs.put(e.pos(), e.seq()));
+    history.early.stream()
+        .filter(e -> e.lane().equals(lane))
+        .forEach(e -> earlySeqs.put(e.pos(), e.seq()));
     long seq = 0;
     long pos = 0;
     for (Claim claim : claims) {
@@ -48,9 +51,18 @@ final class Progress {
         sum.add(events.remove());
       }
       long earlySeq = earlySeqs.floorEntry(pos).getValue();
-      if (claim.seq() != seq || claim.earlySeq() != earlySeq || claim.rows() != sum.rows() || !claim.digest().equals(sum.hex())) {
-        verdict.broken(Promise.PROGRESS, "the topics have seq %d, early seq %d, %d rows and digest %s at %s",
-            seq, earlySeq, sum.rows(), sum.hex(), claim);
+      if (claim.seq() != seq
+          || claim.earlySeq() != earlySeq
+          || claim.rows() != sum.rows()
+          || !claim.digest().equals(sum.hex())) {
+        verdict.broken(
+            Promise.PROGRESS,
+            "the topics have seq %d, early seq %d, %d rows and digest %s at %s",
+            seq,
+            earlySeq,
+            sum.rows(),
+            sum.hex(),
+            claim);
       }
       verdict.count("digests", 1);
     }

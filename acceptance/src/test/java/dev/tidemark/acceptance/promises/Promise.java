@@ -1,6 +1,5 @@
 package dev.tidemark.acceptance.promises;
 
-
 public enum Promise {
   EXACT,
   NOTHING_LOST,
@@ -12,6 +11,8 @@ public enum Promise {
   SCHEMAS,
   COMMANDS,
   DISCREET,
-  /** Not Tidemark's promise: the history must agree with the source, and must have tested something. */
+  /**
+   * Not Tidemark's promise: the history must agree with the source, and must have tested something.
+   */
   SOUND_TRIAL
 }

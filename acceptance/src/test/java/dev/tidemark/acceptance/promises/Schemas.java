@@ -22,7 +22,9 @@ final class Schemas {
       history.shapesOf(lane).forEach(shape -> shapes.put(shape.seq(), shape));
       for (Event event : history.eventsOf(lane)) {
         Map.Entry<Long, Shape> shape = shapes.floorEntry(event.seq());
-        if (shape == null || !fits(event.before(), shape.getValue()) || !fits(event.after(), shape.getValue())) {
+        if (shape == null
+            || !fits(event.before(), shape.getValue())
+            || !fits(event.after(), shape.getValue())) {
           verdict.broken(Promise.SCHEMAS, "%s does not describe %s", shape, event);
         }
       }
@@ -34,7 +36,8 @@ final class Schemas {
           || !last.columns().equals(columns)
           || !last.key().equals(table.keyed() ? List.of("id") : List.of())
           || !last.format().equals(history.setup.formatOf(table))) {
-        verdict.broken(Promise.SCHEMAS, "%s has columns %s, but its last schema is %s", lane, columns, last);
+        verdict.broken(
+            Promise.SCHEMAS, "%s has columns %s, but its last schema is %s", lane, columns, last);
       }
     }
   }

@@ -21,7 +21,10 @@ final class Stability {
       checkOrder(events, Promise.STABLE, verdict);
       checkFlags(events.stream().filter(event -> !event.is(Event.TOMBSTONE)).toList(), verdict);
       checkKeys(events, history.setup.formatOf(lane.table()), verdict);
-      checkOrder(history.early.stream().filter(e -> e.lane().equals(lane)).toList(), Promise.EARLY, verdict);
+      checkOrder(
+          history.early.stream().filter(e -> e.lane().equals(lane)).toList(),
+          Promise.EARLY,
+          verdict);
     }
     for (Event event : history.early) {
       if (event.last() || event.exact() || event.is("read")) {
@@ -64,7 +67,8 @@ final class Stability {
     for (Event event : events) {
       Row row = event.after() != null ? event.after() : event.before();
       boolean keyed = row != null && event.lane().table().keyed() && !format.equals("arrow");
-      if (!event.is(Event.TOMBSTONE) && !Objects.equals(event.key(), keyed ? row.get("id") : null)) {
+      if (!event.is(Event.TOMBSTONE)
+          && !Objects.equals(event.key(), keyed ? row.get("id") : null)) {
         verdict.broken(Promise.STABLE, "wrong Kafka key on %s", event);
       }
       if (format.equals("debezium") && event.is("truncate")) {
@@ -79,13 +83,16 @@ final class Stability {
       Lane lane = delivery.id().lane();
       if (!delivery.id().early()
           && !(delivery.topic().equals(history.setup.topicOf(lane.table()))
-              && partitions.computeIfAbsent(lane, _ -> delivery.partition()) == delivery.partition())) {
+              && partitions.computeIfAbsent(lane, _ -> delivery.partition())
+                  == delivery.partition())) {
         verdict.broken(Promise.STABLE, "in the wrong place: %s", delivery);
       }
     }
   }
 
-  /** Skipping what it has passed, a read_uncommitted consumer must get just the committed records. */
+  /**
+   * Skipping what it has passed, a read_uncommitted consumer must get just the committed records.
+   */
   private static void checkResends(History history, Verdict verdict) {
     Map<Delivery.Id, Delivery> committed = new HashMap<>();
     for (Delivery delivery : history.committed) {
@@ -93,7 +100,8 @@ final class Stability {
         verdict.broken(Promise.STABLE, "committed twice: %s", delivery);
       }
     }
-    Comparator<Delivery.Id> order = Comparator.comparingLong(Delivery.Id::seq).thenComparingInt(Delivery.Id::part);
+    Comparator<Delivery.Id> order =
+        Comparator.comparingLong(Delivery.Id::seq).thenComparingInt(Delivery.Id::part);
     Map<List<Object>, Delivery.Id> passed = new HashMap<>();
     long kept = 0;
     for (Delivery delivery : history.uncommitted) {
@@ -108,7 +116,8 @@ final class Stability {
       }
     }
     if (kept != committed.size()) {
-      verdict.broken(Promise.STABLE, "read_uncommitted keeps %d of %d records", kept, committed.size());
+      verdict.broken(
+          Promise.STABLE, "read_uncommitted keeps %d of %d records", kept, committed.size());
     }
     verdict.count("resends", history.uncommitted.size() - kept);
   }

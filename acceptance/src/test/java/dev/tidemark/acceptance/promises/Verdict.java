@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-
 /** The broken promises of a history, each with its first few cases. */
 public final class Verdict {
   private static final int MAX_CASES = 8;
@@ -27,7 +26,12 @@ public final class Verdict {
     Schemas.check(history, verdict);
     Conduct.check(history, verdict);
     for (String figure :
-        List.of("exact comparisons", "commits matched to events", "early events", "digests", "calm events")) {
+        List.of(
+            "exact comparisons",
+            "commits matched to events",
+            "early events",
+            "digests",
+            "calm events")) {
       if (verdict.figures.getOrDefault(figure, 0L) == 0) {
         verdict.broken(Promise.SOUND_TRIAL, "no %s", figure);
       }
@@ -71,7 +75,8 @@ public final class Verdict {
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder(figures.toString());
-    cases.forEach((promise, found) -> found.forEach(one -> text.append("\n  " + promise + ": " + one)));
+    cases.forEach(
+        (promise, found) -> found.forEach(one -> text.append("\n  " + promise + ": " + one)));
     return text.toString();
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.acceptance.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.acceptance.history.Burden;
 import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Sent;
@@ -20,7 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** PostgreSQL, which Tidemark reads as an ordinary role. A slot of the trial's own gives positions. */
+/**
+ * PostgreSQL, which Tidemark reads as an ordinary role. A slot of the trial's own gives positions.
+ */
 public final class Postgres implements Database {
   private static final String TIDEMARK_SLOT = "tidemark_" + Setup.PIPELINE;
 
@@ -70,8 +73,11 @@ public final class Postgres implements Database {
 
   @Override
   public void awaitRead(Table table) {
-    String held = "SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid)"
-        + " WHERE usename = 'capture' AND relation = '" + table + "'::regclass";
+    String held =
+        "SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid)"
+            + " WHERE usename = 'capture' AND relation = '"
+            + table
+            + "'::regclass";
     long deadlineMillis = System.currentTimeMillis() + 5_000;
     while (server.query(held) == null && System.currentTimeMillis() < deadlineMillis) {
       Time.sleepMillis(10);
@@ -88,15 +94,21 @@ public final class Postgres implements Database {
   /** Lowering max_slot_wal_keep_size would take the trial's own slot as well. */
   @Override
   public void discardLog() throws Exception {
-    String drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
-        + " WHERE NOT active AND slot_name = '" + TIDEMARK_SLOT + "'";
+    String drop =
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+            + " WHERE NOT active AND slot_name = '"
+            + TIDEMARK_SLOT
+            + "'";
     Time.await("the slot to be free", () -> server.query(drop) != null);
   }
 
-  /** In pgoutput, an Insert's first value starts at byte 14, and a Commit is reported at its end. */
+  /**
+   * In pgoutput, an Insert's first value starts at byte 14, and a Commit is reported at its end.
+   */
   @Override
   public Map<Long, Sent.Stamp> stamps() throws SQLException {
-    String sql = """
+    String sql =
+        """
         SELECT chr(get_byte(data, 0)), xid::text::bigint, lsn - '0/0', substring(data FROM 14)
         FROM pg_logical_slot_peek_binary_changes(
           'witness', NULL, NULL, 'proto_version', '1', 'publication_names', 'witness')

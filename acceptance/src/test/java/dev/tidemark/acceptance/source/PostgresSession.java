@@ -1,6 +1,7 @@
 package dev.tidemark.acceptance.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
 import java.sql.Connection;
@@ -52,25 +53,47 @@ final class PostgresSession implements Database.Session {
     return switch (step) {
       case Step.Truncate(Table table) -> "TRUNCATE " + table;
       case Step.AddColumn(Table table, String name, String fill) ->
-          "ALTER TABLE " + table + " ADD " + name + " text" + (fill == null ? "" : " DEFAULT " + literal(fill));
+          "ALTER TABLE "
+              + table
+              + " ADD "
+              + name
+              + " text"
+              + (fill == null ? "" : " DEFAULT " + literal(fill));
       case Step.Change change when change.before() == null ->
-          "INSERT INTO %s (%s) SELECT %s FROM generate_series(1, %d)".formatted(
-              change.table(), String.join(", ", columns(change)), values(change), change.count());
-      case Step.Change change when change.after() == null -> "DELETE FROM " + change.table() + where(change);
+          "INSERT INTO %s (%s) SELECT %s FROM generate_series(1, %d)"
+              .formatted(
+                  change.table(),
+                  String.join(", ", columns(change)),
+                  values(change),
+                  change.count());
+      case Step.Change change when change.after() == null ->
+          "DELETE FROM " + change.table() + where(change);
       case Step.Change change ->
-          "UPDATE %s SET (%s) = (%s)%s".formatted(change.table(), String.join(", ", columns(change)), values(change), where(change));
+          "UPDATE %s SET (%s) = (%s)%s"
+              .formatted(
+                  change.table(),
+                  String.join(", ", columns(change)),
+                  values(change),
+                  where(change));
     };
   }
 
-  /** Every column that either image has, and the first ones. No row has NULL where there is a default. */
+  /**
+   * Every column that either image has, and the first ones. No row has NULL where there is a
+   * default.
+   */
   private static List<String> columns(Step.Change change) {
     Set<String> columns = new TreeSet<>(Table.COLUMNS);
-    Stream.of(change.before(), change.after()).filter(Objects::nonNull).forEach(row -> columns.addAll(row.cells().keySet()));
+    Stream.of(change.before(), change.after())
+        .filter(Objects::nonNull)
+        .forEach(row -> columns.addAll(row.cells().keySet()));
     return List.copyOf(columns);
   }
 
   private static String values(Step.Change change) {
-    return change.after().values(columns(change)).stream().map(PostgresSession::literal).collect(Collectors.joining(", "));
+    return change.after().values(columns(change)).stream()
+        .map(PostgresSession::literal)
+        .collect(Collectors.joining(", "));
   }
 
   private static String where(Step.Change change) {
@@ -92,7 +115,8 @@ final class PostgresSession implements Database.Session {
   @Override
   public boolean hasReceipt(long receipt) throws SQLException {
     try (Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT FROM witness.receipts WHERE id = " + receipt)) {
+        ResultSet rows =
+            statement.executeQuery("SELECT FROM witness.receipts WHERE id = " + receipt)) {
       return rows.next();
     }
   }

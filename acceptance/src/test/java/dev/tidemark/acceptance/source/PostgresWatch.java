@@ -11,9 +11,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Samples what Tidemark's role holds in PostgreSQL, and whom it keeps waiting, 50 times a second. */
+/**
+ * Samples what Tidemark's role holds in PostgreSQL, and whom it keeps waiting, 50 times a second.
+ */
 final class PostgresWatch implements AutoCloseable {
-  private static final String SAMPLE = """
+  private static final String SAMPLE =
+      """
       WITH own AS (SELECT pid FROM pg_stat_activity
                    WHERE usename = 'capture' AND backend_type IN ('client backend', 'walsender')),
            locks AS (SELECT * FROM pg_locks)

@@ -9,11 +9,13 @@ import java.util.regex.Pattern;
 
 /** Runs a script statement by statement, as psql does. The bundled PostgreSQL has no psql. */
 public final class Psql {
-  private static final Pattern TOKEN = Pattern.compile("--[^\\n]*|'[^']*'|\"[^\"]*\"|(\\$\\w*\\$).*?\\1|;", Pattern.DOTALL);
+  private static final Pattern TOKEN =
+      Pattern.compile("--[^\\n]*|'[^']*'|\"[^\"]*\"|(\\$\\w*\\$).*?\\1|;", Pattern.DOTALL);
 
   private Psql() {}
 
-  public static void run(PostgresServer server, String database, String script) throws SQLException {
+  public static void run(PostgresServer server, String database, String script)
+      throws SQLException {
     try (Connection connection = server.connect(database);
         Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);

@@ -1,6 +1,7 @@
 package dev.tidemark.acceptance.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.acceptance.history.Burden;
 import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Sent;
@@ -9,12 +10,6 @@ import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Ports;
 import dev.tidemark.acceptance.process.Time;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
 import dev.tidemark.store.client.LogHandler;
@@ -25,6 +20,11 @@ import dev.tidemark.store.protocol.ColumnSpec;
 import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.TableDefinition;
 import dev.tidemark.store.protocol.TableSpec;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The store, with commits that become visible some time after they are logged. */
 public final class Store implements Database {
@@ -38,8 +38,17 @@ public final class Store implements Database {
   private final long receipts;
 
   public Store(Installation installation) throws Exception {
-    daemon = new Daemon(installation, "store", "store", "--dir", "store", "--listen", "127.0.0.1:" + port,
-        "--visibility-delay-millis", "20");
+    daemon =
+        new Daemon(
+            installation,
+            "store",
+            "store",
+            "--dir",
+            "store",
+            "--listen",
+            "127.0.0.1:" + port,
+            "--visibility-delay-millis",
+            "20");
     Time.await("the store", () -> daemon.log().contains(READY));
     try (StoreClient client = client()) {
       for (Table table : Table.values()) {
@@ -47,14 +56,23 @@ public final class Store implements Database {
         columns.put(table, Table.COLUMNS);
       }
       List<ColumnSpec> id = List.of(new ColumnSpec("id", ColumnType.INTEGER, false));
-      receipts = client.create(List.of(TableSpec.of("witness", "receipts", id, List.of(0), List.of()))).getFirst().relation();
+      receipts =
+          client
+              .create(List.of(TableSpec.of("witness", "receipts", id, List.of(0), List.of())))
+              .getFirst()
+              .relation();
     }
   }
 
   private static TableSpec spec(Table table) {
-    return TableSpec.of("public", table.simpleName(),
-        List.of(new ColumnSpec("id", ColumnType.INTEGER, !table.keyed()), new ColumnSpec("depot", ColumnType.INTEGER, true),
-            new ColumnSpec("note", ColumnType.TEXT, true), new ColumnSpec("amount", ColumnType.DECIMAL, true),
+    return TableSpec.of(
+        "public",
+        table.simpleName(),
+        List.of(
+            new ColumnSpec("id", ColumnType.INTEGER, !table.keyed()),
+            new ColumnSpec("depot", ColumnType.INTEGER, true),
+            new ColumnSpec("note", ColumnType.TEXT, true),
+            new ColumnSpec("amount", ColumnType.DECIMAL, true),
             new ColumnSpec("flag", ColumnType.BOOLEAN, true)),
         table.keyed() ? List.of(0) : List.of(),
         table.access == Table.Access.INDEX ? List.of(List.of(1)) : List.of());
@@ -115,31 +133,33 @@ public final class Store implements Database {
 
   /** An acknowledgement carries its stamp. This finds those of commits whose answer was lost. */
   private void readLog() {
-    LogHandler handler = new LogHandler() {
-      private Sent.Stamp stamp;
+    LogHandler handler =
+        new LogHandler() {
+          private Sent.Stamp stamp;
 
-      @Override
-      public void begin(long pos, long txid, long timeMicros) {
-        stamp = new Sent.Stamp(txid, pos);
-      }
+          @Override
+          public void begin(long pos, long txid, long timeMicros) {
+            stamp = new Sent.Stamp(txid, pos);
+          }
 
-      @Override
-      public void change(TableDefinition table, Slice before, Slice after) {
-        if (table.relation() == receipts && before == null) {
-          Sent.Stamp acknowledged = stamps.put(Long.parseLong(Image.values(after, 1).getFirst()), stamp);
-          assertThat(acknowledged).isIn(null, stamp);
-        }
-      }
+          @Override
+          public void change(TableDefinition table, Slice before, Slice after) {
+            if (table.relation() == receipts && before == null) {
+              Sent.Stamp acknowledged =
+                  stamps.put(Long.parseLong(Image.values(after, 1).getFirst()), stamp);
+              assertThat(acknowledged).isIn(null, stamp);
+            }
+          }
 
-      @Override
-      public void defined(TableDefinition table, TableDefinition.Cause cause) {}
+          @Override
+          public void defined(TableDefinition table, TableDefinition.Cause cause) {}
 
-      @Override
-      public void message(String prefix, Slice payload) {}
+          @Override
+          public void message(String prefix, Slice payload) {}
 
-      @Override
-      public void commit() {}
-    };
+          @Override
+          public void commit() {}
+        };
     long endPos = position();
     try (StoreClient client = client()) {
       LogReader log = client.log(client.status().logStart());
@@ -154,7 +174,9 @@ public final class Store implements Database {
     List<Row> rows = new ArrayList<>();
     try (StoreClient client = client();
         StoreSnapshot snapshot = client.snapshot()) {
-      snapshot.readAll(relations.get(table), image -> rows.add(Row.of(names, Image.values(image, names.size()))));
+      snapshot.readAll(
+          relations.get(table),
+          image -> rows.add(Row.of(names, Image.values(image, names.size()))));
     }
     return rows;
   }

@@ -3,11 +3,6 @@ package dev.tidemark.acceptance.source;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-
 import dev.tidemark.row.Image;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.protocol.ColumnSpec;
@@ -17,10 +12,18 @@ import dev.tidemark.store.protocol.Condition;
 import dev.tidemark.store.protocol.Edit;
 import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Turns steps into the store's transactions. All sessions share the columns and the stamps. */
 record StoreSession(
-    StoreClient client, Map<Table, Long> relations, Map<Table, List<String>> columns, long receipts, Map<Long, Sent.Stamp> stamps)
+    StoreClient client,
+    Map<Table, Long> relations,
+    Map<Table, List<String>> columns,
+    long receipts,
+    Map<Long, Sent.Stamp> stamps)
     implements Database.Session {
 
   @Override
@@ -42,17 +45,20 @@ record StoreSession(
     switch (step) {
       case Step.Truncate _ -> transaction.truncate(relation);
       case Step.AddColumn(Table table, String name, String fill) -> {
-        transaction.define(new Operation.AddColumn(relation, new ColumnSpec(name, ColumnType.TEXT, true), fill));
+        transaction.define(
+            new Operation.AddColumn(relation, new ColumnSpec(name, ColumnType.TEXT, true), fill));
         columns.put(table, Stream.concat(names.stream(), Stream.of(name)).toList());
       }
       case Step.Change change when change.before() == null ->
           transaction.insert(relation, Image.of(change.after().values(names)), change.count());
       case Step.Change change when change.after() == null ->
-          transaction.delete(relation, Condition.row(change.before().values(names)), change.count());
+          transaction.delete(
+              relation, Condition.row(change.before().values(names)), change.count());
       case Step.Change change -> {
         List<Edit> edits = new ArrayList<>();
         names.forEach(name -> edits.add(Edit.set(edits.size(), change.after().get(name))));
-        transaction.update(relation, Condition.row(change.before().values(names)), edits, change.count());
+        transaction.update(
+            relation, Condition.row(change.before().values(names)), edits, change.count());
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.acceptance.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Outcome;
 import dev.tidemark.acceptance.history.Setup;
@@ -32,15 +33,17 @@ final class Cluster implements AutoCloseable {
 
   private final Installation installation;
   private final History history;
- private final String sourceUrl;
+  private final String sourceUrl;
 
-  Cluster(Installation installation, History history, String sourceUrl, double readCapMbS) throws IOException {
+  Cluster(Installation installation, History history, String sourceUrl, double readCapMbS)
+      throws IOException {
     this.installation = installation;
     this.history = history;
     this.sourceUrl = sourceUrl;
- capReads(readCapMbS);
+    capReads(readCapMbS);
     Files.writeString(installation.folder().resolve(COMMAND_CONFIG), config(0));
-    broker = new Daemon(installation, "broker", "broker", "--dir", "kafka", "--bootstrap", bootstrap);
+    broker =
+        new Daemon(installation, "broker", "broker", "--dir", "kafka", "--bootstrap", bootstrap);
   }
 
   /** Takes effect as nodes start. */
@@ -50,26 +53,38 @@ final class Cluster implements AutoCloseable {
 
   private String config(double readCapMbS) {
     Setup setup = history.setup;
-    StringBuilder config = new StringBuilder("""
-        name = "%s"
-        shards = %d
-        [source]
-        url = "%s"
-        include = ["public.*"]
-        max_connections = %d
-        max_read_mb_s = %s
-        [kafka]
-        bootstrap = "%s"
-        [output]
-        topics = "%s"
-        tombstones = true
-        [copy]
-        chunk_mb = 0.004
-        [node]
-        spill_directory = "."
-        """.formatted(Setup.PIPELINE, setup.shards(), sourceUrl, Setup.MAX_CONNECTIONS, readCapMbS, bootstrap, setup.topics()));
+    StringBuilder config =
+        new StringBuilder(
+            """
+            name = "%s"
+            shards = %d
+            [source]
+            url = "%s"
+            include = ["public.*"]
+            max_connections = %d
+            max_read_mb_s = %s
+            [kafka]
+            bootstrap = "%s"
+            [output]
+            topics = "%s"
+            tombstones = true
+            [copy]
+            chunk_mb = 0.004
+            [node]
+            spill_directory = "."
+            """
+                .formatted(
+                    Setup.PIPELINE,
+                    setup.shards(),
+                    sourceUrl,
+                    Setup.MAX_CONNECTIONS,
+                    readCapMbS,
+                    bootstrap,
+                    setup.topics()));
     for (Table table : Table.values()) {
-      config.append("[tables.\"%s\"]\nformat = \"%s\"\npartitions = %d\n".formatted(table, setup.formatOf(table), table.lanes));
+      config.append(
+          "[tables.\"%s\"]\nformat = \"%s\"\npartitions = %d\n"
+              .formatted(table, setup.formatOf(table), table.lanes));
       config.append(table == Table.PEOPLE ? "exclude_columns = [\"note\"]\n" : "");
     }
     return config.toString();
@@ -86,35 +101,45 @@ final class Cluster implements AutoCloseable {
     awaitNodes();
   }
 
-  /** Waits until status lists every node, and returns it. A node that exits by itself fails the trial. */
+  /**
+   * Waits until status lists every node, and returns it. A node that exits by itself fails the
+   * trial.
+   */
   JsonNode awaitNodes() throws Exception {
     List<JsonNode> seen = new ArrayList<>();
-    Time.await("every node to be in status", () -> {
-      for (Daemon node : nodes) {
-        assertThat(node.isAlive()).as("a node runs; its log:\n%s", node.log()).isTrue();
-      }
-      Installation.Result result = run("status", "--json");
-      history.diagnostics.add(result.output() + result.errors());
-      if (result.exit() != 0) {
-        return false;
-      }
-      seen.add(JsonMapper.shared().readTree(result.output()));
-      return nodes.stream().allMatch(node -> roles(seen.getLast(), node) != null);
-    });
+    Time.await(
+        "every node to be in status",
+        () -> {
+          for (Daemon node : nodes) {
+            assertThat(node.isAlive()).as("a node runs; its log:\n%s", node.log()).isTrue();
+          }
+          Installation.Result result = run("status", "--json");
+          history.diagnostics.add(result.output() + result.errors());
+          if (result.exit() != 0) {
+            return false;
+          }
+          seen.add(JsonMapper.shared().readTree(result.output()));
+          return nodes.stream().allMatch(node -> roles(seen.getLast(), node) != null);
+        });
     return seen.getLast();
   }
 
   private static List<String> roles(JsonNode status, Daemon node) {
-    return status.get("nodes").valueStream()
+    return status
+        .get("nodes")
+        .valueStream()
         .filter(listed -> listed.get("pid").longValue() == node.pid())
         .map(listed -> listed.get("roles").valueStream().map(JsonNode::stringValue).toList())
-        .findFirst().orElse(null);
+        .findFirst()
+        .orElse(null);
   }
 
   /** Of the nodes with that role, the one with the fewest others. */
   Daemon nodeWith(String role, JsonNode status) throws Exception {
-    Optional<Daemon> found = nodes.stream().filter(node -> roles(status, node).contains(role))
-        .min(Comparator.comparingInt(node -> roles(status, node).size()));
+    Optional<Daemon> found =
+        nodes.stream()
+            .filter(node -> roles(status, node).contains(role))
+            .min(Comparator.comparingInt(node -> roles(status, node).size()));
     return found.isPresent() ? found.get() : nodeWith(role, awaitNodes());
   }
 
@@ -130,11 +155,14 @@ final class Cluster implements AutoCloseable {
   }
 
   void record(int exit, String text, String command, Installation.Result result) {
-    history.outcomes.add(new Outcome(command, exit, text, result.exit(), result.output() + result.errors()));
+    history.outcomes.add(
+        new Outcome(command, exit, text, result.exit(), result.output() + result.errors()));
   }
 
   private Installation.Result run(String... arguments) throws Exception {
-    return installation.run(Stream.concat(Stream.of(arguments), Stream.of("--config", COMMAND_CONFIG)).toArray(String[]::new));
+    return installation.run(
+        Stream.concat(Stream.of(arguments), Stream.of("--config", COMMAND_CONFIG))
+            .toArray(String[]::new));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.tidemark.acceptance.trial;
 
-
 /** What can happen in a trial. Each is undone before the next. */
 public enum Fault {
   KILL_RELAY,

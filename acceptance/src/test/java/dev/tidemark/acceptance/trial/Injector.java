@@ -53,7 +53,8 @@ final class Injector {
         disturb(Table.EMPTIED);
         writers.define(new Step.Truncate(Table.EMPTIED));
       }
-      case ADD_COLUMN -> writers.define(new Step.AddColumn(Table.RESHAPED, "added_" + ++addedColumns, null));
+      case ADD_COLUMN ->
+          writers.define(new Step.AddColumn(Table.RESHAPED, "added_" + ++addedColumns, null));
       case REWRITE_UNDER_READ -> rewriteUnderRead();
       case PAUSE -> {
         cluster.expect(0, "", "pause");
@@ -79,7 +80,11 @@ final class Injector {
 
   void resnapshot(Table... tables) throws Exception {
     disturb(tables);
-    cluster.expect(0, "", Stream.concat(Stream.of("resnapshot"), Stream.of(tables).map(Table::toString)).toArray(String[]::new));
+    cluster.expect(
+        0,
+        "",
+        Stream.concat(Stream.of("resnapshot"), Stream.of(tables).map(Table::toString))
+            .toArray(String[]::new));
   }
 
   private void rewriteUnderRead() throws Exception {
@@ -95,7 +100,13 @@ final class Injector {
   }
 
   private void discardLog(JsonNode status) throws Exception {
-    long reachedPos = status.get("tables").valueStream().mapToLong(table -> table.get("pos").longValue()).min().orElseThrow();
+    long reachedPos =
+        status
+            .get("tables")
+            .valueStream()
+            .mapToLong(table -> table.get("pos").longValue())
+            .min()
+            .orElseThrow();
     for (Table table : Table.values()) {
       history.disturbed.putIfAbsent(table, reachedPos);
     }

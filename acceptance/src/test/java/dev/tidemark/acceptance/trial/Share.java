@@ -23,7 +23,8 @@ final class Share {
 
   private static final List<String> NOTES =
       Arrays.asList(null, "", Conduct.SECRET, Conduct.SECRET + " it's \"q\" \\ \n\t Zürich 🚚");
-  private static final List<String> AMOUNTS = Arrays.asList(null, "1.0", "1.00", "-12345678901234567890.125");
+  private static final List<String> AMOUNTS =
+      Arrays.asList(null, "1.0", "1.00", "-12345678901234567890.125");
   private static final List<String> FLAGS = Arrays.asList(null, "t", "f");
 
   private final int writer;
@@ -55,7 +56,8 @@ final class Share {
     List<Step> steps = new ArrayList<>();
     for (int i = random.nextInt(6); i >= 0; i--) {
       Table table = Table.values()[random.nextInt(Table.IDLE.ordinal())];
-      steps.add(rows.get(table).isEmpty() || random.nextInt(4) == 0 ? insert(table) : changeOne(table));
+      steps.add(
+          rows.get(table).isEmpty() || random.nextInt(4) == 0 ? insert(table) : changeOne(table));
     }
     return steps;
   }
@@ -76,7 +78,8 @@ final class Share {
   }
 
   private Step insert(Table table) {
-    return apply(new Step.Change(table, null, fresh(table), table.keyed() || random.nextInt(8) > 0 ? 1 : 3));
+    return apply(
+        new Step.Change(table, null, fresh(table), table.keyed() || random.nextInt(8) > 0 ? 1 : 3));
   }
 
   private Step changeOne(Table table) {
@@ -87,14 +90,20 @@ final class Share {
         switch (random.nextInt(4)) {
           case 0 -> null;
           case 1 -> moved(table, before);
-          default -> moved(table, before).with("id", before.get("id")).with("flag", "t".equals(before.get("flag")) ? "f" : "t");
+          default ->
+              moved(table, before)
+                  .with("id", before.get("id"))
+                  .with("flag", "t".equals(before.get("flag")) ? "f" : "t");
         };
     return apply(new Step.Change(table, before, after, 1));
   }
 
   /** A row with another id. */
   private Row moved(Table table, Row before) {
-    return Stream.generate(() -> fresh(table)).filter(row -> !row.get("id").equals(before.get("id"))).findFirst().orElseThrow();
+    return Stream.generate(() -> fresh(table))
+        .filter(row -> !row.get("id").equals(before.get("id")))
+        .findFirst()
+        .orElseThrow();
   }
 
   private Row fresh(Table table) {
@@ -105,8 +114,11 @@ final class Share {
       depot = "7";
     }
     String note = random.nextInt(2_000) == 0 ? longNote() : pick(NOTES);
-    Row row = Row.of(Table.COLUMNS,
-        Arrays.asList(Long.toString(number * WRITERS + writer), depot, note, pick(AMOUNTS), pick(FLAGS)));
+    Row row =
+        Row.of(
+            Table.COLUMNS,
+            Arrays.asList(
+                Long.toString(number * WRITERS + writer), depot, note, pick(AMOUNTS), pick(FLAGS)));
     for (Step.AddColumn column : added) {
       row = column.table() == table ? row.with(column.name(), "v" + random.nextInt(3)) : row;
     }

@@ -22,7 +22,8 @@ import tools.jackson.databind.JsonNode;
  * One run under load: faults while tables are copied, faults while they are followed, and a calm.
  * The cap on reads stretches the copy over its faults.
  */
-public record Trial(Setup setup, double readCapMbS, List<Fault> duringCopy, List<Fault> duringFollow) {
+public record Trial(
+    Setup setup, double readCapMbS, List<Fault> duringCopy, List<Fault> duringFollow) {
   private static final long CALM_MILLIS = 5_000;
 
   /** Ends the copy soon, yet makes a repair last long enough to meet the next fault. */
@@ -31,7 +32,8 @@ public record Trial(Setup setup, double readCapMbS, List<Fault> duringCopy, List
   public History run(Path folder) throws Exception {
     History history = new History(setup);
     Installation installation = Installation.in(folder);
-    try (Database database = setup.source().equals("store") ? new Store(installation) : new Postgres();
+    try (Database database =
+            setup.source().equals("store") ? new Store(installation) : new Postgres();
         Cluster cluster = new Cluster(installation, history, database.url(), readCapMbS);
         Writers writers = new Writers(database)) {
       database.prepare(installation, Cluster.COMMAND_CONFIG);
@@ -80,13 +82,24 @@ public record Trial(Setup setup, double readCapMbS, List<Fault> duringCopy, List
   }
 
   private void inject(Injector injector, Fault fault, JsonNode status) throws Exception {
-    Map<String, Long> states = status.get("tables").valueStream()
-        .collect(Collectors.groupingBy(table -> table.get("state").stringValue(), TreeMap::new, Collectors.counting()));
-    System.out.printf("%tT %s: %s, with tables %s%n", System.currentTimeMillis(), setup, fault, states);
+    Map<String, Long> states =
+        status
+            .get("tables")
+            .valueStream()
+            .collect(
+                Collectors.groupingBy(
+                    table -> table.get("state").stringValue(),
+                    TreeMap::new,
+                    Collectors.counting()));
+    System.out.printf(
+        "%tT %s: %s, with tables %s%n", System.currentTimeMillis(), setup, fault, states);
     injector.inject(fault, status);
   }
 
   private static boolean any(JsonNode status, String state) {
-    return status.get("tables").valueStream().anyMatch(table -> table.get("state").stringValue().equals(state));
+    return status
+        .get("tables")
+        .valueStream()
+        .anyMatch(table -> table.get("state").stringValue().equals(state));
   }
 }

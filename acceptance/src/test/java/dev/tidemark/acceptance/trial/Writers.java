@@ -11,11 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-
-import java.util.concurrent.FutureTask;
 
 /** The application. It records what it sends and what the source answers. */
 final class Writers implements AutoCloseable {
@@ -87,7 +86,8 @@ final class Writers implements AutoCloseable {
     return null;
   }
 
-  private void send(Database.Session session, long receipt, List<Step> steps, boolean commit) throws Exception {
+  private void send(Database.Session session, long receipt, List<Step> steps, boolean commit)
+      throws Exception {
     session.run(receipt, steps, commit);
     Sent.Answer answer = commit ? Sent.Answer.ACKNOWLEDGED : Sent.Answer.ROLLED_BACK;
     sent.add(new Sent(receipt, steps, answer, System.currentTimeMillis(), null));
