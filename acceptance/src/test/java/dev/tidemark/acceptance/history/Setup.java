@@ -9,7 +9,7 @@ public record Setup(String source, String format, String topics, int shards) {
 
   public String formatOf(Table table) {
     return format.equals("mixed")
-        ? List.of("json", "debezium", "arrow").get(table.ordinal() % 3)
+        ? List.of("json", "debezium", "arrow").get(List.of(Table.values()).indexOf(table) % 3)
         : format;
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.acceptance.promises;
 
+import com.google.errorprone.annotations.FormatMethod;
 import dev.tidemark.acceptance.history.History;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -53,6 +54,7 @@ public final class Verdict {
     return verdict.cases.containsKey(promise);
   }
 
+  @FormatMethod
   void broken(Promise promise, String format, Object... values) {
     List<String> found = cases.computeIfAbsent(promise, _ -> new ArrayList<>());
     if (found.size() < MAX_CASES) {

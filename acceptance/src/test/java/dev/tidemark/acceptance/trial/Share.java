@@ -27,6 +27,9 @@ final class Share {
       Arrays.asList(null, "1.0", "1.00", "-12345678901234567890.125");
   private static final List<String> FLAGS = Arrays.asList(null, "t", "f");
 
+  private static final List<Table> WRITTEN =
+      Stream.of(Table.values()).filter(table -> table != Table.IDLE).toList();
+
   private final int writer;
   private final Random random;
   private final Map<Table, List<Row>> rows = new EnumMap<>(Table.class);
@@ -55,7 +58,7 @@ final class Share {
   List<Step> small() {
     List<Step> steps = new ArrayList<>();
     for (int i = random.nextInt(6); i >= 0; i--) {
-      Table table = Table.values()[random.nextInt(Table.IDLE.ordinal())];
+      Table table = WRITTEN.get(random.nextInt(WRITTEN.size()));
       steps.add(
           rows.get(table).isEmpty() || random.nextInt(4) == 0 ? insert(table) : changeOne(table));
     }

@@ -27,12 +27,13 @@ final class Writers implements AutoCloseable {
   private final Queue<String> errors = new ConcurrentLinkedQueue<>();
   private final AtomicLong receipts = new AtomicLong();
 
-  /** Keeps writers out while DDL changes every share, and keeps them from outliving a crash. */
+  /** Keeps writers out while DDL changes every share. */
   private final ReentrantReadWriteLock definitions = new ReentrantReadWriteLock(true);
 
   /** Odd while the source is being crashed. */
   private final AtomicLong outages = new AtomicLong();
 
+  private final AtomicLong connected = new AtomicLong(Share.WRITERS);
   private volatile boolean stopping;
 
   Writers(Database database) throws Exception {
@@ -70,11 +71,13 @@ final class Writers implements AutoCloseable {
           errors.add(e.toString());
         }
         sent.add(new Sent(receipt, steps, Sent.Answer.NONE, System.currentTimeMillis(), null));
+        connected.decrementAndGet();
         session.close();
         Time.await("the source", () -> stopping || outages.get() % 2 == 0);
         connectedOutages = outages.get();
         session = database.connect();
         commit = session.hasReceipt(receipt);
+        connected.incrementAndGet();
       } finally {
         if (!commit) {
           share.undo(steps);
@@ -107,9 +110,9 @@ final class Writers implements AutoCloseable {
     outages.incrementAndGet();
     database.crashAndRestart();
     outages.incrementAndGet();
-    // Once the lock is free, every writer has learnt the fate of its last transaction.
-    definitions.writeLock().lock();
-    definitions.writeLock().unlock();
+    Time.await(
+        "every writer to learn its last transaction's fate",
+        () -> connected.get() == Share.WRITERS);
   }
 
   /** Stops, and adds the writers' part to the history. */
