@@ -28,6 +28,11 @@ true on a subscription to events, which leaves out corrections; it is now always
 Arrow's own Java library needs `--add-opens` and memory off the heap in every consumer. The format has
 four types, so the client reads it in about 200 lines.
 
+One trial at commit 20435cc, on Java 17 with a 256 MB heap: 4,000 tables on a shared topic, under 2,000
+writes/s. The first exact cut came after 953,000 changes and 23 s; then about 14 cuts a second, with a
+bookmark of 232 KB. The machine's load average was over 100 on 32 cores, so this shows that it works
+at that size, and is no measure of its speed.
+
 ## What Debezium's own output showed
 
 The format had been written from Debezium's documented encodings. `DebeziumIT` ran it beside Debezium

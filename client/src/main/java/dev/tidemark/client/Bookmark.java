@@ -64,7 +64,7 @@ public final class Bookmark {
     }
   }
 
-  /** About 120 bytes for each table. It holds no row. */
+  /** About 60 to 120 bytes for each table. It holds no row. */
   public byte[] toBytes() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out = new DataOutputStream(bytes)) {
