@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link implements AutoCloseable {
   private static final int POLL_MILLIS = 100;
+  private static final int DOUBT_MILLIS = 1_000;
 
   private final Set<String> topics = new HashSet<>();
   private final Metrics metrics = new Metrics();
@@ -136,6 +137,8 @@ final class Link implements AutoCloseable {
     Map<Node, ClientResponse> ended = new HashMap<>();
     Map<Node, AbstractRequest.Builder<?>> unsent = new HashMap<>(requests);
     long connectBy = now() + requestTimeoutMillis;
+    long doubtAt = now() + DOUBT_MILLIS;
+    int version = metadata.updateVersion();
     int sent = 0;
     while (true) {
       for (Node broker : List.copyOf(unsent.keySet())) {
@@ -159,6 +162,15 @@ final class Link implements AutoCloseable {
       if (unsent.isEmpty() && ended.size() == sent) {
         break;
       }
+      if (now() > doubtAt) {
+        doubtAt = now() + DOUBT_MILLIS;
+        if (metadata.updateVersion() != version) {
+          requests.keySet().stream()
+              .filter(this::isDropped)
+              .forEach(broker -> client.disconnect(broker.idString()));
+        }
+        version = metadata.requestUpdate(false);
+      }
       poll(POLL_MILLIS);
       if (unsent.isEmpty() && ended.size() == sent) {
         break;
@@ -173,6 +185,17 @@ final class Link implements AutoCloseable {
       }
     });
     return answers;
+  }
+
+  /**
+   * A broker whose machine has died closes no connection. The others know of it long before a
+   * request to it would time out.
+   */
+  private boolean isDropped(Node broker) {
+    Cluster cluster = metadata.fetch();
+    return broker.id() >= 0
+        && !cluster.isBootstrapConfigured()
+        && cluster.nodeById(broker.id()) == null;
   }
 
   /** Asks for the topics' leaders again, and waits a little for the answer. */
