@@ -5,6 +5,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.row.RowHasher;
+import dev.tidemark.row.Segment;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -128,9 +129,7 @@ final class Backlog implements AutoCloseable {
   private static void write(ByteWriter out, long hash, long txid, long count, Slice image) {
     out.writeLong(hash);
     out.writeVarLong(txid);
-    out.writeSignedVarLong(count);
-    out.writeVarLong(image.length());
-    out.write(image);
+    Segment.writeRow(out, image, count);
   }
 
   private static void read(Slice halves, Visitor visitor) {

@@ -1,6 +1,7 @@
 package dev.tidemark.merger;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.CountedRow;
 import dev.tidemark.row.RowCursor;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Segment;
@@ -13,14 +14,13 @@ import java.util.function.Consumer;
  * pass, and a segment with no change in its stretch of hashes goes through unread.
  */
 final class Reconciler {
-  private record Counted(Slice image, long count) {}
 
   private final RowHasher hasher;
   private final RowCursor window;
   private final boolean repair;
   private final Consumer<Segment> sink;
   private final Segment.Builder builder;
-  private final List<Counted> heldBack = new ArrayList<>();
+  private final List<CountedRow> heldBack = new ArrayList<>();
   private long heldHash;
   private boolean more;
 
@@ -72,14 +72,14 @@ final class Reconciler {
       heldHash = hash;
     }
     if (repair && count > 0) {
-      heldBack.add(new Counted(Slice.of(image.toArray()), count));
+      heldBack.add(new CountedRow(Slice.of(image.toArray()), count));
     } else if (count != 0) {
       builder.add(hash, image, count);
     }
   }
 
   private void releaseHeld() {
-    for (Counted row : heldBack) {
+    for (CountedRow row : heldBack) {
       builder.add(heldHash, row.image(), row.count());
     }
     heldBack.clear();

@@ -1,6 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.CountedRow;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Segment;
 import dev.tidemark.table.Capture;
@@ -33,8 +34,6 @@ public final class Framer {
     void add(long bytes, Consumer<RecordSink> piece);
   }
 
-  private record Counted(Slice image, long count) {}
-
   private final Codec codec;
   private final Format format;
   private final long rowWeightBytes;
@@ -46,7 +45,7 @@ public final class Framer {
 
   // Rows that are being cut anew, and what they have in common.
   private final Segment.Builder recut = new Segment.Builder(this::addRecut);
-  private final List<Counted> heldReads = new ArrayList<>();
+  private final List<CountedRow> heldReads = new ArrayList<>();
   private int recutEntries;
   private long heldKey;
   private long nextSeq;
@@ -158,7 +157,7 @@ public final class Framer {
     if (count < 0) {
       put(image, count);
     } else {
-      heldReads.add(new Counted(image, count));
+      heldReads.add(new CountedRow(image, count));
     }
   }
 
@@ -168,7 +167,7 @@ public final class Framer {
   }
 
   private void putReads() {
-    for (Counted read : heldReads) {
+    for (CountedRow read : heldReads) {
       put(read.image(), read.count());
     }
     heldReads.clear();
