@@ -28,6 +28,8 @@
     <!-- Test classes run side by side in this many JVMs per core, and in at least one. -->
     <unit.forks>0.25C</unit.forks>
     <process.forks>0.16C</process.forks>
+    <!-- A rig's nodes live for seconds, too few to earn back what the optimizing compiler costs. -->
+    <compiler.tier>1</compiler.tier>
     <excluded.tags>long</excluded.tags>
   </properties>
 
@@ -93,6 +95,11 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
+            <systemPropertyVariables>
+              <compiler.tier>${compiler.tier}</compiler.tier>
+            </systemPropertyVariables>
+            <!-- The same on every machine, and with the slowest classes early. -->
+            <runOrder>alphabetical</runOrder>
             <forkCount>${process.forks}</forkCount>
             <excludedGroups>${excluded.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
@@ -120,6 +127,7 @@
       <id>long</id>
       <properties>
         <excluded.tags>nothing</excluded.tags>
+        <compiler.tier>4</compiler.tier>
       </properties>
     </profile>
     <!-- The formatter, Error Prone and NullAway. -Dquick leaves them out. -->

@@ -280,7 +280,7 @@ public final class Rig implements AutoCloseable {
 
   void assertNoNodeDied() {
     for (TestNode node : nodes) {
-      assertThat(node.died()).as(() -> node + " died: " + node.process().lastWords()).isFalse();
+      assertThat(node.died()).as(node::causeOfDeath).isFalse();
     }
   }
 

@@ -64,6 +64,12 @@ public final class TestNode implements AutoCloseable {
     return started != null && !started.isAlive() && !exitExpected;
   }
 
+  /** A process that a signal ends says nothing, and its exit code is 128 and the signal. */
+  String causeOfDeath() {
+    return "%s died with exit code %d: %s"
+        .formatted(this, process.awaitExit(Programs.PATIENCE), process.lastWords());
+  }
+
   /** For each later start. */
   public void setEnvironment(Map<String, String> variables) {
     environment = variables;
@@ -96,6 +102,7 @@ public final class TestNode implements AutoCloseable {
                 "-Xmx" + heapMegabytes + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
+                Programs.COMPILER_OPTION,
                 "-Djava.io.tmpdir=" + directory),
             environment,
             "dev.tidemark.cli.Main",
@@ -104,7 +111,7 @@ public final class TestNode implements AutoCloseable {
 
   /** SIGKILL. */
   public void kill() {
-    assertThat(died()).as(() -> this + " had died: " + process.lastWords()).isFalse();
+    assertThat(died()).as(this::causeOfDeath).isFalse();
     close();
   }
 
