@@ -30,7 +30,7 @@ final class ConfigParser {
       throw root.invalid(
           "name", "must be 1 to 40 letters, digits, - or _, starting with a letter or a digit");
     }
-    int shards = root.integer("shards", 16, 1, 1024);
+    int shards = root.integer("shards", 8, 1, 1024);
     Config.Source source = source(root.section("source"));
     Config.Output output = output(root.section("output"));
     Section sections = root.section("tables");

@@ -31,7 +31,7 @@ class ConfigTest {
   @Test
   void threeKeysAreEnough() {
     Config config = Config.parse(SMALLEST);
-    assertThat(config.shards()).isEqualTo(16);
+    assertThat(config.shards()).isEqualTo(8);
     assertThat(config.source().maxConnections()).isEqualTo(16);
     assertThat(config.copy().chunkBytes()).isEqualTo(4 << 20);
     assertThat(config.node().listen().getHostString()).isEqualTo("127.0.0.1");
@@ -128,7 +128,7 @@ class ConfigTest {
           [kafka]   | max_connections = 2;[kafka]      | source.max_connections must be a whole number from 6
           [kafka]   | [output];format = 'jsno';[kafka] | output.format must be one of json, debezium, arrow; did you mean json?
           [kafka]   | [tables.public.a];[kafka]        | tables.public must name one table with its schema
-          [kafka]   | [tables.'a.b'];partitions = 17;[kafka]       | tables."a.b".partitions must be a whole number from 1 to 16
+          [kafka]   | [tables.'a.b'];partitions = 9;[kafka]        | tables."a.b".partitions must be a whole number from 1 to 8
           [kafka]   | [tables.'a.b'];exclude_column = [];[kafka]   | unknown key tables."a.b".exclude_column; did you mean exclude_columns?
           """)
   void namesTheMistakeAndNoPassword(String right, String wrong, String message) {
