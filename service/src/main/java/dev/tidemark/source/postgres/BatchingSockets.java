@@ -18,10 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Public only so that the driver can load it.
  */
 public final class BatchingSockets extends SocketFactory {
-  /** From this rate on the pause grows, until the kernel joins the server's sends into packets. */
-  private static final int BUSY_BYTES_PER_MILLI = 16 << 10;
-
-  private static final int LONGEST_PAUSE_MILLIS = 16;
+  private static final int SIP_BYTES = 16 << 10;
+  private static final long PAUSE_NANOS = 1_000_000;
 
   @Override
   public Socket createSocket() {
@@ -63,9 +61,7 @@ public final class BatchingSockets extends SocketFactory {
   }
 
   private static final class Pausing extends FilterInputStream {
-    private int pauseMillis = 1;
-    private long bytesSincePause;
-    private boolean drained;
+    private int lastBytes = SIP_BYTES;
 
     Pausing(InputStream socket) {
       super(socket);
@@ -73,16 +69,11 @@ public final class BatchingSockets extends SocketFactory {
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
-      if (drained) {
-        boolean busy = bytesSincePause >= (long) BUSY_BYTES_PER_MILLI * pauseMillis;
-        pauseMillis = Math.clamp(busy ? pauseMillis * 2 : pauseMillis / 2, 1, LONGEST_PAUSE_MILLIS);
-        bytesSincePause = 0;
-        LockSupport.parkNanos(pauseMillis * 1_000_000L);
+      if (lastBytes < SIP_BYTES) {
+        LockSupport.parkNanos(PAUSE_NANOS);
       }
-      int bytes = in.read(target, offset, length);
-      bytesSincePause += bytes;
-      drained = bytes < length;
-      return bytes;
+      lastBytes = in.read(target, offset, length);
+      return lastBytes;
     }
 
     /** Keeps the buffer above from reading again at once. */
