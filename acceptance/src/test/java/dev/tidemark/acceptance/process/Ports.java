@@ -12,7 +12,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * Free loopback ports, below those that an outgoing connection could take while a server is down.
  */
 public final class Ports {
-  /** The UDP port of the same number keeps tests in other processes off a port until it is bound. */
+  /**
+   * The UDP port of the same number keeps tests in other processes off a port until it is bound.
+   */
   private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
   private Ports() {}
