@@ -73,7 +73,7 @@ final class JsonRecords {
         debeziumRow(value, "before"),
         debeziumRow(value, "after"),
         source.hasNonNull("txId") ? source.get("txId").longValue() : null,
-        source.path("origin").stringValue(null),
+        source.path("tidemark_origin").stringValue(null),
         source.path("last").asBoolean(false),
         source.path("exact").asBoolean(false),
         key(record),
