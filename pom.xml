@@ -26,8 +26,7 @@
     <postgres.platform>linux-amd64</postgres.platform>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- Test classes run side by side in this many JVMs per core, and in at least one. -->
-    <unit.forks>0.25C</unit.forks>
-    <process.forks>0.16C</process.forks>
+    <test.forks>0.25C</test.forks>
     <!-- A rig's nodes live for seconds, too few to earn back what the optimizing compiler costs. -->
     <compiler.tier>1</compiler.tier>
     <excluded.tags>long</excluded.tags>
@@ -85,7 +84,7 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED -Xmx2g --add-opens java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
-            <forkCount>${unit.forks}</forkCount>
+            <forkCount>${test.forks}</forkCount>
             <excludedGroups>${excluded.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
@@ -100,7 +99,7 @@
             </systemPropertyVariables>
             <!-- The same on every machine, and with the slowest classes early. -->
             <runOrder>alphabetical</runOrder>
-            <forkCount>${process.forks}</forkCount>
+            <forkCount>${test.forks}</forkCount>
             <excludedGroups>${excluded.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
