@@ -39,7 +39,7 @@ handlers syncing logs and indexes, and walking over fetch sessions. We did not p
 and found no remedy but the `shared` layout.
 
 ## Draining PostgreSQL: one server process
-In every run the source's CPU time equalled the wall time: the process that decodes the log is the
+In both runs on a quiet machine the source's CPU time equalled the wall time: the process that decodes the log is the
 limit, at 11 µs a change. A bare socket reader on 600,000 changes showed where that goes. The machine
 was busy, so only the server's CPU time is given.
 

@@ -17,8 +17,9 @@ public record Batch(
    *
    * @param epoch rises when the source is found to be restored or replaced
    * @param boot identifies the run of the source's server
-   * @param vouchedPos the furthest transaction that the shard held when the relay began. The relay
-   *     goes no further unless the source has {@code vouchedStamp} there.
+   * @param comparedPos up to here, this run's log is known to be the one that earlier runs gave
+   * @param headPos the furthest transaction that the shard held when the relay began, and {@code
+   *     headStamp} is its stamp
    */
-  public record Lineage(int epoch, long boot, long vouchedPos, long vouchedStamp) {}
+  public record Lineage(int epoch, long boot, long comparedPos, long headPos, long headStamp) {}
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * batch    = lineage | floor | from.pos | from.entries | to.pos | to.entries | stamp | entry*
- * lineage  = epoch | boot | vouched pos | vouched stamp
+ * lineage  = epoch | boot | compared pos | head pos | head stamp
  * begin    = 1 | pos | txid | commit time
  * row      = 2 | number | relation | layout: 4 | sized before | sized after
  * truncate = 3 | number | relation
@@ -78,7 +78,12 @@ public final class BatchBuilder {
   /** Returns the batch and starts an empty one. */
   public byte[] finish(Batch.Lineage lineage, long floor, Cursor from, Cursor to, long stamp) {
     ByteWriter header = new ByteWriter(80);
-    LongStream.of(lineage.epoch(), lineage.boot(), lineage.vouchedPos(), lineage.vouchedStamp())
+    LongStream.of(
+            lineage.epoch(),
+            lineage.boot(),
+            lineage.comparedPos(),
+            lineage.headPos(),
+            lineage.headStamp())
         .forEach(header::writeVarLong);
     LongStream.of(floor, from.pos(), from.entries(), to.pos(), to.entries(), stamp)
         .forEach(header::writeVarLong);

@@ -19,7 +19,11 @@ public final class BatchParser {
     ByteReader in = new ByteReader(Envelope.open("a journal batch", BatchBuilder.VERSION, bytes));
     Batch.Lineage lineage =
         new Batch.Lineage(
-            (int) in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong());
+            (int) in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong());
     long floor = in.readVarLong();
     Cursor from = new Cursor(in.readVarLong(), in.readVarLong());
     Cursor to = new Cursor(in.readVarLong(), in.readVarLong());

@@ -46,9 +46,9 @@ public final class Sequencer {
       if (!skipTo(batch, listener)) {
         return;
       }
-    } else if (lineage.boot() != boot && cursor.pos() > lineage.vouchedPos()) {
+    } else if (lineage.boot() != boot && cursor.pos() > lineage.comparedPos()) {
       // A late write got in after this relay compared histories, and the source has restarted.
-      listener.gap(lineage.vouchedPos(), cursor.pos());
+      listener.gap(lineage.comparedPos(), cursor.pos());
       cursor = Cursor.after(cursor.pos());
     }
     boot = lineage.boot();

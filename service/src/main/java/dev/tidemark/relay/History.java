@@ -31,15 +31,28 @@ import java.util.TreeMap;
 final class History {
   private static final int WAIT_MILLIS = 100;
 
-  /** The furthest transaction in a shard. A batch that only repeats passes on the one it knew. */
-  private record Head(long pos, long stamp) {
-    static final Head NONE = new Head(0, 0);
+  /**
+   * A shard's furthest transaction, and what its last batch says of the source's run. A batch that
+   * only repeats passes on the head that it knew.
+   */
+  private record Head(long pos, long stamp, long boot, long comparedPos) {
+    static final Head NONE = new Head(0, 0, 0, 0);
 
     static Head of(Batch batch) {
       Batch.Lineage lineage = batch.lineage();
-      return batch.to().pos() > lineage.vouchedPos()
-          ? new Head(batch.to().pos(), batch.stamp())
-          : new Head(lineage.vouchedPos(), lineage.vouchedStamp());
+      boolean further = batch.to().pos() > lineage.headPos();
+      return new Head(
+          further ? batch.to().pos() : lineage.headPos(),
+          further ? batch.stamp() : lineage.headStamp(),
+          lineage.boot(),
+          lineage.comparedPos());
+    }
+
+    /** Only a head that the tail sends again can have been compared. */
+    Batch.Lineage lineage(int epoch, LogTail tail) {
+      long comparedNow = pos > tail.start() ? pos : 0;
+      return new Batch.Lineage(
+          epoch, tail.boot(), boot == tail.boot() ? comparedPos : comparedNow, pos, stamp);
     }
   }
 
@@ -65,14 +78,10 @@ final class History {
     }
   }
 
-  /**
-   * What each shard's batches are to say about their history. Only what is sent again is vouched
-   * for.
-   */
+  /** What each shard's batches are to say about their history. */
   List<Batch.Lineage> lineages(Catalog.Binding binding, LogTail tail) {
     return heads.stream()
-        .map(head -> binding.epoch() == epoch() && head.pos() > tail.start() ? head : Head.NONE)
-        .map(head -> new Batch.Lineage(binding.epoch(), tail.boot(), head.pos(), head.stamp()))
+        .map(head -> (binding.epoch() == epoch() ? head : Head.NONE).lineage(binding.epoch(), tail))
         .toList();
   }
 

@@ -19,7 +19,8 @@ public interface Session extends AutoCloseable {
 
   /**
    * Makes the log carry these tables' changes, for transactions that begin from now on, and
-   * describes each. A table that no longer exists is left out.
+   * describes each. A table that no longer exists is left out. If a table's changes were not being
+   * logged, the log says so here, as a refusal, which ends any copy that counted on them.
    */
   List<Description> capture(List<TableName> tables);
 

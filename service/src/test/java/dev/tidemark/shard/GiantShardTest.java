@@ -147,7 +147,7 @@ class GiantShardTest implements ShardLog {
       builder.mark(1, Slice.of(mark.encode()));
       builder.commit();
     }
-    Batch.Lineage lineage = new Batch.Lineage(1, 0, 0, 0);
+    Batch.Lineage lineage = new Batch.Lineage(1, 0, 0, 0, 0);
     Cursor from = Cursor.after(lastPos(at - 1));
     return new Stored(at, Slice.of(builder.finish(lineage, 0, from, Cursor.after(pos), 0)));
   }

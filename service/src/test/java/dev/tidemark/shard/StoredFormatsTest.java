@@ -52,7 +52,7 @@ class StoredFormatsTest {
   private static final Token TOKEN = new Token(50, List.of(48L));
   private static final Range LOWER = new Range(List.of(), List.of("5"));
   private static final Slice ROW = Image.of(List.of("8"));
-  private static final Batch.Lineage LINEAGE = new Batch.Lineage(1, 2, 3, 4);
+  private static final Batch.Lineage LINEAGE = new Batch.Lineage(1, 2, 3, 4, 5);
 
   /** The first six leave a copy under way, with a covered part and an open window. */
   private static final List<Mark> MARKS =

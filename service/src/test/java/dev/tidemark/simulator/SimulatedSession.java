@@ -66,6 +66,9 @@ final class SimulatedSession implements Session {
         database
             .find(name)
             .ifPresent(relation -> {
+              if (relation.usable && !relation.published) {
+                logUnpublished(relation);
+              }
               relation.published = relation.usable;
               descriptions.add(relation.describe());
             });
@@ -87,6 +90,10 @@ final class SimulatedSession implements Session {
 
   private void unpublish(Relation relation) {
     relation.published = false;
+    logUnpublished(relation);
+  }
+
+  private void logUnpublished(Relation relation) {
     Description refused = new Description.Refused(relation.name, "it is not published");
     commit(List.of(listener -> listener.altered(relation.id, refused, false)));
   }

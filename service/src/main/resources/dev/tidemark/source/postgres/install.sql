@@ -183,6 +183,8 @@ BEGIN
     PERFORM @name@.unpublish(relation);
   END IF;
   IF wanted AND @name@.publishable(relation) THEN
+    -- A copy may have been started just after the table left. It must hear that changes are missing.
+    PERFORM @name@.announce(ARRAY[relation], 'DEFINITION');
     EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified);
   END IF;
   RETURN true;
