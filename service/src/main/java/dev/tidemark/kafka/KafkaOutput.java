@@ -53,6 +53,9 @@ final class KafkaOutput implements Output {
   public void rows(
       Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending ending) {
     Framer framer = writer(lane).framer();
+    if (Bounds.REFER) {
+      return;
+    }
     framer.rows(firstSeq, pos, rows, repair, ending);
     note(framer);
   }

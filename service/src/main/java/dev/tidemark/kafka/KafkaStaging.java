@@ -31,17 +31,26 @@ final class KafkaStaging implements StagingWriter {
 
   KafkaStaging(Links links, Topics topics) {
     this.links = links;
+    Bounds.links = links;
     this.topics = topics;
   }
 
   @Override
   public List<Staged> stage(Placement placement, List<List<Segment>> lanes) {
+    if (Bounds.DIRECT && !lanes.getFirst().isEmpty()) {
+      long number = Bounds.OFFSETS.incrementAndGet();
+      Bounds.CHUNKS.put(number, lanes.getFirst());
+      return List.of(new Staged(0, number));
+    }
     Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
     long[] hashes = new long[lanes.size()];
     for (int lane = 0; lane < lanes.size(); lane++) {
       if (!lanes.get(lane).isEmpty()) {
         Slice record = Slice.of(StagingCodec.encode(lanes.get(lane)));
         hashes[lane] = StagingCodec.hash(record);
+        if (Bounds.REFER) {
+          Bounds.CHUNKS.put(hashes[lane], lanes.get(lane));
+        }
         batches.put(partition(placement.shards().get(lane)), EncodedBatch.of(record).seal());
       }
     }
@@ -58,6 +67,12 @@ final class KafkaStaging implements StagingWriter {
   Optional<List<Segment>> load(int shard, Staged staged) {
     if (staged.equals(Staged.NOTHING)) {
       return Optional.of(List.of());
+    }
+    if (Bounds.DIRECT || Bounds.REFER) {
+      return Optional.ofNullable(Bounds.CHUNKS.get(staged.hash())).map(rows -> {
+        Bounds.CHUNKS.remove(staged.hash());
+        return rows;
+      });
     }
     try {
       return links

@@ -157,7 +157,12 @@ final class Sender implements AutoCloseable {
       transactions.join(queues.keySet(), recreateTopics);
     }
     while (!queues.isEmpty()) {
+      long startNanos = System.nanoTime();
       sendHeads(queues);
+      if (Bounds.OVERLAP && transactions != null && queues.size() == 1) {
+        sendOverlapped(transactions, queues.values().iterator().next(), System.nanoTime() - startNanos);
+        queues.clear();
+      }
     }
     if (endsAtCommit && !mayPutOffCommit()) {
       if (transactions != null) {
@@ -194,6 +199,52 @@ final class Sender implements AutoCloseable {
     synchronized (this) {
       hold(-heads.stream().mapToLong(Draft::bytes).sum());
       notifyAll();
+    }
+  }
+
+  private record Flight(
+      Draft draft,
+      Map<TopicPartition, MemoryRecords> batch,
+      java.util.concurrent.CompletableFuture<Map<TopicPartition, Long>> answer) {}
+
+  /** Two batches in flight on two connections. The broker refuses one that overtakes. */
+  private void sendOverlapped(Transactions open, Deque<Draft> queue, long aloneNanos) {
+    Deque<Flight> flights = new ArrayDeque<>();
+    boolean staggered = false;
+    boolean refused = false;
+    while (!queue.isEmpty() || !flights.isEmpty()) {
+      while (!refused && flights.size() < 2 && !queue.isEmpty()) {
+        Draft draft = queue.remove();
+        var batch = Map.of(draft.partition(), open.number(draft.partition(), draft.batch()));
+        if (!staggered && !flights.isEmpty()) {
+          java.util.concurrent.locks.LockSupport.parkNanos(Math.min(aloneNanos / 3, 5_000_000));
+          staggered = true;
+        }
+        flights.add(
+            new Flight(
+                draft,
+                batch,
+                java.util.concurrent.CompletableFuture.supplyAsync(
+                    () -> Bounds.links.use(spare -> new Appends(spare, open.id(), recreateTopics).append(batch)),
+                    Bounds.THREADS)));
+      }
+      Flight flight = flights.remove();
+      Map<TopicPartition, Long> offsets;
+      try {
+        offsets = flight.answer().join();
+      } catch (java.util.concurrent.CompletionException e) {
+        refused = true;
+        offsets = appends.append(flight.batch());
+      }
+      flight.draft().stored(requireNonNull(offsets.get(flight.draft().partition())));
+      synchronized (this) {
+        hold(-flight.draft().bytes());
+        notifyAll();
+      }
+      if (flights.isEmpty()) {
+        refused = false;
+        staggered = false;
+      }
     }
   }
 
