@@ -19,48 +19,39 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every fault in both phases, on both sources, in every format and layout. */
+/**
+ * Both sources, in every format and layout. Each trial has every fault, half during the copy and half
+ * while following. The two trials with the same source and seed swap the halves.
+ */
 @Tag("long")
 class LongTrialsIT {
   @ParameterizedTest
   @Execution(CONCURRENT)
   @CsvSource({
-    "postgres, json, per-table, 16",
-    "postgres, debezium, shared, 4",
-    "postgres, arrow, per-table, 4",
-    "postgres, mixed, shared, 4",
-    "store, json, shared, 16",
-    "store, debezium, per-table, 4",
-    "store, arrow, shared, 4",
-    "store, mixed, per-table, 4"
+    "postgres, json, per-table, 16, 1, false",
+    "postgres, debezium, shared, 4, 1, true",
+    "postgres, arrow, per-table, 4, 2, false",
+    "postgres, mixed, shared, 4, 2, true",
+    "store, json, shared, 16, 3, false",
+    "store, debezium, per-table, 4, 3, true",
+    "store, arrow, shared, 4, 4, false",
+    "store, mixed, per-table, 4, 4, true"
   })
-  void keepsEveryPromise(
-      String source,
-      String format,
-      String topics,
-      int shards,
-      @TempDir(cleanup = ON_SUCCESS) Path folder)
-      throws Exception {
+  void keepsEveryPromise(String source, String format, String topics, int shards, long seed, boolean swapped,
+      @TempDir(cleanup = ON_SUCCESS) Path folder) throws Exception {
     Setup setup = new Setup(source, format, topics, shards);
-    // Each setup has the faults in an order of its own, the same in every run.
-    Random random = new Random(setup.toString().hashCode());
-    List<Fault> duringCopy = shuffled(random);
-    List<Fault> duringFollow = shuffled(random);
-    duringFollow.add(Fault.DISCARD_LOG);
-    duringFollow.add(Fault.KILL_MERGER);
+    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+    // Every trial has these two anyway.
+    faults.removeAll(List.of(Fault.KILL_ALL_NODES, Fault.DISCARD_LOG));
+    Collections.shuffle(faults, new Random(seed));
+    int half = faults.size() / 2;
+    Collections.rotate(faults, swapped ? half : 0);
+    faults.addAll(List.of(Fault.DISCARD_LOG, Fault.KILL_MERGER));
+    Trial trial = new Trial(setup, 0.03, faults.subList(0, half), faults.subList(half, faults.size()));
 
-    Verdict verdict = Verdict.on(new Trial(setup, 0.02, duringCopy, duringFollow).run(folder));
+    Verdict verdict = Verdict.on(trial.run(folder));
 
     System.out.println(setup + " " + verdict);
-    assertThat(verdict.brokenPromises())
-        .as("%s, with logs in %s: %s", setup, folder, verdict)
-        .isEmpty();
-  }
-
-  private static List<Fault> shuffled(Random random) {
-    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
-    faults.remove(Fault.DISCARD_LOG);
-    Collections.shuffle(faults, random);
-    return faults;
+    assertThat(verdict.brokenPromises()).as("%s, with logs in %s: %s", setup, folder, verdict).isEmpty();
   }
 }

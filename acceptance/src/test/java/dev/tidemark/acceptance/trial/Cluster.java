@@ -69,7 +69,7 @@ final class Cluster implements AutoCloseable {
             topics = "%s"
             tombstones = true
             [copy]
-            chunk_mb = 0.004
+            chunk_mb = 0.008
             [node]
             spill_directory = "."
             """

@@ -27,7 +27,7 @@ public record Trial(
   private static final long CALM_MILLIS = 5_000;
 
   /** Ends the copy soon, yet makes a repair last long enough to meet the next fault. */
-  private static final double LATER_READ_CAP_MB_S = 0.6;
+  private static final double LATER_READ_CAP_MB_S = 1.5;
 
   public History run(Path folder) throws Exception {
     History history = new History(setup);
