@@ -20,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Both sources, in every format and layout. Each trial has every fault, half during the copy and half
- * while following. The two trials with the same source and seed swap the halves.
+ * Both sources, in every format and layout. Each trial has every fault, half during the copy and
+ * half while following. The two trials with the same source and seed swap the halves.
  */
 @Tag("long")
 class LongTrialsIT {
@@ -37,8 +37,15 @@ class LongTrialsIT {
     "store, arrow, shared, 4, 4, false",
     "store, mixed, per-table, 4, 4, true"
   })
-  void keepsEveryPromise(String source, String format, String topics, int shards, long seed, boolean swapped,
-      @TempDir(cleanup = ON_SUCCESS) Path folder) throws Exception {
+  void keepsEveryPromise(
+      String source,
+      String format,
+      String topics,
+      int shards,
+      long seed,
+      boolean swapped,
+      @TempDir(cleanup = ON_SUCCESS) Path folder)
+      throws Exception {
     Setup setup = new Setup(source, format, topics, shards);
     List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
     // Every trial has these two anyway.
@@ -47,11 +54,14 @@ class LongTrialsIT {
     int half = faults.size() / 2;
     Collections.rotate(faults, swapped ? half : 0);
     faults.addAll(List.of(Fault.DISCARD_LOG, Fault.KILL_MERGER));
-    Trial trial = new Trial(setup, 0.03, faults.subList(0, half), faults.subList(half, faults.size()));
+    Trial trial =
+        new Trial(setup, 0.03, faults.subList(0, half), faults.subList(half, faults.size()));
 
     Verdict verdict = Verdict.on(trial.run(folder));
 
     System.out.println(setup + " " + verdict);
-    assertThat(verdict.brokenPromises()).as("%s, with logs in %s: %s", setup, folder, verdict).isEmpty();
+    assertThat(verdict.brokenPromises())
+        .as("%s, with logs in %s: %s", setup, folder, verdict)
+        .isEmpty();
   }
 }
