@@ -31,7 +31,7 @@ Each of these had passed review, and the tests on real processes that existed th
 | 72822, 101748, 110775 | `seq` jumped with no truncate | A lane with no rows skipped the record. | Always emit one. |
 | 253102 | A resend with another `last` | A journal loss cut a transaction in half, and the half was committed. | Drop the Kafka transaction and start over. |
 | 60016 | A negative count | As 287, but the batch that would have shown it was lost, and the next relay took the new history for checked. | Batches carry how far the histories were compared, apart from the head. |
-| 401254 | A lost insert | A table left the publication between its description and its start mark. A later coordinator put it back without a word. | Putting a table back is logged, and ends the copy. |
+| 401254, 233696 | A lost insert | A table left the publication between its description and its start mark. A later coordinator put it back without a word. | Putting a table back is logged, and ends the copy. |
 
 Our wrong guess was that the merge rule would be where the bugs are. None was. All lay in recovery,
 and most needed two faults at once.
@@ -40,7 +40,7 @@ Other failures were the simulator's own: it read the wrong chunk column, and did
 for `debezium` when output was read back (3274, 4648, 6580).
 
 ## What it still reports
-Six of a million seeds (80229, 189610, 744530, 759900, 868775, 965685 at `367f428`) end with a failed
+Seven of a million seeds (80229, 189610, 601444, 744530, 759900, 868775, 965685 at `367f428`) end with a failed
 table and no wrong row. Each is a `debezium` table with several partitions, where a gap hid a schema
 change from only some of them. That format has no truncate, and one read cannot delete rows of two
 shapes, so the table stops and says so. Letting each lane delete its own rows would heal it.

@@ -47,6 +47,11 @@ record Attribute(
     return bytewise ? value : value + " COLLATE \"C\"";
   }
 
+  /** Whether its text is another object's name, which can change with no trace in the log. */
+  boolean printsNames() {
+    return base.matches("(reg[a-z]+|aclitem)(\\[])?");
+  }
+
   private Kind kind() {
     return switch (base) {
       case "smallint", "integer", "bigint" -> Kind.INTEGER;

@@ -95,6 +95,13 @@ record Definition(
     List<String> columns = attributes.stream().map(Attribute::name).toList();
     return Obstacles.inTable(
             name(), logged, fullIdentity, virtual, columns, options.excluded(relation, name()))
+        .or(() ->
+            captured(options).stream()
+                .filter(column ->
+                    column.printsNames()
+                        && !options.acceptedRisks().contains(Obstacles.OBJECT_NAMES))
+                .findFirst()
+                .map(column -> Obstacles.objectNames(name(), column.name())))
         .or(() -> published ? Optional.empty() : Optional.of(Obstacles.unpublished(name())))
         .map(Obstacles::reason);
   }

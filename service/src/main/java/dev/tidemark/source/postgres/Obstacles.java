@@ -9,6 +9,8 @@ import java.util.Set;
 
 /** Why one table cannot be captured, and the remedy, in the words that users see. */
 final class Obstacles {
+  static final String OBJECT_NAMES = "object_names";
+
   private Obstacles() {}
 
   static Optional<Problem> inTable(
@@ -68,6 +70,13 @@ final class Obstacles {
     return problem(
         "the log lacks the old rows of " + name,
         "run ALTER TABLE " + Names.quote(name) + " REPLICA IDENTITY FULL");
+  }
+
+  static Problem objectNames(TableName name, String column) {
+    return problem(
+        "column %s of %s prints other objects' names, and renaming one would change its rows unnoticed"
+            .formatted(column, name),
+        "put it in exclude_columns, or add \"" + OBJECT_NAMES + "\" to source.accept_risks");
   }
 
   static Problem unpublished(TableName name) {

@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ final class TestDatabase implements AutoCloseable {
   final PostgresServer server;
   final String name = "test" + COUNT.incrementAndGet();
   final Map<String, Set<String>> excludedColumns = new HashMap<>();
+  final List<String> acceptedRisks = new ArrayList<>();
   private final Deque<AutoCloseable> open = new ArrayDeque<>();
   private Client client;
   private Session session;
@@ -50,7 +52,7 @@ final class TestDatabase implements AutoCloseable {
   }
 
   Source source() {
-    return source(server.url(name), name);
+    return source(server.url(name), name, acceptedRisks.toArray(String[]::new));
   }
 
   Source source(String url, String pipeline, String... acceptedRisks) {

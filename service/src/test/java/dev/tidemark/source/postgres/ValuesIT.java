@@ -11,6 +11,7 @@ import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.TableException;
 import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ class ValuesIT {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
   void randomRowsOfEveryType(long seed) {
+    database.acceptedRisks.add("object_names");
     RandomValues values = new RandomValues(seed);
     List<String> types = values.types();
     database.execute(
@@ -64,7 +66,23 @@ class ValuesIT {
   }
 
   @Test
+  void aColumnThatPrintsObjectNamesIsRefusedUnlessExcluded() {
+    database.execute(
+        "CREATE TABLE named (id int, target regclass[])",
+        "ALTER TABLE named REPLICA IDENTITY FULL",
+        "CREATE TABLE t (id int, target regclass)");
+    database.excludedColumns.put("t", Set.of("target"));
+
+    assertThat(database.session().capture(List.of(new TableName("public", "named"))))
+        .singleElement()
+        .asString()
+        .contains("Refused", "column target", "object_names");
+    assertThat(database.capture("t").columns()).hasSize(1);
+  }
+
+  @Test
   void valuesPrintOneWayWhateverTheRoleSets() {
+    database.acceptedRisks.add("object_names");
     database.execute(
         "CREATE TABLE t (a timestamptz, b interval, c float8, d bytea, e regclass, f text, g bool)",
         "ALTER DATABASE " + database.name + " SET search_path = public",
