@@ -27,11 +27,12 @@ final class Claims {
    */
   private long patienceMillis = RACE_MILLIS;
 
-  private final Pace pace = new Pace();
+  private final Pace pace;
   private long backOffMillis;
   private long failedMillis;
 
-  Claims(Dispatcher dispatcher) {
+  Claims(Dispatcher dispatcher, int lanes) {
+    pace = new Pace(lanes);
     this.dispatcher = dispatcher;
   }
 

@@ -15,8 +15,19 @@ final class Pace {
 
   private static final long LONG_MILLIS = 1_000;
 
+  /**
+   * With lanes, a wait lasts until the slowest has committed and its report has come, which can take
+   * a second with nothing queued.
+   */
+  private static final long LANES_MILLIS = 600;
+
+  private final long unavoidableMillis;
   private double chunks = AT_FIRST;
   private boolean met;
+
+  Pace(int lanes) {
+    unavoidableMillis = lanes > 1 ? LANES_MILLIS : 0;
+  }
 
   int chunks(int most) {
     chunks = Math.clamp(chunks, FEWEST, Math.max(AT_FIRST, most));
@@ -25,10 +36,10 @@ final class Pace {
 
   /** A chunk was merged in every lane this long after its read had finished. */
   void merged(long waitedMillis) {
-    if (waitedMillis > LONG_MILLIS) {
+    if (waitedMillis > unavoidableMillis + LONG_MILLIS) {
       met = true;
       chunks -= 0.5;
-    } else if (waitedMillis < SHORT_MILLIS) {
+    } else if (waitedMillis < unavoidableMillis + SHORT_MILLIS) {
       // Once the limit has been met, it is approached gently.
       chunks += met ? 0.25 : 1;
     }

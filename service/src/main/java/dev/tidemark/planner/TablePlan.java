@@ -53,7 +53,7 @@ final class TablePlan {
     this.progress = progress;
     this.chunkBytes = chunkBytes;
     generation = table.generation();
-    claims = new Claims(dispatcher);
+    claims = new Claims(dispatcher, table.capture().placement().lanes());
     ranges = new RangePlan(claims, chunkBytes);
     scans = new ScanPlan(claims, dispatcher, chunkBytes);
     readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);

@@ -9,12 +9,12 @@ class PaceTest {
 
   @Test
   void growsToTheCapWhileNothingWaits() {
-    assertThat(settle(new Pace(), 10_000)).isEqualTo(MOST);
+    assertThat(settle(new Pace(1), 10_000)).isEqualTo(MOST);
   }
 
   @Test
   void keepsAboutASecondOfWorkInFrontOfSlowMergers() {
-    Pace pace = new Pace();
+    Pace pace = new Pace(1);
     assertThat(settle(pace, 40)).isBetween(20, 45);
     assertThat(settle(pace, 10)).isBetween(4, 12);
     assertThat(settle(pace, 10_000)).isEqualTo(MOST);
@@ -22,7 +22,16 @@ class PaceTest {
 
   @Test
   void neverStopsTheCopy() {
-    assertThat(settle(new Pace(), 1)).isPositive();
+    assertThat(settle(new Pace(1), 1)).isPositive();
+  }
+
+  @Test
+  void allowsForTheReportsOfLanes() {
+    Pace pace = new Pace(8);
+    for (int chunk = 0; chunk < MOST; chunk++) {
+      pace.merged(1_100);
+    }
+    assertThat(pace.chunks(MOST)).isEqualTo(MOST);
   }
 
   /** Each chunk waits for all the others that are allowed. */
