@@ -16,8 +16,8 @@ final class Pace {
   private static final long LONG_MILLIS = 1_000;
 
   /**
-   * With lanes, a wait lasts until the slowest has committed and its report has come, which can take
-   * a second with nothing queued.
+   * With lanes, a wait lasts until the slowest has committed and its report has come, which can
+   * take a second with nothing queued.
    */
   private static final long LANES_MILLIS = 600;
 
