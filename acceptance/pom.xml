@@ -86,10 +86,10 @@
           <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx8g -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <properties>
-            <!-- The long trials run side by side, one for each four cores. -->
+            <!-- The long trials run side by side, about one for each four cores. -->
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.25
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.3
               junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
             </configurationParameters>
           </properties>

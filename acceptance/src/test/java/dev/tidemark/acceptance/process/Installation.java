@@ -22,7 +22,7 @@ public record Installation(Path folder) {
     Files.copy(built.resolve("tidemark.jar"), lib.resolve("tidemark.jar"));
     try (Stream<Path> jars = Files.list(built.resolve("lib"))) {
       for (Path jar : jars.toList()) {
-        Files.createSymbolicLink(lib.resolve(jar.getFileName()), jar);
+        Files.copy(jar, lib.resolve(jar.getFileName()));
       }
     }
     return new Installation(folder);

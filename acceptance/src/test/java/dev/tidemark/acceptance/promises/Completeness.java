@@ -85,10 +85,12 @@ final class Completeness {
       if (missing.items().stream().anyMatch(pair -> owed || missing.count(pair) < 0)) {
         verdict.broken(
             Promise.NOTHING_LOST,
-            "%s at %s, changes minus events: %s",
+            "%s at %s, changes minus events: %s. The next report was %s",
             table,
             sent.stamp(),
-            missing);
+            missing,
+            claims.stream().filter(claim -> claim.pos() >= pos).findFirst());
+        verdict.count("commits with wrong events", 1);
       }
       verdict.count("commits matched to events", owed && !steps.isEmpty() ? 1 : 0);
     });
