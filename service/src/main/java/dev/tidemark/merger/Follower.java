@@ -20,7 +20,9 @@ final class Follower {
 
   static void row(LaneState lane, Entry.Row row) {
     if (row.layout() != lane.capture().shape().layout()) {
-      // The table changed shape and no mark said so, or nodes disagree on its excluded columns.
+      // The lane still holds rows of an older shape, or nodes disagree on its excluded columns. The
+      // change has no event of its own, so consumers are told of a gap.
+      lane.unfollow();
       if (lane.state != TableState.PENDING) {
         lane.freeze();
       }

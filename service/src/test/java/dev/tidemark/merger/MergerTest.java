@@ -11,6 +11,7 @@ import dev.tidemark.output.Change;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.TableState;
 import dev.tidemark.row.Image;
 import dev.tidemark.row.RowCursor;
@@ -163,6 +164,17 @@ class MergerTest {
 
     assertThat(mirror.segments).isEmpty();
     assertThat(merger.report(txid, true).lanes().getFirst().error()).contains("94 MiB");
+  }
+
+  @Test
+  void aChangeOfAnotherLayoutIsAnnouncedAsAGap() {
+    Capture capture = merger.copies().getFirst().capture();
+    commit(new Entry.Row(1, RELATION, LAYOUT + 1, null, row(1, 0)));
+    long missed = txid;
+    mark(new Mark.Start(capture, 0, missed, false, 0, 0));
+
+    assertThat(merger.report(txid, true).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(missed - 1, txid));
   }
 
   @Test

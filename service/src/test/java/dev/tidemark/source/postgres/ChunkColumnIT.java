@@ -33,6 +33,7 @@ class ChunkColumnIT {
 
   @Test
   void everyTypeWithAnOrderSortsInJavaAsInTheServer() {
+    database.acceptedRisks.add("object_names");
     RandomValues values = new RandomValues(1);
     database.execute(RandomValues.TYPES, "CREATE TABLE t ()");
     List<String> ordered = new ArrayList<>();
