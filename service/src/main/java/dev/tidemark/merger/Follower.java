@@ -10,8 +10,10 @@ import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Segment;
 import dev.tidemark.source.TableException;
 import dev.tidemark.staging.Staged;
+import dev.tidemark.table.Capture;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a table's row changes and chunks into one lane. */
@@ -19,17 +21,21 @@ final class Follower {
   private Follower() {}
 
   static void row(LaneState lane, Entry.Row row) {
-    if (row.layout() != lane.capture().shape().layout()) {
-      // The lane still holds rows of an older shape, or nodes disagree on its excluded columns. The
-      // change has no event of its own, so consumers are told of a gap.
+    LaneState.Next next = lane.next;
+    Capture capture = next == null ? lane.capture() : next.lane().capture();
+    if (row.layout() != capture.shape().layout()) {
+      // The table changed shape and no mark said so, or nodes disagree on its excluded columns.
+      // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       if (lane.state != TableState.PENDING) {
         lane.freeze();
       }
-    } else if (!RecordLimit.admits(lane.capture(), row.before(), row.after())) {
+    } else if (!RecordLimit.admits(capture, row.before(), row.after())) {
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       throw RecordLimit.exceeded();
+    } else if (next != null) {
+      early(lane, next, row);
     } else if (lane.state == TableState.LIVE && lane.placement.lanes() == 1) {
       lane.ledger.change(lane.lane(), row.before(), row.after(), null);
     } else {
@@ -40,7 +46,7 @@ final class Follower {
   /** Puts back into the windows a change that was merged before the lane's state was saved. */
   static void restore(LaneState lane, Entry.Row row) {
     Copy copy = lane.copy;
-    if (copy != null && lane.shard.pos() >= copy.generation()) {
+    if (copy != null && !copy.retracting() && lane.shard.pos() >= copy.generation()) {
       Half before = half(lane, row.before());
       Half after = half(lane, row.after());
       if (before != null && !before.covered()) {
@@ -66,6 +72,16 @@ final class Follower {
   }
 
   private record Half(Slice image, long hash, boolean covered) {}
+
+  private static void early(LaneState lane, LaneState.Next next, Entry.Row row) {
+    Predicate<Slice> own =
+        image -> RowHasher.lane(next.hasher().hash(image), lane.placement.lanes()) == lane.index;
+    Slice before = Optional.ofNullable(row.before()).filter(own).orElse(null);
+    Slice after = Optional.ofNullable(row.after()).filter(own).orElse(null);
+    if (before != null || after != null) {
+      lane.ledger.early(next.lane(), before, after);
+    }
+  }
 
   private static void halves(LaneState lane, Entry.Row row) {
     Half before = half(lane, row.before());

@@ -8,6 +8,7 @@ import dev.tidemark.progress.TableState;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Placement;
+import dev.tidemark.table.Shape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +32,15 @@ final class LaneState {
     LOST
   }
 
+  /** The table's present shape, for early changes, while the lane holds rows of an older one. */
+  record Next(Lane lane, RowHasher hasher) {}
+
   record Failure(String reason, boolean retry) {}
 
   record Saved(
       Placement placement,
       @Nullable Capture capture,
+      @Nullable Shape nextShape,
       TableState state,
       long generation,
       boolean following,
@@ -52,6 +57,7 @@ final class LaneState {
     static Saved of(Placement placement) {
       return new Saved(
           placement,
+          null,
           null,
           TableState.PENDING,
           0,
@@ -93,6 +99,7 @@ final class LaneState {
   @Nullable Failure failure;
   LaneProgress.@Nullable Gap gap;
   @Nullable Copy copy;
+  @Nullable Next next;
   RowHasher hasher = new RowHasher(List.of());
 
   /** Whether the current transaction, and whether any since the last report, has touched it. */
@@ -120,6 +127,9 @@ final class LaneState {
     if (saved.capture() != null) {
       setCapture(saved.capture());
     }
+    if (saved.nextShape() != null) {
+      setNext(saved.nextShape());
+    }
     if (saved.copy() != null) {
       setCopy(saved.copy(), new Windows(shard, saved.copy().windows()));
     }
@@ -131,6 +141,7 @@ final class LaneState {
       gap = new LaneProgress.Gap(followedToPos, shard.pos());
     }
     following = true;
+    next = null;
     followedToPos = 0;
   }
 
@@ -139,12 +150,19 @@ final class LaneState {
       followedToPos = shard.pos() - 1;
     }
     following = false;
+    next = null;
+  }
+
+  void setNext(Shape shape) {
+    Capture capture = new Capture(shape, placement, capture().settings(), List.of());
+    next = new Next(new Lane(capture, index), new RowHasher(shape.key()));
   }
 
   Saved save() {
     return new Saved(
         placement,
         isKnown() ? capture() : null,
+        next == null ? null : next.lane().capture().shape(),
         state,
         generation,
         following,
@@ -221,9 +239,9 @@ final class LaneState {
   }
 
   /** Ends the generation. What was emitted stays as it is. */
-  void enter(TableState next) {
+  void enter(TableState target) {
     dropCopy();
-    state = next;
+    state = target;
     generation = shard.pos();
     failure = null;
   }

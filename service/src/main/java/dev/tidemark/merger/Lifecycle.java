@@ -163,22 +163,25 @@ final class Lifecycle {
       return;
     }
     lane.agreeOnWritten(retire.written());
+    lane.unfollow();
     if (!retire.dropped() || empty(lane)) {
       lane.enter(TableState.RETIRED);
-      lane.unfollow();
     }
   }
 
   private static void reshape(LaneState lane, Shape shape, boolean imagesChanged) {
     Capture old = lane.capture();
-    boolean sameRows = !imagesChanged && shape.continues(old.shape());
+    boolean sameRows = !imagesChanged && lane.next == null && shape.continues(old.shape());
     if (!sameRows) {
       invalidate(lane);
     } else if (lane.state == TableState.PENDING || (lane.copy != null && reorders(old, shape))) {
       lane.freeze();
     }
     // With no rows in the old shape, the new one can serve early changes until the next start.
-    if ((sameRows || !lane.written) && !shape.equals(old.shape())) {
+    lane.next = null;
+    if (!sameRows && lane.written) {
+      lane.setNext(shape);
+    } else if (!shape.equals(old.shape())) {
       List<Integer> chunkColumns = lane.copy == null ? List.of() : old.chunkColumns();
       lane.setCapture(new Capture(shape, lane.placement, old.settings(), chunkColumns));
       if (!shape.columns().equals(old.shape().columns())) {
@@ -216,7 +219,9 @@ final class Lifecycle {
       Capture old = lane.capture();
       lane.dropCopy();
       lane.setCapture(new Capture(old.shape(), lane.placement, old.settings(), List.of()));
-      lane.unfollow();
+      if (lane.next == null) {
+        lane.unfollow();
+      }
       lane.beginCopy(Copy.Mode.RETRACT, 0, lane.ledger.save().digest().rows());
     }
     return !lane.written;

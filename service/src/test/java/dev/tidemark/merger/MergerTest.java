@@ -18,6 +18,7 @@ import dev.tidemark.row.RowCursor;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Segment;
 import dev.tidemark.row.Tally;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.Token;
 import dev.tidemark.staging.Staged;
 import dev.tidemark.staging.StagingReader;
@@ -175,6 +176,31 @@ class MergerTest {
 
     assertThat(merger.report(txid, true).lanes().getFirst().gap())
         .isEqualTo(new LaneProgress.Gap(missed - 1, txid));
+  }
+
+  @Test
+  void changesInANewShapeReachEarlyWhileRowsOfTheOldOneAreDeleted() {
+    Shape old = merger.copies().getFirst().capture().shape();
+    Shape renamed =
+        new Shape(
+            old.name(), RELATION, LAYOUT + 1, old.columns().subList(0, 1), List.of(), List.of());
+    Settings debezium = new Settings(Format.DEBEZIUM, false, false, false);
+    mark(new Mark.Start(new Capture(old, PLACEMENT, debezium, List.of(0)), 0, txid, false, 0, 0));
+    generation = txid;
+    mark(new Mark.Heartbeat(seeingAll(), generation));
+    mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
+    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
+    Entry insert = new Entry.Row(1, RELATION, LAYOUT + 1, null, Image.of(List.of("2")));
+
+    commit(new Entry.Altered(1, RELATION, new Description.Usable(renamed), true));
+    commit(insert);
+    mark(
+        new Mark.Start(new Capture(renamed, PLACEMENT, debezium, List.of(0)), 0, txid, true, 0, 0));
+    commit(insert);
+
+    assertThat(merger.copies().getFirst().retracting()).isTrue();
+    assertThat(mirror.early).isEqualTo(2);
+    assertThat(mirror.changes).isEmpty();
   }
 
   @Test
