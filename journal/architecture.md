@@ -39,7 +39,8 @@ within a chunk do not arrive in key order.
 ### Tables stay in their shard
 Under the `shared` layout a table is always in one partition, and an open transaction hides all that
 follows it in a partition, so a partition must have one writer. Tables are therefore placed once, by
-size and writes, and balance moves whole shards between nodes.
+size and writes, and balance moves whole shards between nodes. What that costs a giant's neighbours
+is in [giant-shards.md](giant-shards.md).
 
 ### A partition is a table
 Each leaf partition has its own topic. Attaching or detaching one then changes no table's rows, and
