@@ -32,6 +32,8 @@ Each of these had passed review, and the tests on real processes that existed th
 | 253102 | A resend with another `last` | A journal loss cut a transaction in half, and the half was committed. | Drop the Kafka transaction and start over. |
 | 60016 | A negative count | As 287, but the batch that would have shown it was lost, and the next relay took the new history for checked. | Batches carry how far the histories were compared, apart from the head. |
 | 401254, 233696 | A lost insert | A table left the publication between its description and its start mark. A later coordinator put it back without a word. | Putting a table back is logged, and ends the copy. |
+| 227447 | Rows counted too often | A checkpoint said to refill windows from "the oldest batch", and the journal's head had been lost since. | Name the offset. |
+| 204582 | A negative count | The journal was lost and the source restored. A second relay compared histories against the first one's new batches. | Batches of a relay that found no journal, after a restart of the source, mean a gap. |
 
 Our wrong guess was that the merge rule would be where the bugs are. None was. All lay in recovery,
 and most needed two faults at once.

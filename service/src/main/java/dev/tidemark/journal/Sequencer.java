@@ -38,8 +38,11 @@ public final class Sequencer {
 
   public void accept(Batch batch, Listener listener) {
     Batch.Lineage lineage = batch.lineage();
+    // A relay that found the journal empty has compared nothing, and the next will trust its
+    // batches.
+    boolean blind = lineage.boot() != boot && lineage.headPos() == 0;
     if (lineage.epoch() < epoch
-        || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0)) {
+        || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0 && !blind)) {
       return;
     }
     if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {

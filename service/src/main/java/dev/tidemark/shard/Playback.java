@@ -122,6 +122,12 @@ final class Playback implements AutoCloseable {
       // Only a merger trims the journal, so there has been one before.
       merger.stateLost();
     }
+    if (offset < 0 && !fetched.isEmpty()) {
+      // "The oldest that is kept" would mean something else once more of the journal is lost.
+      offset = fetched.getFirst().offset();
+      bookmarks.clear();
+      bookmarks.add(here());
+    }
     for (ShardLog.Stored stored : fetched) {
       try {
         Batch batch = BatchParser.parse(stored.batch());

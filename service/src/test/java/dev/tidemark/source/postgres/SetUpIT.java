@@ -67,7 +67,10 @@ class SetUpIT {
         Shape shape = ((Description.Usable) session.capture(List.of(table)).getFirst()).shape();
         secured.execute(
             "INSERT INTO " + quoted + " VALUES ('a'), (" + Names.literal(HOSTILE) + ")");
-        assertThat(log.events(session)).hasSize(2);
+        // Putting the table into the publication is logged too.
+        assertThat(log.events(session))
+            .extracting(event -> event.getClass().getSimpleName())
+            .containsExactly("Altered", "Changed", "Changed");
         try (Snapshot snapshot = session.snapshot(shape)) {
           List<String> bound = snapshot.boundAfter(List.of(0), Range.ALL, 1).orElseThrow();
           Range range = new Range(bound, List.of());
