@@ -41,9 +41,18 @@ and most needed two faults at once.
 Other failures were the simulator's own: it read the wrong chunk column, and did not expand counts
 for `debezium` when output was read back (3274, 4648, 6580).
 
-## What it still reports
-Seven of a million seeds (80229, 189610, 601444, 744530, 759900, 868775, 965685 at `367f428`) end with a failed
-table and no wrong row. Each is a `debezium` table with several partitions, where a gap hid a schema
+## A million seeds
+| commit | passed | wrong output | a table stopped |
+|---|---|---|---|
+| `367f428` | 999,990 | 3 | 7 |
+| `eb2d908` | 999,996 | 2 | 2 |
+| `02acdaa` | 999,995 | the same 2 | 3 |
+
+The five wrong ones are in the table above. Each was traced on the commit where it failed, and passes
+there with its fix (the fix for 401254 and 233696 adds a log entry, which also changes their course). The million has not been run again since the last two fixes (`ccaf62f`).
+
+The stops (such as 683474, 801263 and 955994 at `02acdaa`) emit no wrong row, and the simulator still
+counts them as failures. Each is a `debezium` table with several partitions, where a gap hid a schema
 change from only some of them. That format has no truncate, and one read cannot delete rows of two
 shapes, so the table stops and says so. Letting each lane delete its own rows would heal it.
 
