@@ -1,6 +1,7 @@
 package dev.tidemark.acceptance.source;
 
 import dev.tidemark.acceptance.history.Burden;
+import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.testing.PostgresServer;
 import java.sql.Connection;
@@ -24,7 +25,10 @@ final class PostgresWatch implements AutoCloseable {
              (SELECT max(extract(epoch FROM statement_timestamp() - waitstart) * 1000)::bigint FROM locks
               WHERE NOT granted AND pid NOT IN (TABLE own) AND pg_blocking_pids(pid) && ARRAY(TABLE own)),
              (SELECT string_agg(DISTINCT mode, ' ') FROM locks JOIN pg_class c ON c.oid = relation
-              WHERE relnamespace = 'public'::regnamespace AND pid IN (TABLE own))
+              WHERE relnamespace = 'public'::regnamespace AND pid IN (TABLE own)),
+             (SELECT string_agg(concat_ws(' ', application_name, backend_start::time, state, left(query, 30)),
+                                '; ' ORDER BY backend_start) || ' at ' || statement_timestamp()::time
+              FROM pg_stat_activity JOIN own USING (pid))
       """;
 
   private final Set<String> lockModes = new TreeSet<>();
@@ -44,7 +48,7 @@ final class PostgresWatch implements AutoCloseable {
         while (!closed) {
           try (ResultSet sample = statement.executeQuery(SAMPLE)) {
             sample.next();
-            add(sample.getInt(1), sample.getLong(2), sample.getString(3));
+            add(sample.getInt(1), sample.getLong(2), sample.getString(3), sample.getString(4));
           }
           Time.sleepMillis(20);
         }
@@ -54,8 +58,11 @@ final class PostgresWatch implements AutoCloseable {
     }
   }
 
-  private synchronized void add(int open, long waitedMillis, String modes) {
+  private synchronized void add(int open, long waitedMillis, String modes, String holders) {
     samples++;
+    if (open > Setup.MAX_CONNECTIONS) {
+      System.out.println(open + " connections: " + holders.replace('\n', ' '));
+    }
     connections = Math.max(connections, open);
     blockedMillis = Math.max(blockedMillis, waitedMillis);
     if (modes != null) {
