@@ -18,6 +18,15 @@ else than the code, would pass both. So the module `acceptance` was written from
 Writers own disjoint ids, so each knows its before-images without a query. At the end their model
 must equal the source, which checks the check.
 
+## What it found in the service
+
+- After a rewriting `ADD COLUMN`, a `debezium` table dropped its changes until it started again: they
+  were not in `early`, and no gap was announced. The rows still ended exact. It showed on both sources,
+  and b6be211 fixed it.
+- A peak of 11 connections with a limit of 10, in two of twelve long trials on PostgreSQL. The second
+  time, the trial showed who held them: the successor of a frozen coordinator had opened two at once.
+  This is not fixed.
+
 ## What it found in the docs
 
 - Guarantees said that Tidemark takes only a `SELECT`'s lock. Publishing a table takes `SHARE UPDATE
