@@ -3,7 +3,8 @@
 ## The problem
 The aims: one table to one partition at 1.2 million `json` rows a second, or 3.2 million as `arrow`;
 eight tables at 2.8 million; 75% of that under 60,000 writes/s; 70% with no index; and 4 s of node CPU
-for each million rows. **Only the one for tables with no index was met.**
+for each million rows. **Only the one for tables with no index was met** in the runs below.
+In the later runs of [docs/benchmarks.md](../docs/benchmarks.md), it was narrowly missed.
 
 ## Where it stands
 `tidemark bench` at 497fb8a: PostgreSQL 18, one node, one broker that syncs, 32 virtual cores. Every
