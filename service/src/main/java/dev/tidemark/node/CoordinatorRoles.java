@@ -63,7 +63,7 @@ final class CoordinatorRoles {
         new Role(
             TABLES,
             TableKeeper.INTERVAL_MILLIS,
-            () -> gate.hasRoom() && (bulletin.cleared() || gate.connections() == 0),
+            () -> gate.hasRoom() && bulletin.cleared(),
             this::tables,
             () -> {}));
   }

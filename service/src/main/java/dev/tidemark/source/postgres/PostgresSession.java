@@ -133,12 +133,15 @@ final class PostgresSession implements Session {
 
   @Override
   public void disconnect(String owner) {
-    idle()
-        .find(
-            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND "
-                + "pid <> pg_backend_pid() AND "
-                + BlockingReads.OUR_ROLE,
-            names.application(owner));
+    // All are told first. The second round waits until they are gone and their places are free.
+    for (int waitMillis : new int[] {0, 500}) {
+      idle()
+          .find(
+              "SELECT pg_terminate_backend(pid, ?) FROM pg_stat_activity WHERE application_name = ? AND pid <> pg_backend_pid() AND "
+                  + BlockingReads.OUR_ROLE,
+              (long) waitMillis,
+              names.application(owner));
+    }
   }
 
   @Override
