@@ -40,3 +40,8 @@ must equal the source, which checks the check.
   first. The cap is now a tenth of that, and is raised by a restart once those faults are over.
 - That each trial could have every fault twice. At load averages of 150 to 290 none had ended after
   15 minutes, as the tables grow while a trial runs. Pairs of trials now share the faults.
+
+## The connection limit is still open
+At `ccaf62f` a frozen coordinator's successor opened two connections before it had ended the old ones
+(11 of 10). It now opens one, and waits until the old ones are gone. The next long run still failed
+one trial, with 12 of 10, so that was not the only cause. We have not traced this one.
