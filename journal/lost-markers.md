@@ -22,17 +22,26 @@ None was timed; they differ in what they can get wrong.
 
 ## How it works
 No transaction begins until the last one shows as closed in all its partitions, so only the last can
-lack markers. That costs one more request for each commit. Fencing erases how the last transaction
-ended, so a new owner writes lost commit markers before it fences, and lost abort markers
-afterwards. An owner that has had to write its own markers ends its epoch, so that a successor's late
-copy of a marker cannot touch its next transaction.
+lack markers. That costs one more request for each commit. An owner that finds one missing gives up
+its epoch. Markers are written only for an epoch that has ended, so a late copy of one touches nothing.
 
-The old owner can still commit, and lose a marker, between the successor's look and its fence. The
-epoch tells that case apart. A fence raises it by one, or by two if it has to abort a transaction,
-and an owner never aborts by itself. So what is open exactly one epoch below was committed. That
-also holds for the next successor, if this one dies after its fence. A fence that got no answer is
-not repeated before another look.
+Each request to fence raises the epoch by one, and an owner never aborts by itself. One epoch up, the
+coordinator's state is `Empty` if the last transaction was committed and `CompleteAbort` if not. The
+next request erases that, so a successor looks, and writes what is missing, before each of them.
 
-One case is left: two fences land after such a commit with no look between them, which takes two
-successors at once. The commit is then taken for an abort, and the lane has a hole or a repeat in its
-`seq`, which consumers and `verify` see.
+## Two successors at once
+Two requests can land with no look between them. The first design took that for an abort, which could
+leave a hole or a repeat in `seq`. It also wrote commit markers before fencing, and a second
+successor's late copy could then commit half of the owner's next transaction.
+
+These were thought through, and none was built:
+
+- **Fence only if the epoch is still the one seen.** Kafka takes a second such request for a retry,
+  and gives both successors the same epoch.
+- **Record the decision ourselves before each commit.** That costs every commit a round trip, and a
+  record that lands late lets two successors decide differently.
+
+Chosen: **do not guess.** Records that are open two or more epochs down have an unknown outcome. The
+successor deletes the shard's checkpoints and only then aborts them. Whoever owns the shard next
+finds no checkpoint, so its tables get a `truncate` and a fresh copy, and a `debezium` table fails.
+That needs a lost marker and two fences within a few milliseconds, and costs nothing otherwise.

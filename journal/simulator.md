@@ -51,10 +51,10 @@ for `debezium` when output was read back (3274, 4648, 6580).
 The five wrong ones are in the table above. Each was traced on the commit where it failed, and passes
 there with its fix (the fix for 401254 and 233696 adds a log entry, which also changes their course). The million has not been run again since the last two fixes (`ccaf62f`).
 
-The stops (such as 683474, 801263 and 955994 at `02acdaa`) emit no wrong row, and the simulator still
-counts them as failures. Each is a `debezium` table with several partitions, where a gap hid a schema
-change from only some of them. That format has no truncate, and one read cannot delete rows of two
-shapes, so the table stops and says so. Letting each lane delete its own rows would heal it.
+The stops (such as 683474, 801263 and 955994 at `02acdaa`) emitted no wrong row. Each was a `debezium`
+table with several partitions, where a gap hid a schema change from only some of them. That format has
+no truncate, and one read cannot delete rows of two shapes. Now each lane's own shard plans the
+deletion of its rows, with marks that go to that shard alone.
 
 ## Shortcuts
 All nine of the model's shortcuts are planted by editing a copy of the source, so production code has

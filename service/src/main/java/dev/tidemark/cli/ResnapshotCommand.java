@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.Control;
+import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.status.Units;
 import dev.tidemark.table.Placement;
@@ -21,8 +22,17 @@ final class ResnapshotCommand implements Runnable {
   @Option(names = "--all", description = "Every table.")
   private boolean all;
 
+  @Option(
+      names = "--restore-catalog",
+      description = "Every table, after Kafka has lost the catalog.")
+  private boolean restoreCatalog;
+
   @Override
   public void run() {
+    if (restoreCatalog) {
+      restore();
+      return;
+    }
     if (all != request.tables().isEmpty()) {
       throw new ConfigException("give either the tables' names or --all");
     }
@@ -32,6 +42,16 @@ final class ResnapshotCommand implements Runnable {
       spec.commandLine()
           .getOut()
           .println("Reading " + Units.count(tables.size(), "table") + " again.");
+    }
+  }
+
+  private void restore() {
+    try (Pipeline pipeline = Pipeline.open(config.loadRunning())) {
+      if (!pipeline.exists() || !pipeline.isCatalogLost()) {
+        throw new IllegalStateException("no node has found the catalog lost");
+      }
+      pipeline.restoreCatalog();
+      spec.commandLine().getOut().println("Restored the catalog. Every table is copied again.");
     }
   }
 }

@@ -104,6 +104,10 @@ public record Config(
     return ConfigParser.parse(toml, System.getenv(), Path.of("").toAbsolutePath());
   }
 
+  public boolean excludesColumns() {
+    return tables.values().stream().anyMatch(table -> !table.excludeColumns().isEmpty());
+  }
+
   public boolean includes(TableName table) {
     return source.include().matches(table) && !source.exclude().matches(table);
   }

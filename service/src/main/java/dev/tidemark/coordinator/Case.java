@@ -12,13 +12,6 @@ record Case(Listing listing, Placement placement, List<LaneProgress> lanes, Need
     return placement.table();
   }
 
-  /** Whether a gap has left the lanes with different shapes. */
-  boolean isSplitByGap() {
-    return lanes.stream().anyMatch(lane -> lane.gap() != null)
-        && lanes.stream().map(LaneProgress::layout).filter(layout -> layout != 0).distinct().count()
-            > 1;
-  }
-
   long basis() {
     return basis(lanes);
   }

@@ -80,18 +80,12 @@ final class Judge {
     }
     Capture capture =
         new Capture(shape, table.placement(), config.settings(table.name()), chunkColumns);
-    boolean written = Case.written(table.lanes());
-    if (written && !capture.settings().format().hasTruncate() && table.isSplitByGap()) {
-      return refuse(
-          table,
-          "a gap hid a schema change from some of its partitions, and the debezium format has no truncate; capture the table under a new name");
-    }
     Mark start =
         new Mark.Start(
             capture,
             epoch,
             table.basis(),
-            written,
+            Case.written(table.lanes()),
             table.listing().bytes(),
             table.listing().rows());
     audited.add(table.name());

@@ -27,7 +27,8 @@ enum Need {
       // Only an operator's resnapshot ends such a failure.
       return NOTHING;
     }
-    if (isRetracting(lanes)) {
+    if (lanes.stream().anyMatch(LaneProgress::retracting)) {
+      // Such a lane turns pending once it is empty.
       return NOTHING;
     }
     if (listing == null) {
@@ -55,15 +56,5 @@ enum Need {
       }
     }
     return need;
-  }
-
-  /** Whether all lanes are together deleting what they emitted, after which they turn pending. */
-  private static boolean isRetracting(List<LaneProgress> lanes) {
-    return !lanes.isEmpty()
-        && lanes.stream()
-            .allMatch(lane ->
-                lane.state() == TableState.REPAIRING
-                    && lane.relation() == 0
-                    && lane.generation() == lanes.getFirst().generation());
   }
 }

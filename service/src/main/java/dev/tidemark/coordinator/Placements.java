@@ -9,10 +9,8 @@ import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,6 @@ final class Placements {
   private final TableTopics topics;
   private final int shards;
   private final Map<TableName, Placement> placed = new TreeMap<>();
-  private final Set<Route> routes = new HashSet<>();
 
   Placements(Catalog catalog, TableTopics topics, int shards) {
     this.catalog = catalog;
@@ -65,11 +62,12 @@ final class Placements {
     route(added);
   }
 
-  /** Makes sure that the catalog has these routes. */
+  /**
+   * Makes sure that the catalog has these routes. One that was restored may have forgotten some.
+   */
   void route(List<Route> needed) {
-    List<Route> missing = needed.stream().filter(route -> !routes.contains(route)).toList();
-    if (!missing.isEmpty()) {
-      remember(catalog.add(missing));
+    if (!needed.isEmpty()) {
+      remember(catalog.add(needed));
     }
   }
 
@@ -79,7 +77,6 @@ final class Placements {
   }
 
   private void remember(List<Route> known) {
-    routes.addAll(known);
     known.forEach(route -> placed.put(route.placement().table(), route.placement()));
   }
 }

@@ -26,9 +26,18 @@ public interface Catalog {
 
   /** The source at this address, with this identity, is in its {@code epoch}th history. */
   record Binding(String address, String identity, int epoch) {
+    /** Stands in for a binding that was lost. The next relay begins a new epoch above it. */
+    public static Binding unknown(int epoch) {
+      return new Binding("", "", epoch);
+    }
+
+    public boolean isUnknown() {
+      return identity.isEmpty();
+    }
+
     /** Whether this is the same database, perhaps moved, or its replacement in the same place. */
     public boolean admits(String foundAddress, String foundIdentity) {
-      return identity.equals(foundIdentity) || address.equals(foundAddress);
+      return isUnknown() || identity.equals(foundIdentity) || address.equals(foundAddress);
     }
   }
 

@@ -48,11 +48,8 @@ final class Checkpoints {
         });
     Slice sealedState = latest.get(STATE);
     Slice sealedPlace = latest.get(PLACE);
-    if (sealedPlace == null) {
+    if (sealedPlace == null || sealedState == null) {
       return Optional.empty();
-    }
-    if (sealedState == null) {
-      throw lost(partition);
     }
     Opened state = open(sealedState);
     Opened place = open(sealedPlace);
@@ -60,14 +57,6 @@ final class Checkpoints {
         new Found(
             new ShardLog.Saved(state.body(), place.body()),
             state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID));
-  }
-
-  static PipelineException lost(TopicPartition partition) {
-    return new PipelineException(
-        "the checkpoints in "
-            + partition
-            + " were deleted, so the output cannot be continued; run `tidemark destroy` and start"
-            + " again, or use a new name");
   }
 
   private static Slice seal(Uuid journal, byte[] body) {

@@ -26,8 +26,9 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /**
- * Reads exactly the asked part of a partition that has no transactions. A consumer would read ahead
- * and copy, which is waste when each record is megabytes and the next one wanted is elsewhere.
+ * Reads exactly the asked part of a partition, whether committed or not. A consumer would read
+ * ahead and copy, which is waste when each record is megabytes and the next one wanted is
+ * elsewhere.
  */
 final class Fetches {
   /**
@@ -39,6 +40,7 @@ final class Fetches {
   private final Link link;
   private final Runnable recreateTopics;
 
+  /** A transaction's marker has an empty value. */
   record Fetched(long offset, Slice value) {}
 
   Fetches(Link link, Runnable recreateTopics) {
@@ -109,6 +111,17 @@ final class Fetches {
     }
   }
 
+  Optional<Slice> last(TopicPartition partition) {
+    while (true) {
+      long end = end(partition);
+      List<Fetched> found = end == 0 ? List.of() : from(partition, end - 1, 1);
+      // Others may have appended meanwhile, and trimmed what was the last.
+      if (!found.isEmpty() || end(partition) == end) {
+        return found.stream().findFirst().map(Fetched::value);
+      }
+    }
+  }
+
   private Attempts attempts(TopicPartition partition) {
     return link.attempts("read " + partition).ifTopicIsMissing(recreateTopics);
   }
@@ -132,7 +145,10 @@ final class Fetches {
         batch.ensureValid();
         for (Record record : batch) {
           if (record.offset() >= offset) {
-            ByteBuffer value = record.hasValue() ? record.value() : ByteBuffer.allocate(0);
+            ByteBuffer value =
+                record.hasValue() && !batch.isControlBatch()
+                    ? record.value()
+                    : ByteBuffer.allocate(0);
             int start = value.arrayOffset() + value.position();
             records.add(
                 new Fetched(record.offset(), new Slice(value.array(), start, value.remaining())));

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -32,18 +31,18 @@ final class KafkaCatalog implements Catalog {
 
   private final Links links;
   private final TopicPartition partition;
-  private final BooleanSupplier hasStartedTables;
+  private final Topics topics;
   private final Map<TableName, Placement> placements = new HashMap<>();
   private final Set<String> takenTopics = new HashSet<>();
   private final Set<Route> routes = new LinkedHashSet<>();
   private @Nullable Binding binding;
-  private long nextOffset;
+  private Fetches.@Nullable Fetched last;
+  private boolean lost;
 
-  /** {@code hasStartedTables} goes by another topic, to tell a lost catalog from a new one. */
-  KafkaCatalog(Links links, TopicPartition partition, BooleanSupplier hasStartedTables) {
-    this.hasStartedTables = hasStartedTables;
+  KafkaCatalog(Links links, Topics topics) {
+    this.topics = topics;
     this.links = links;
-    this.partition = partition;
+    partition = topics.names().partition(Topic.CATALOG, 0);
   }
 
   @Override
@@ -83,51 +82,77 @@ final class KafkaCatalog implements Catalog {
         route.relation(), placements.getOrDefault(route.placement().table(), route.placement()));
   }
 
+  /** Whether records have been deleted, and {@link #restore} has yet to make up for them. */
+  synchronized boolean isLost() {
+    readOn();
+    return lost;
+  }
+
+  /** Routes may be missing, so every table has to start again: the source counts as replaced. */
+  synchronized void restore(int highestEpoch, List<Route> salvaged) {
+    int epoch = Math.max(highestEpoch, binding == null ? 0 : binding.epoch());
+    append(new Addition(Binding.unknown(epoch + 1), salvaged));
+  }
+
   private void append(Addition addition) {
     MemoryRecords batch = EncodedBatch.of(Slice.of(Envelope.sealJson(VERSION, addition))).seal();
     links.use(link -> new Appends(link, null, this::missing).append(Map.of(partition, batch)));
     catchUp();
   }
 
+  /** Tables placed anew, perhaps in other shards, would give old ids to new rows. */
   private void catchUp() {
-    if (nextOffset == 0 && isLost()) {
-      throw lost();
-    }
-    long end = end();
-    while (nextOffset != end) {
-      List<Fetches.Fetched> records =
-          links.use(
-              link -> new Fetches(link, this::missing).from(partition, nextOffset, FETCH_BYTES));
-      if (records.isEmpty() || nextOffset > end) {
-        throw lost();
-      }
-      for (Fetches.Fetched record : records) {
-        apply(Envelope.openJson("the catalog", VERSION, record.value(), Addition.class));
-        nextOffset = record.offset() + 1;
-      }
-      end = Math.max(end, nextOffset);
+    if (isLost()) {
+      throw new PipelineException(
+          "records of %s were deleted, and are yet to be restored".formatted(partition.topic()));
     }
   }
 
-  /** Tables would be placed anew, perhaps in other shards, which would give old ids to new rows. */
-  boolean isLost() {
-    return end() == 0 && hasStartedTables.getAsBoolean() && end() == 0;
+  private void readOn() {
+    // A topic that was made anew can have the same offsets.
+    if (last != null && !fetch(last.offset(), 1).stream().findFirst().equals(Optional.of(last))) {
+      forget();
+    }
+    long end = end();
+    if (last == null) {
+      lost = end == 0 && topics.isWritten(Topic.SCHEMAS) && end() == 0;
+    }
+    long offset = last == null ? 0 : last.offset() + 1;
+    while (offset < end) {
+      List<Fetches.Fetched> records = fetch(offset, FETCH_BYTES);
+      if (records.isEmpty()) {
+        lost = true;
+        offset = Math.max(offset + 1, topics.extent(partition).start());
+      }
+      for (Fetches.Fetched record : records) {
+        apply(Envelope.openJson("the catalog", VERSION, record.value(), Addition.class));
+        last = record;
+        offset = record.offset() + 1;
+      }
+    }
+  }
+
+  private void forget() {
+    placements.clear();
+    takenTopics.clear();
+    routes.clear();
+    binding = null;
+    last = null;
+  }
+
+  private List<Fetches.Fetched> fetch(long offset, int maxBytes) {
+    return links.use(link -> new Fetches(link, this::missing).from(partition, offset, maxBytes));
   }
 
   private long end() {
     return links.use(link -> new Fetches(link, this::missing).end(partition));
   }
 
-  private PipelineException lost() {
-    return new PipelineException(
-        "records of %s were deleted, so the output cannot be continued; use a new name"
-            .formatted(partition.topic()));
-  }
-
   private void apply(Addition addition) {
     Binding offered = addition.binding();
     if (offered != null && (binding == null || offered.epoch() > binding.epoch())) {
       binding = offered;
+      lost &= !offered.isUnknown();
     }
     for (Route route : addition.routes()) {
       placements.computeIfAbsent(route.placement().table(), _ -> claimTopic(route.placement()));

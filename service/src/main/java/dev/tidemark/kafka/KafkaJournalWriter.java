@@ -38,17 +38,7 @@ final class KafkaJournalWriter implements JournalWriter {
   @Override
   public Optional<Slice> last(int shard) {
     TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
-    return links.use(link -> {
-      Fetches fetches = new Fetches(link, topics::createFixed);
-      while (true) {
-        long end = fetches.end(partition);
-        List<Fetches.Fetched> found = end == 0 ? List.of() : fetches.from(partition, end - 1, 1);
-        // Another relay may have appended meanwhile, and a merger trimmed what was the last.
-        if (!found.isEmpty() || fetches.end(partition) == end) {
-          return found.stream().findFirst().map(Fetches.Fetched::value);
-        }
-      }
-    });
+    return links.use(link -> new Fetches(link, topics::createFixed).last(partition));
   }
 
   @Override

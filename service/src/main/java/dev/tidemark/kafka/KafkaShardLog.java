@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.output.Output;
+import dev.tidemark.progress.LatestProgress;
 import dev.tidemark.progress.ProgressJson;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.shard.ShardLog;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class KafkaShardLog implements ShardLog {
   private final int shard;
   private final Topics topics;
   private final CommittedReads reads;
+  private final Links links;
   private final Sender sender;
   private final Drafts drafts;
   private final KafkaOutput output;
@@ -49,6 +52,7 @@ final class KafkaShardLog implements ShardLog {
     this.shard = shard;
     this.topics = topics;
     this.reads = reads;
+    links = clients.links();
     Link link = clients.link(node);
     try {
       Transactions transactions =
@@ -56,7 +60,8 @@ final class KafkaShardLog implements ShardLog {
               link,
               topics.names().transactionalId(shard),
               clients.transactionTimeoutMillis(),
-              () -> written(catalog));
+              new Fence.Past(
+                  () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL));
       sender =
           new Sender(
@@ -84,17 +89,35 @@ final class KafkaShardLog implements ShardLog {
   @Override
   public Optional<Saved> recover() {
     Optional<Checkpoints.Found> found = Checkpoints.read(reads, partition(Topic.CHECKPOINTS));
-    if (found.isEmpty()) {
-      // Starting afresh after there has been output would give old ids to new records.
-      reads.committed(
-          partition(Topic.PROGRESS),
-          0,
-          _ -> {
-            throw Checkpoints.lost(partition(Topic.CHECKPOINTS));
-          });
-    }
     found.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
     return found.map(Checkpoints.Found::saved);
+  }
+
+  @Override
+  public Optional<Remains> remains() {
+    LatestProgress latest = new LatestProgress();
+    reads.committed(
+        partition(Topic.PROGRESS),
+        0,
+        record -> {
+          latest.add(ProgressJson.decode(record.value()));
+          return true;
+        });
+    return latest
+        .shard(shard)
+        .or(() -> hasRun() ? Optional.of(ShardProgress.none(shard)) : Optional.empty())
+        .map(report -> new Remains(report, lastBatch()));
+  }
+
+  private Optional<Slice> lastBatch() {
+    return links.use(link -> new Fetches(link, topics::createFixed).last(partition(Topic.JOURNAL)));
+  }
+
+  private boolean hasRun() {
+    AtomicBoolean found =
+        new AtomicBoolean(topics.extent(partition(Topic.CHECKPOINTS)).start() > 0);
+    reads.committed(partition(Topic.SCHEMAS), 0, _ -> found.compareAndSet(false, true));
+    return found.get();
   }
 
   @Override

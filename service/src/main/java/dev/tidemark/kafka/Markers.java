@@ -85,7 +85,7 @@ final class Markers {
     return open;
   }
 
-  /** Tries once, as a late copy of the request could end a later transaction of the same epoch. */
+  /** Only for an epoch that has ended, as a late copy of the request would end its next one. */
   void write(Open open, boolean commit) {
     TopicPartition partition = open.partition();
     var topic =

@@ -41,11 +41,7 @@ public final class Pipeline implements AutoCloseable {
     names = topics.names();
     reads = new CommittedReads(clients, topics);
     staging = new KafkaStaging(clients.links(), topics);
-    catalog =
-        new KafkaCatalog(
-            clients.links(),
-            names.partition(Topic.CATALOG, 0),
-            () -> topics.isWritten(Topic.SCHEMAS));
+    catalog = new KafkaCatalog(clients.links(), topics);
     progress = new KafkaProgress(clients, topics);
     topicReader = new KafkaTopicReader(reads, topics);
     emitted = new KafkaEmitted(topicReader);
@@ -88,6 +84,21 @@ public final class Pipeline implements AutoCloseable {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** Whether the catalog has been deleted or emptied. Creates its topic if that is missing. */
+  public boolean isCatalogLost() {
+    topics.id(names.of(Topic.CATALOG));
+    return catalog.isLost();
+  }
+
+  /**
+   * Rebuilds a lost catalog from the other topics, but for the binding and tables' former names.
+   */
+  public void restoreCatalog() {
+    if (isCatalogLost()) {
+      new CatalogSalvage(clients.links(), topics).restore(catalog);
+    }
   }
 
   public JournalWriter journalWriter() {

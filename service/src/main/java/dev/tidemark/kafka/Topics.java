@@ -139,6 +139,12 @@ final class Topics {
     clients.admin().deleteRecords(request);
   }
 
+  /** Deletes all records, and waits until that is done. */
+  void empty(TopicPartition partition) {
+    var everything = Map.of(partition, RecordsToDelete.beforeOffset(-1));
+    Futures.await("empty " + partition, clients.admin().deleteRecords(everything).all());
+  }
+
   Set<String> list() {
     return Futures.await(
         "list topics at " + options.bootstrap(), clients.admin().listTopics().names());

@@ -2,11 +2,16 @@ package dev.tidemark.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +60,25 @@ final class TransactionCoordinator {
       }
     }
     return link.call(broker, request);
+  }
+
+  /** Waits while the coordinator is sending markers. */
+  DescribeTransactionsResponseData.TransactionState state() {
+    var request = new DescribeTransactionsRequestData().setTransactionalIds(List.of(id));
+    Attempts attempts = link.attempts("look up " + id);
+    while (true) {
+      var response =
+          (DescribeTransactionsResponse)
+              insist(
+                  new DescribeTransactionsRequest.Builder(request),
+                  Errors.TRANSACTIONAL_ID_NOT_FOUND,
+                  attempts);
+      var state = response.data().transactionStates().getFirst();
+      if (!state.transactionState().startsWith("Prepare")) {
+        return state;
+      }
+      attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+    }
   }
 
   void failed(Errors error, Attempts attempts) {

@@ -35,7 +35,7 @@ public sealed interface Mark {
   /** Pauses or resumes the copying of every table, future ones included. */
   record PauseAll(boolean paused) implements Mark {}
 
-  /** A mark for the lanes of one table. */
+  /** A mark for the lanes of one table. Those of a retraction name only their own lane's shard. */
   sealed interface ForTable extends Mark {
     Placement placement();
   }
@@ -107,7 +107,11 @@ public sealed interface Mark {
       List<Staged> staged,
       boolean repair,
       boolean closes)
-      implements ForTable {}
+      implements ForTable {
+    public Staged stagedFor(int shard) {
+      return staged.get(placement.shards().indexOf(shard));
+    }
+  }
 
   /**
    * The whole table has been read under one token, into sorted runs that no merger reads. Written

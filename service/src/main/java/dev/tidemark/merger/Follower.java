@@ -63,7 +63,7 @@ final class Follower {
     if (copy == null) {
       return;
     }
-    if (copy.counts(high)) {
+    if (copy.counts(high) && (high.repair() || !copy.retracting())) {
       emit(lane, copy, high);
     }
     if (high.closes()) {
@@ -129,10 +129,13 @@ final class Follower {
     if (copy.repair() && !high.repair()) {
       // After a gap, the lane that plans may have emitted nothing although this one has.
       lane.freeze();
-      lane.written = !lane.ledger.save().digest().equals(Digest.EMPTY);
+      if (lane.ledger.save().digest().equals(Digest.EMPTY)) {
+        lane.ledger.emptied();
+        lane.written = false;
+      }
       return;
     }
-    Staged staged = high.staged().get(lane.index);
+    Staged staged = high.stagedFor(lane.shard.index);
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : lane.shard.staging.fetch(staged);
     if (rows.isEmpty()) {

@@ -135,6 +135,8 @@ final class Lifecycle {
       return;
     }
     Capture next = start.capture();
+    // Lanes truncate together, but each deletes only rows of its own.
+    boolean hadRows = lane.written;
     lane.agreeOnWritten(start.written());
     if (lane.written) {
       Capture old = lane.capture();
@@ -143,7 +145,8 @@ final class Lifecycle {
         lane.fail(SHAPE_CHANGED, false);
         return;
       }
-      if ((!sameRows || next.settings().format() != old.settings().format()) && !empty(lane)) {
+      boolean outdated = !sameRows || next.settings().format() != old.settings().format();
+      if (outdated && (hadRows || lane.canTruncate()) && !empty(lane)) {
         return;
       }
     }
@@ -235,7 +238,7 @@ final class Lifecycle {
       lane.freeze();
     } else {
       lane.fail(
-          "its topic no longer holds what was emitted, and the debezium format has no truncate; capture the table under a new name",
+          "what was emitted cannot be read back from its topic, and the debezium format has no truncate; capture the table under a new name",
           false);
     }
   }

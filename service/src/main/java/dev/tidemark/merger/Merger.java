@@ -107,11 +107,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     interrupt(shard.pos(), LaneState.Damage.LOST);
   }
 
-  /** An earlier merger's state is gone, so any table's topic may already hold records. */
-  public void stateLost() {
-    orphaned = true;
-  }
-
   public MergerState save() {
     reshaped = false;
     List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
@@ -155,11 +150,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return shard.spills.spilledBytes();
   }
 
-  /** The copies that this shard plans. */
+  /** The copies that this shard plans. After a gap, only a lane itself knows its rows' shape. */
   public List<CopyView> copies() {
     List<CopyView> copies = new ArrayList<>();
     for (LaneState lane : lanes.all()) {
-      if (lane.copy != null && lane.index == 0) {
+      if (lane.copy != null && (lane.index == 0 || lane.copy.retracting())) {
         copies.add(lane.copy);
       }
     }
@@ -215,7 +210,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     boolean isNew = !lanes.has(mark.placement());
     LaneState lane = lanes.of(mark.placement());
     if (mark instanceof Mark.High high) {
-      stagingFloor.saw(high.staged().get(lane.index), shard.pos());
+      stagingFloor.saw(high.stagedFor(shard.index), shard.pos());
     }
     boolean wasKnown = lane.isKnown();
     apply(lane, same -> Lifecycle.mark(same, mark));

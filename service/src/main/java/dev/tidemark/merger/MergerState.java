@@ -1,6 +1,11 @@
 package dev.tidemark.merger;
 
 import dev.tidemark.journal.Entry;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Shape;
 import java.util.List;
 
 /**
@@ -21,4 +26,47 @@ public record MergerState(
 
   public static final MergerState EMPTY =
       new MergerState(0, new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
+
+  /** Output may have gone beyond the last report, so each lane must be emptied and copied again. */
+  public static MergerState salvaged(ShardProgress last) {
+    return new MergerState(
+        last.epoch(),
+        new Entry.Begin(last.pos(), 0, last.commitMicros()),
+        last.changes(),
+        0,
+        !last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused),
+        true,
+        last.lanes().stream().map(lane -> salvaged(lane, last.pos())).toList());
+  }
+
+  private static LaneState.Saved salvaged(LaneProgress lane, long pos) {
+    // A report has no columns, and a truncate needs none.
+    Shape bare =
+        new Shape(
+            lane.placement().table(),
+            lane.relation(),
+            lane.layout(),
+            List.of(),
+            List.of(),
+            List.of());
+    boolean stopped = lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED;
+    return new LaneState.Saved(
+        lane.placement(),
+        lane.settings() == null
+            ? null
+            : new Capture(bare, lane.placement(), lane.settings(), List.of()),
+        null,
+        stopped ? lane.state() : TableState.PENDING,
+        lane.generation(),
+        false,
+        lane.settings() == null ? 0 : pos,
+        false,
+        true,
+        lane.paused(),
+        LaneState.Damage.LOST,
+        lane.error() == null ? null : new LaneState.Failure(lane.error(), lane.retry()),
+        lane.gap(),
+        new Ledger.Saved(lane.seq(), lane.earlySeq(), lane.firstSeq(), lane.digest()),
+        null);
+  }
 }

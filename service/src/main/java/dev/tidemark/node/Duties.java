@@ -154,6 +154,7 @@ final class Duties {
     if (roster.relay().equals(self)) {
       roles.add(
           new Role(RELAY, 0, () -> prepared && relayGate.hasRoom(), this::relay, relayGate::abort));
+      roles.add(new CatalogWatch(config, pipeline, relayGate::abort).role());
     }
     if (coordinatorRoles != null) {
       roles.addAll(coordinatorRoles.duties());

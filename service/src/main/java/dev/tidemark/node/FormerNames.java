@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The names that each relation has had. They go by the catalog's order, which never changes, so all
- * nodes give the same answer. Safe to share between threads.
+ * The names that each relation has had. They go by the catalog's order, so all nodes give the same
+ * answer. Safe to share between threads.
  */
 final class FormerNames {
   private final Catalog catalog;
   private final Map<Long, List<TableName>> names = new HashMap<>();
-  private int routesSeen;
+  private List<Catalog.Route> seen = List.of();
 
   FormerNames(Catalog catalog) {
     this.catalog = catalog;
@@ -24,12 +24,17 @@ final class FormerNames {
   synchronized List<TableName> of(long relation, TableName name) {
     if (!names.getOrDefault(relation, List.of()).contains(name)) {
       List<Catalog.Route> routes = catalog.routes();
-      for (Catalog.Route route : routes.subList(routesSeen, routes.size())) {
+      // A catalog that was lost and restored has another order.
+      if (routes.size() < seen.size() || !routes.subList(0, seen.size()).equals(seen)) {
+        names.clear();
+        seen = List.of();
+      }
+      for (Catalog.Route route : routes.subList(seen.size(), routes.size())) {
         names
             .computeIfAbsent(route.relation(), _ -> new ArrayList<>(1))
             .add(route.placement().table());
       }
-      routesSeen = routes.size();
+      seen = routes;
     }
     return names.getOrDefault(relation, List.of()).stream()
         .takeWhile(former -> !former.equals(name))

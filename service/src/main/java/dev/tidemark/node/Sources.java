@@ -19,9 +19,7 @@ public final class Sources {
 
   /** For reading rows: a renamed table keeps its excluded columns out, going by the catalog. */
   public static Source open(Config config, Catalog catalog) {
-    boolean excludes =
-        config.tables().values().stream().anyMatch(table -> !table.excludeColumns().isEmpty());
-    return excludes
+    return config.excludesColumns()
         ? open(config.sourceOptions().withFormerNames(new FormerNames(catalog)::of))
         : open(config);
   }

@@ -71,6 +71,10 @@ final class Dispatcher {
     toRelease.clear();
   }
 
+  int shard() {
+    return shard;
+  }
+
   long nowMillis() {
     return nowMillis;
   }

@@ -91,7 +91,7 @@ final class TablePlan {
   int review(long pos, long unwatchedMillis) {
     List<Integer> shards = table.capture().placement().shards();
     mergedPos = pos;
-    for (int shard : shards.subList(1, shards.size())) {
+    for (int shard : table.retracting() ? List.<Integer>of() : shards.subList(1, shards.size())) {
       mergedPos = Math.min(mergedPos, progress.pos(shard));
     }
     Set<Long> windows = table.windows().keySet();
@@ -172,12 +172,15 @@ final class TablePlan {
     return ranges.issue(table, table.uncovered(), repair.orElse(null), urgency, allowed);
   }
 
-  /** Empty until every lane has committed the start of this generation. */
+  /** Empty until every lane has committed the start of this generation. A retraction has one. */
   private Optional<Repair> frozen() {
     Placement placement = table.capture().placement();
+    placement = table.retracting() ? placement.only(dispatcher.shard()) : placement;
     List<LaneProgress> lanes = progress.lanes(placement);
     if (lanes.size() < placement.lanes()
-        || lanes.stream().anyMatch(lane -> lane.generation() != generation)) {
+        || lanes.stream()
+            .anyMatch(lane ->
+                lane.generation() != generation || lane.retracting() != table.retracting())) {
       return Optional.empty();
     }
     List<Repair.Records> records = new ArrayList<>();

@@ -43,6 +43,11 @@ public record LaneProgress(
     @Nullable Gap gap,
     String map) {
 
+  /** Whether the lane is deleting what it has emitted, row by row. */
+  public boolean retracting() {
+    return state == TableState.REPAIRING && relation == 0;
+  }
+
   /** The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}. */
   public record Frozen(long lastSeq, Digest digest) {}
 

@@ -17,4 +17,10 @@ public record ShardProgress(
     long commitMicros,
     long changes,
     boolean full,
-    List<LaneProgress> lanes) {}
+    List<LaneProgress> lanes) {
+
+  /** Says nothing of any lane. */
+  public static ShardProgress none(int shard) {
+    return new ShardProgress(shard, 0, 0, 0, 0, true, List.of());
+  }
+}

@@ -5,6 +5,7 @@ import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session;
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Placement;
+import dev.tidemark.task.Work;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -28,8 +29,14 @@ record JobContext(
     return localTask.task().capture();
   }
 
+  /** The lanes that this task's marks and rows are for. */
   Placement placement() {
-    return capture().placement();
+    boolean retracts =
+        localTask.task().work() instanceof Work.Read read
+            && read.repair() != null
+            && read.repair().retracting()
+            && read.repair().lanes().size() == 1;
+    return retracts ? capture().placement().only(localTask.shard()) : capture().placement();
   }
 
   long generation() {

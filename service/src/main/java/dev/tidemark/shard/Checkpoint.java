@@ -1,8 +1,14 @@
 package dev.tidemark.shard;
 
+import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Batch;
+import dev.tidemark.journal.BatchParser;
+import dev.tidemark.journal.Cursor;
 import dev.tidemark.merger.MergerState;
+import dev.tidemark.progress.ShardProgress;
+import java.util.Optional;
 
 /**
  * A merger's saved state.
@@ -13,6 +19,32 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
   static final Checkpoint FIRST = new Checkpoint(Bookmark.START, Bookmark.START, MergerState.EMPTY);
 
   private static final int VERSION = 1;
+
+  /**
+   * Stands in for a lost one. Output may have gone as far as the journal does, so it goes on from
+   * there, and the truncates come at a position that no record has had.
+   */
+  static Checkpoint salvaged(ShardLog.Remains remains) {
+    ShardProgress last = remains.report();
+    Bookmark at =
+        remains
+            .lastBatch()
+            .flatMap(Checkpoint::endOf)
+            .filter(end -> end.epoch() == last.epoch() && end.cursor().pos() >= last.pos())
+            .orElse(new Bookmark(-1, last.epoch(), 0, Cursor.after(last.pos())));
+    return new Checkpoint(at, at, MergerState.salvaged(last));
+  }
+
+  private static Optional<Bookmark> endOf(Slice bytes) {
+    try {
+      Batch batch = BatchParser.parse(bytes);
+      Batch.Lineage lineage = batch.lineage();
+      Cursor end = Cursor.after(Math.max(batch.to().pos(), lineage.headPos()));
+      return Optional.of(new Bookmark(-1, lineage.epoch(), lineage.boot(), end));
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+  }
 
   byte[] encode() {
     return Envelope.sealJson(VERSION, this);

@@ -120,7 +120,7 @@ final class Playback implements AutoCloseable {
     }
     if (here().equals(Bookmark.START) && !fetched.isEmpty() && fetched.getFirst().offset() > 0) {
       // Only a merger trims the journal, so there has been one before.
-      merger.stateLost();
+      merger.journalLost(0);
     }
     if (offset < 0 && !fetched.isEmpty()) {
       // "The oldest that is kept" would mean something else once more of the journal is lost.
@@ -147,7 +147,7 @@ final class Playback implements AutoCloseable {
     boolean any = false;
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Marked(long _, Mark.High high) && phase != Phase.REFILL) {
-        Staged staged = high.staged().get(high.placement().shards().indexOf(shard));
+        Staged staged = high.stagedFor(shard);
         if (!staged.equals(Staged.NOTHING)) {
           log.staging().expect(staged);
           any = true;

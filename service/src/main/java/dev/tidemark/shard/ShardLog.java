@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * a call has thrown, close it and open another.
  */
 public interface ShardLog extends AutoCloseable {
-  /** The latest saved state and the latest commit's place; empty for a new shard. */
+  /** The latest saved state and the latest commit's place; empty if they are not both there. */
   Optional<Saved> recover();
+
+  /** For when nothing can be recovered. Empty only if there is no sign of an earlier commit. */
+  Optional<Remains> remains();
 
   /** Makes the next poll begin at this offset. A negative one means the oldest that is kept. */
   void seek(long offset);
@@ -55,4 +58,7 @@ public interface ShardLog extends AutoCloseable {
 
   /** What {@link #commit} was last given. */
   record Saved(Slice state, Slice place) {}
+
+  /** What the shard's reports add up to, and the last batch of its journal. */
+  record Remains(ShardProgress report, Optional<Slice> lastBatch) {}
 }

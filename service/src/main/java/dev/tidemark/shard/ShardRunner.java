@@ -4,9 +4,12 @@ import dev.tidemark.merger.Merger;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One owner's run of a shard, from taking it over until a call throws. */
 public final class ShardRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
   private static final int IDLE_WAIT_MILLIS = 50;
   private static final int COMMIT_MILLIS = 20;
   private static final int PROGRESS_MILLIS = 200;
@@ -51,11 +54,11 @@ public final class ShardRunner implements AutoCloseable {
     try {
       Optional<ShardLog.Saved> saved = log.recover();
       Checkpoint checkpoint =
-          saved.map(found -> Checkpoint.decode(found.state())).orElse(Checkpoint.FIRST);
+          saved.map(found -> Checkpoint.decode(found.state())).orElseGet(() -> afresh(log));
       Checkpoint.Place place =
           saved
               .map(found -> Checkpoint.Place.decode(found.place()))
-              .orElse(new Checkpoint.Place(Bookmark.START, 0));
+              .orElse(new Checkpoint.Place(checkpoint.at(), 0));
       merger =
           new Merger(
               shard,
@@ -71,6 +74,15 @@ public final class ShardRunner implements AutoCloseable {
       log.close();
       throw e;
     }
+  }
+
+  private static Checkpoint afresh(ShardLog log) {
+    Optional<ShardLog.Remains> remains = log.remains();
+    remains.ifPresent(found ->
+        LOG.warn(
+            "Shard {} has lost its checkpoints; its tables are copied again",
+            found.report().shard()));
+    return remains.map(Checkpoint::salvaged).orElse(Checkpoint.FIRST);
   }
 
   /** Does a slice of work, waiting briefly if there is none. */

@@ -13,6 +13,11 @@ public record Placement(TableName table, String topic, boolean shared, List<Inte
     return shards.size();
   }
 
+  /** As if the table had only the lane in this shard. */
+  public Placement only(int shard) {
+    return new Placement(table, topic, shared, List.of(shard));
+  }
+
   public int partition(int lane) {
     return shared ? shards.get(lane) : lane;
   }

@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -24,6 +26,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class LostHistoryIT {
   private static final List<Table> TABLES = Tidewater.tables(8, 20_000);
   private static final String JOURNAL = Rig.NAME + "._journal";
+  private static final String CHECKPOINTS = Rig.NAME + "._checkpoints";
+  private static final String CATALOG = Rig.NAME + "._catalog";
 
   @ParameterizedTest
   @EnumSource
@@ -101,6 +105,90 @@ class LostHistoryIT {
         assertThat(recopies).isGreaterThanOrEqualTo(before + TABLES.size());
       }
     }
+  }
+
+  @Tag("long")
+  @ParameterizedTest
+  @EnumSource
+  void recoversFromLostCheckpointsAndALostCatalog(TestSource.Kind kind) {
+    try (Rig rig =
+        Rig.on(kind)
+            .tables(TABLES)
+            .nodes(2)
+            .set("tables.\"%s\".format".formatted(TABLES.getLast().tableName()), "arrow")
+            .build()) {
+      TopicAccess topics = new TopicAccess(rig);
+      rig.startLoad(2_000);
+      rig.startNodes();
+      rig.assertExact();
+      assertCopiedAgain(
+          rig,
+          "checkpoints deleted, " + kind,
+          () -> {
+            rig.killNodes();
+            topics.delete(CHECKPOINTS);
+          });
+      assertCopiedAgain(
+          rig,
+          "catalog deleted under running nodes, " + kind,
+          () -> {
+            topics.delete(CATALOG);
+            awaitNewEpoch(rig);
+          });
+      assertCopiedAgain(
+          rig,
+          "catalog and checkpoints emptied, " + kind,
+          () -> {
+            rig.killNodes();
+            topics.empty(CATALOG);
+            topics.empty(CHECKPOINTS);
+          });
+    }
+  }
+
+  @Test
+  void aLostCatalogWaitsForTheOperatorIfColumnsAreExcluded() {
+    try (Rig rig =
+        Rig.on(TestSource.Kind.STORE)
+            .tables(TABLES)
+            .tables(Drill.LANED)
+            .nodes(1)
+            .set(
+                "tables.\"%s\".exclude_columns".formatted(Drill.LANED.tableName()), List.of("note"))
+            .build()) {
+      rig.startLoad(2_000);
+      rig.startNodes();
+      rig.assertExact();
+      assertThat(rig.run("resnapshot", "--restore-catalog").err()).contains("no node has found");
+      assertCopiedAgain(
+          rig,
+          "catalog emptied",
+          () -> {
+            new TopicAccess(rig).empty(CATALOG);
+            rig.watch()
+                .await(
+                    "the node says what to do",
+                    () -> rig.nodes().getFirst().log().contains("--restore-catalog"));
+            assertThat(rig.run("resnapshot", "--restore-catalog").out()).contains("Restored");
+            awaitNewEpoch(rig);
+          });
+    }
+  }
+
+  private static void awaitNewEpoch(Rig rig) {
+    rig.watch()
+        .await(
+            "a new epoch begins",
+            () -> rig.watch().shards().stream().allMatch(shard -> shard.epoch() > 1));
+  }
+
+  private static void assertCopiedAgain(Rig rig, String fault, Runnable loss) {
+    int before = rig.assertExact().recopies();
+    loss.run();
+    Instant began = Instant.now();
+    rig.startNodes();
+    assertThat(rig.assertExact().recopies()).isGreaterThanOrEqualTo(before + TABLES.size());
+    Stopwatch.print(fault, "until 20,000 rows are copied and judged", began);
   }
 
   private static void whileDown(TestSource source, Runnable change) {

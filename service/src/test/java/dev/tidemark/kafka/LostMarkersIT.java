@@ -10,6 +10,7 @@ import dev.tidemark.local.Broker;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
+import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
@@ -18,25 +19,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Makes Kafka skip markers, by ending transactions while a partition has no leader. */
 class LostMarkersIT {
   private static final int TIMEOUT_MILLIS = 900_000;
+  private static final int LANES = 5;
 
   @Test
-  void lostCommitsAreCommittedAndLostAbortsAborted(@TempDir Path directory) throws Exception {
+  void lostMarkersAreWrittenAndNeverGuessed(@TempDir Path directory) throws Exception {
     List<Broker> brokers = Broker.startCluster(directory, 3);
     KafkaOptions options =
-        new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 5, false);
+        new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), LANES, false);
     try (Pipeline pipeline = Pipeline.open(options);
         Clients clients = new Clients(options);
         Link link = clients.link("test")) {
@@ -47,8 +49,14 @@ class LostMarkersIT {
       placement.shards().forEach(lane -> onLastBroker.put(lane, List.of(2)));
       NewTopic topic = new NewTopic(placement.topic(), onLastBroker);
       clients.admin().createTopics(List.of(topic)).all().get();
+      try (ShardLog log = pipeline.openShard(4, "first")) {
+        log.commit(new byte[1], new byte[1], ShardProgress.none(4));
+        Observe.await(() -> pipeline.progress().shard(4).isPresent());
+      }
       List<TopicPartition> partitions =
-          IntStream.range(0, 5).mapToObj(lane -> new TopicPartition(topic.name(), lane)).toList();
+          IntStream.range(0, LANES)
+              .mapToObj(lane -> new TopicPartition(topic.name(), lane))
+              .toList();
       List<Transactions> owners =
           partitions.stream().map(partition -> begin(link, partition)).toList();
 
@@ -57,22 +65,11 @@ class LostMarkersIT {
         link.refresh();
         return link.leaders(partitions).isEmpty();
       });
-      owners.get(0).commit();
-      owners.get(1).commit();
-      String abandoned = owners.get(2).id();
-      new Transactions(link, abandoned, TIMEOUT_MILLIS, Set::of).settle();
-      // These two commit after a successor has looked. The first successor dies after its fence.
-      overtake(link, clients, owners.get(3), Set::of);
-      overtake(
-          link,
-          clients,
-          owners.get(4),
-          () -> {
-            brokers.getLast().restart();
-            Observe.await(() -> isLed(link, partitions.get(4)));
-            return Set.of(partitions.get(4));
-          });
-      for (TopicPartition partition : partitions.subList(0, 4)) {
+      List.of(0, 1, 3, 4).forEach(lane -> owners.get(lane).commit());
+      // Successors that had looked before: one aborts, one fences, and two fence at once.
+      List.of(2, 3, 4, 4).forEach(lane -> fenceOnce(link, owners.get(lane).id()));
+      brokers.getLast().restart();
+      for (TopicPartition partition : partitions) {
         Observe.await(() -> isLed(link, partition));
         var producers =
             clients.admin().describeProducers(List.of(partition)).partitionResult(partition);
@@ -81,58 +78,51 @@ class LostMarkersIT {
             .hasValue(0);
       }
 
-      assertThatThrownBy(owners.get(0)::settle).hasMessageContaining("made good");
-      pipeline.openShard(1, "successor").close();
-      pipeline.openShard(3, "successor").close();
-      try (ShardLog log = pipeline.openShard(2, "successor")) {
-        Lane lane = new Lane(Samples.capture(placement, Format.JSON), 2);
-        log.output().change(lane, Samples.insert(1, 9, Samples.image("1")), Ending.LAST);
-        log.commit(new byte[1], null, null);
-        Observe.await(() -> !Observe.committed(pipeline, topic.name(), 2).isEmpty());
+      assertThatThrownBy(owners.get(0)::settle).hasMessageContaining("lost part of a commit");
+      for (int lane : List.of(0, 1, 3)) {
+        try (ShardLog log = pipeline.openShard(lane, "successor")) {
+          assertThat(log.remains()).as("nothing is given up").isEmpty();
+        }
+        assertThat(values(pipeline, partitions.get(lane))).containsExactly("hung");
       }
-      for (int lane : List.of(0, 1, 3, 4)) {
+      for (int lane : List.of(2, 4)) {
+        try (ShardLog log = pipeline.openShard(lane, "successor")) {
+          assertThat(log.recover()).as("no owner goes on from an unknown outcome").isEmpty();
+          assertThat(log.remains().isPresent()).isEqualTo(lane == 4);
+          Lane own = new Lane(Samples.capture(placement, Format.JSON), lane);
+          log.output().change(own, Samples.insert(1, 9, Samples.image("1")), Ending.LAST);
+          log.commit(new byte[1], null, null);
+          Observe.await(() -> !values(pipeline, partitions.get(lane)).isEmpty());
+        }
         assertThat(values(pipeline, partitions.get(lane)))
-            .as("lane " + lane)
-            .containsExactly("hung");
+            .singleElement()
+            .asString()
+            .startsWith("{\"seq\":1,");
       }
-      assertThat(values(pipeline, partitions.get(2)))
-          .singleElement()
-          .asString()
-          .startsWith("{\"seq\":1,");
     } finally {
       brokers.forEach(Broker::close);
     }
   }
 
-  /** The owner commits between a successor's look, which finds nothing, and its fence. */
-  private static void overtake(
-      Link link, Clients clients, Transactions owner, Supplier<Set<TopicPartition>> afterFence) {
-    AtomicBoolean looked = new AtomicBoolean();
-    new Transactions(
-            link,
-            owner.id(),
-            TIMEOUT_MILLIS,
-            () -> {
-              if (looked.getAndSet(true)) {
-                return afterFence.get();
-              }
-              owner.commit();
-              Observe.await(() -> {
-                var found =
-                    clients
-                        .admin()
-                        .describeTransactions(List.of(owner.id()))
-                        .description(owner.id());
-                return Futures.await("look up", found).state() == TransactionState.COMPLETE_COMMIT;
-              });
-              return Set.of();
-            })
-        .settle();
+  /** As a successor that dies after one request. */
+  private static void fenceOnce(Link link, String id) {
+    TransactionCoordinator coordinator = new TransactionCoordinator(link, id);
+    int epoch = coordinator.state().producerEpoch();
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(id)
+            .setTransactionTimeoutMs(TIMEOUT_MILLIS);
+    Observe.await(() -> {
+      var _ = coordinator.ask(new InitProducerIdRequest.Builder(request), link.attempts("fence"));
+      return coordinator.state().producerEpoch() > epoch;
+    });
+    assertThat((int) coordinator.state().producerEpoch()).isEqualTo(epoch + 1);
   }
 
   private static Transactions begin(Link link, TopicPartition partition) {
     String id = new TopicNames("p").transactionalId(partition.partition());
-    Transactions owner = new Transactions(link, id, TIMEOUT_MILLIS, Set::of);
+    Transactions owner =
+        new Transactions(link, id, TIMEOUT_MILLIS, new Fence.Past(Set::of, Assertions::fail));
     owner.join(List.of(partition), () -> {});
     MemoryRecords batch = owner.number(partition, EncodedBatch.of(Slice.utf8("hung")));
     new Appends(link, id, () -> {}).append(Map.of(partition, batch));

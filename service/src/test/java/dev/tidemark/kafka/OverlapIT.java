@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +30,8 @@ class OverlapIT {
         Link link = clients.link("test");
         Overlap overlap = new Overlap(clients.links(), "id", () -> {})) {
       TopicPartition partition = new TopicPartition("overlap.early", 0);
-      Transactions transactions = new Transactions(link, "id", 60_000, Set::of);
+      Transactions transactions =
+          new Transactions(link, "id", 60_000, new Fence.Past(Set::of, Assertions::fail));
       transactions.join(List.of(partition), () -> {});
       new Appends(link, "id", () -> {})
           .append(Map.of(partition, transactions.number(partition, batch(0))));

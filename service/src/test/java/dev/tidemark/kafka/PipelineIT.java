@@ -205,14 +205,15 @@ class PipelineIT {
   }
 
   @Test
-  void deletedCheckpointsStopTheShard() throws Exception {
+  void deletedCheckpointsAreNotTakenForANewShard() throws Exception {
     try (ShardLog log = pipeline.openShard(0, "a")) {
       commit(pipeline, log, 1);
     }
     admin.deleteTopics(List.of(name + "._checkpoints")).all().get();
     pipeline.create();
     try (ShardLog log = pipeline.openShard(0, "b")) {
-      assertThatThrownBy(log::recover).hasMessageContaining("were deleted");
+      assertThat(log.recover()).isEmpty();
+      assertThat(log.remains()).map(found -> found.report().pos()).contains(1L);
     }
   }
 
@@ -221,7 +222,7 @@ class PipelineIT {
     Lane lane = lane("orders", Format.JSON);
     try (ShardLog log = pipeline.openShard(0, "a")) {
       log.output().schema(lane, 1, 1);
-      commit(pipeline, log, 1);
+      commit(pipeline, log, 1, Samples.live(lane.capture(), 1));
     }
     admin.deleteTopics(List.of(name + "._catalog")).all().get();
     await(() -> !pipeline.exists());
@@ -230,6 +231,12 @@ class PipelineIT {
           .hasMessageContaining("_catalog were deleted");
       assertThatThrownBy(restarted.catalog()::routes).hasMessageContaining("_catalog were deleted");
       assertThat(restarted.destroy(false)).contains(name + "._journal");
+
+      restarted.restoreCatalog();
+      assertThat(pipeline.isCatalogLost()).isFalse();
+      assertThat(pipeline.catalog().routes())
+          .map(Catalog.Route::placement)
+          .containsExactly(lane.capture().placement());
     }
   }
 

@@ -182,6 +182,11 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
+  public Optional<Remains> remains() {
+    return Optional.empty();
+  }
+
+  @Override
   public void seek(long target) {
     offset = Math.max(0, target);
   }

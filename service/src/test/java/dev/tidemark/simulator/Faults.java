@@ -27,11 +27,17 @@ final class Faults {
     RESTORE,
     LOSE_JOURNAL,
     LOSE_STAGING,
-    LOSE_OUTPUT
+    LOSE_OUTPUT,
+    LOSE_CHECKPOINTS
   }
 
   private static final Set<Kind> NEED_TRUNCATE =
-      Set.of(Kind.RESTORE, Kind.LOSE_JOURNAL, Kind.LOSE_STAGING, Kind.LOSE_OUTPUT);
+      Set.of(
+          Kind.RESTORE,
+          Kind.LOSE_JOURNAL,
+          Kind.LOSE_STAGING,
+          Kind.LOSE_OUTPUT,
+          Kind.LOSE_CHECKPOINTS);
 
   private final Simulation simulation;
   private final World world;
@@ -93,6 +99,11 @@ final class Faults {
       case STRAY_READ -> withPlacement(this::strayRead);
       case RESTORE -> restore();
       case LOSE_JOURNAL -> shard.journal.trim(Long.MAX_VALUE);
+      case LOSE_CHECKPOINTS -> {
+        shard.state = null;
+        shard.owner += world.chance(0.5) ? 1 : 0;
+        broker.oracle.checkpointsWereLost = true;
+      }
       case LOSE_STAGING -> {
         shard.staging.recreate();
         shard.runs.recreate();

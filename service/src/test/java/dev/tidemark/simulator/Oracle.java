@@ -42,6 +42,12 @@ final class Oracle {
   private final Map<RecordId, Sent> everSent = new HashMap<>();
   private final Map<LaneId, Mirror> mirrors = new LinkedHashMap<>();
 
+  /**
+   * If the journal is damaged too, nothing says how far output had come, and pos may fall at the
+   * truncate.
+   */
+  boolean checkpointsWereLost;
+
   Oracle(World world, Database database) {
     this.world = world;
     this.database = database;
@@ -74,7 +80,7 @@ final class Oracle {
     require(row.seq() == mirror.seq + 1 || (truncate && row.seq() > mirror.seq), "seq: %s", sent);
     require(
         (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
-            || (truncate && restored),
+            || (truncate && (restored || checkpointsWereLost)),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);

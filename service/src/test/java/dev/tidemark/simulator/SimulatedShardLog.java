@@ -45,6 +45,19 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
+  public Optional<Remains> remains() {
+    SimulatedPipeline pipeline = new SimulatedPipeline(broker, host);
+    return broker.call(
+        host,
+        () ->
+            pipeline
+                .shard(broker.shards.indexOf(topics))
+                .map(report ->
+                    new Remains(
+                        report, topics.journal.get(topics.journal.end() - 1).map(Slice::of))));
+  }
+
+  @Override
   public void seek(long target) {
     offset = target;
   }
