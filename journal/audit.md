@@ -20,6 +20,9 @@ A test marked * was also seen to fail on the code as it was.
 | A `request.timeout.ms` above 15 s, such as Kafka's own default, was refused. | The limit for a call follows it. | `MovedLeaderIT`* |
 | A later `synchronous_standby_names = '*'` made the running relay the synchronous standby. | After each confirmation it claims no position. | `SetUpIT`* |
 | Excluded columns went by table name. A rename let them into the journal and the new topic; so did a section that was misspelt or named a partitioned table. | They follow the relation through the catalog. A section that names no table holds back new tables with its columns. | `ExcludedColumnsIT`, `TableKeeperTest` |
+| A copy of a table under a new name, or a child of it, had no exclusions. A renamed column reached the journal. | A table that appears later is held back if it has a column of that name. Sections may be patterns. The relay drops the rows of a table that lacks an excluded column. | `ExcludedColumnsIT` |
+| One value that PostgreSQL could not convert to UTF-8 ended the log for all tables. In `SQL_ASCII`, so did any user's message with such a prefix. | The relay reads the stored bytes and converts them by the server's own table. | `ValuesIT` |
+| `check` passed a slot whose log was gone. | It says so. | `SetUpIT` |
 | A node exited if the source was down at its start. | Only if the pipeline has never read from that address. | `NodeIT` |
 | One update that the relay's heap could not hold ended each relay in turn. | Over a tenth of the heap, it is a gap and a repair. | `LargeRowsIT` |
 
@@ -42,6 +45,3 @@ None of these was run.
 | With shared topics, each table's repair reads its whole partition. | Slow. | One pass that sorts a partition by table. An index of offsets would not do: live changes put every table everywhere. |
 | Commands, test connections and the tail's second connection share one spare. | A few connections over the limit. At a load average of 200, `NodeIT` once counted 9 against 8; whether this was the cause is not known. | A count that the source keeps. |
 | A source transaction that takes a merger over 15 minutes to emit. | Kafka aborts it each time. Raise `transaction.timeout.ms` and the brokers' limit. | Commits inside a source transaction. |
-| A copy of a table under a new name, as online migration tools make. | It is a new table, so no column is excluded from it. | Exclusions by pattern. |
-| `reg…` and `aclitem` values change when another object is renamed. | Stale text until a `resnapshot`. | Roles fire no event trigger, so only a refusal of such tables would be complete. |
-| Text in the log that PostgreSQL cannot convert to UTF-8. | All tables stop. | Reading the log in the server's encoding. |

@@ -28,6 +28,21 @@ reads from before and after it.
   one lookup rewritten, 1.3 s and 0.6 to 1 ms (71d19ee; `PostgresCosts tables`, on a shared machine
   at load averages of 107 and 74, so only the order of magnitude holds).
 
+## DDL that fires no trigger
+From 17 a superuser can `SET event_triggers = off`. A rewrite then left the output wrong for good.
+
+- **Look at `pgoutput`'s relation messages.** They are sent again after any invalidation, `ANALYZE`
+  included, and never for an idle table or a renamed label.
+- **Keep the last announced state in a table.** Its rows would reach other people's `FOR ALL TABLES`
+  subscribers. An unlogged one would forget at a crash. Both need the DBA to run a new script.
+- **Log fingerprints, and let the merger compare them (chosen).** The state is in the checkpoint, and
+  nothing in the database changes. They travel in heartbeat marks, where the first release ignores
+  them, so nodes can still be upgraded one at a time.
+
+One hash of the catalog rows' `xmin` would not do: a harmless command that is announced would have to
+reset it, and would hide a silent one before it. So the comparison is by meaning, and knows nothing of
+what was announced. `SchemaChangeIT` holds it to the triggers' verdict on each statement.
+
 ## A wrong guess
 We took "copied again" to cover a swap of two tables. The checker found that writes to the incoming
 table, between the swap and its capture, were in neither its topic nor `early`, and nothing said so.

@@ -20,7 +20,7 @@ import java.util.Set;
  * A pipeline's configuration, with every default filled in.
  *
  * @param shards used only when the pipeline is created
- * @param tables by the name that users see
+ * @param tables by the name that users see, or by a pattern
  */
 public record Config(
     String name,
@@ -30,7 +30,8 @@ public record Config(
     Output output,
     Copy copy,
     Node node,
-    Map<String, Table> tables) {
+    Map<String, Table> tables,
+    TablePatterns sectionPatterns) {
 
   /**
    * The database.
@@ -112,12 +113,18 @@ public record Config(
     return source.include().matches(table) && !source.exclude().matches(table);
   }
 
+  /** The name of the table's section: its own, or else the longest pattern that matches it. */
+  public Optional<String> section(TableName table) {
+    String name = table.toString();
+    return tables.containsKey(name) ? Optional.of(name) : sectionPatterns.longestMatch(table);
+  }
+
   /** The table's section, or the defaults if it has none. */
   public Table table(TableName table) {
-    Table own = tables.get(table.toString());
-    return own != null
-        ? own
-        : new Table(Optional.empty(), Set.of(), output.format(), 1, source.stopOnSchemaChange());
+    return section(table)
+        .map(tables::get)
+        .orElseGet(() ->
+            new Table(Optional.empty(), Set.of(), output.format(), 1, source.stopOnSchemaChange()));
   }
 
   public Settings settings(TableName name) {

@@ -36,9 +36,10 @@ final class ConfigParser {
     Section sections = root.section("tables");
     Map<String, Config.Table> tables = new TreeMap<>();
     for (String table : sections.keys()) {
-      if (!table.contains(".") || table.contains("*")) {
+      if (!table.contains(".")) {
         throw sections.invalid(
-            table, "must name one table with its schema, in quotes: [tables.\"public.orders\"]");
+            table,
+            "must name a table or a pattern with its schema, in quotes: [tables.\"public.orders\"]");
       }
       tables.put(table, table(sections.section(table), source, output, shards));
     }
@@ -51,7 +52,8 @@ final class ConfigParser {
         output,
         new Config.Copy(copy.mebibytes("chunk_mb", "4", "0.001", "32")),
         node(root.section("node"), folder),
-        Collections.unmodifiableMap(tables));
+        Collections.unmodifiableMap(tables),
+        new TablePatterns(List.copyOf(tables.keySet())));
   }
 
   private static JsonNode tree(String toml) {

@@ -1,11 +1,14 @@
 package dev.tidemark.config;
 
 import dev.tidemark.table.TableName;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -13,7 +16,11 @@ import java.util.stream.Collectors;
 public final class TablePatterns {
   private final List<String> patterns;
   private final Set<String> plain = new HashSet<>();
-  private final List<Pattern> wild = new ArrayList<>();
+  private final Map<String, Pattern> wild =
+      new TreeMap<>(
+          Comparator.comparingInt(String::length)
+              .reversed()
+              .thenComparing(Comparator.naturalOrder()));
 
   public TablePatterns(List<String> patterns) {
     this.patterns = List.copyOf(patterns);
@@ -23,7 +30,7 @@ public final class TablePatterns {
             Arrays.stream(pattern.split("\\*+", -1))
                 .map(Pattern::quote)
                 .collect(Collectors.joining(".*"));
-        wild.add(Pattern.compile(expression, Pattern.DOTALL));
+        wild.put(pattern, Pattern.compile(expression, Pattern.DOTALL));
       } else {
         plain.add(pattern);
       }
@@ -35,8 +42,15 @@ public final class TablePatterns {
   }
 
   public boolean matches(TableName table) {
-    String name = table.toString();
-    return plain.contains(name) || wild.stream().anyMatch(each -> each.matcher(name).matches());
+    return plain.contains(table.toString()) || longestMatch(table).isPresent();
+  }
+
+  /** The longest of the patterns with a {@code *} that the table matches. */
+  Optional<String> longestMatch(TableName table) {
+    return wild.entrySet().stream()
+        .filter(each -> each.getValue().matcher(table.toString()).matches())
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   @Override

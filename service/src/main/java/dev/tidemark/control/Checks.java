@@ -45,7 +45,7 @@ public final class Checks {
     List<String> names = tables.stream().map(TableName::toString).toList();
     List<Source.Problem> problems = new ArrayList<>();
     for (String section : config.tables().keySet()) {
-      if (!names.contains(section)) {
+      if (tables.stream().noneMatch(new TablePatterns(List.of(section))::matches)) {
         problems.add(
             new Source.Problem(
                 "[tables.\"" + section + "\"] names no table of the source",

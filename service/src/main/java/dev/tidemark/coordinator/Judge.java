@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the source says about a table into the mark that it needs, if any. */
@@ -24,6 +25,7 @@ final class Judge {
   private static final long LONGEST_RETRY_MILLIS = 30_000;
 
   private final Config config;
+  private final LongPredicate routed;
   private final Set<TableName> audited = new HashSet<>();
   private final Map<TableName, List<Long>> suspicions = new HashMap<>();
   private final Map<TableName, Long> retryMillis = new HashMap<>();
@@ -33,7 +35,9 @@ final class Judge {
    */
   record Ruling(Placement placement, @Nullable Mark mark, long restMillis) {}
 
-  Judge(Config config) {
+  /** {@code routed} tells whether a relation's rows reach the journal. */
+  Judge(Config config, LongPredicate routed) {
+    this.routed = routed;
     this.config = config;
   }
 
@@ -42,7 +46,7 @@ final class Judge {
     return audited.contains(table);
   }
 
-  Ruling rule(Case table, Description description, int epoch, StrayExclusions stray) {
+  Ruling rule(Case table, Description description, int epoch, Exclusions exclusions) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {
       return refuse(
@@ -52,9 +56,8 @@ final class Judge {
     }
     return switch (description) {
       case Description.Usable(Shape shape) ->
-          stray
-              .objection(shape)
-              .filter(_ -> table.lanes().stream().allMatch(lane -> lane.layout() == 0))
+          exclusions
+              .objection(table, shape, routed.test(shape.relation()))
               .map(reason -> refuse(table, reason))
               .orElseGet(() -> accept(table, shape, epoch));
       case Description.Refused refused -> refuse(table, refused.reason());

@@ -9,8 +9,10 @@ import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ final class Placements {
   private final int shards;
   private final Map<TableName, Placement> placed = new TreeMap<>();
 
+  private final Set<Long> relations = new HashSet<>();
+
   Placements(Catalog catalog, TableTopics topics, int shards) {
     this.catalog = catalog;
     this.topics = topics;
@@ -30,6 +34,10 @@ final class Placements {
 
   Collection<Placement> all() {
     return placed.values();
+  }
+
+  boolean isRouted(long relation) {
+    return relations.contains(relation);
   }
 
   @Nullable Placement of(TableName table) {
@@ -77,6 +85,7 @@ final class Placements {
   }
 
   private void remember(List<Route> known) {
+    known.forEach(route -> relations.add(route.relation()));
     known.forEach(route -> placed.put(route.placement().table(), route.placement()));
   }
 }

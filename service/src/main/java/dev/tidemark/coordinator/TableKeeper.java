@@ -21,7 +21,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,8 +47,9 @@ public final class TableKeeper implements AutoCloseable {
   private final Placements placements;
   private final Holds holds;
   private final Judge judge;
+  private final Patrol patrol;
   private final Map<TableName, Listing> included = new TreeMap<>();
-  private StrayExclusions stray;
+  private Exclusions exclusions;
   private long nextListMillis = Long.MIN_VALUE;
 
   /** Rulings whose marks wait for their topics. */
@@ -70,8 +70,9 @@ public final class TableKeeper implements AutoCloseable {
     this.catalog = catalog;
     placements = new Placements(catalog, topics, shards);
     holds = new Holds(progress);
-    judge = new Judge(config);
-    stray = StrayExclusions.among(config, List.of());
+    judge = new Judge(config, placements::isRouted);
+    patrol = new Patrol(session);
+    exclusions = Exclusions.among(config, List.of());
   }
 
   public void step(long nowMillis) {
@@ -82,15 +83,16 @@ public final class TableKeeper implements AutoCloseable {
     nextListMillis = nowMillis + LIST_MILLIS;
     included.clear();
     List<Listing> listed = session.list();
-    stray = StrayExclusions.among(config, listed);
+    exclusions = Exclusions.among(config, listed);
     for (Listing table : listed) {
       if (config.includes(table.name())) {
         included.put(table.name(), table);
       }
     }
-    placements.place(included.values(), config, stray.isEmpty());
+    placements.place(included.values(), config, exclusions.trusts(placements.all().isEmpty()));
     retire(nowMillis);
     hear(inOrder(cases()), nowMillis);
+    patrol.step(included.values(), nowMillis);
   }
 
   private List<Case> cases() {
@@ -176,7 +178,7 @@ public final class TableKeeper implements AutoCloseable {
               table,
               descriptions.getOrDefault(table.name(), new Description.Dropped()),
               epoch,
-              stray);
+              exclusions);
       rulings.add(ruling);
       if (ruling.mark() instanceof Mark.Start start) {
         routes.add(new Catalog.Route(start.capture().shape().relation(), start.placement()));
@@ -224,8 +226,15 @@ public final class TableKeeper implements AutoCloseable {
     if (rulings.isEmpty()) {
       return;
     }
-    List<byte[]> marks =
-        rulings.stream().map(Ruling::mark).filter(Objects::nonNull).map(Mark::encode).toList();
+    List<byte[]> marks = new ArrayList<>();
+    List<Long> started = new ArrayList<>();
+    for (Ruling ruling : rulings) {
+      Optional.ofNullable(ruling.mark()).map(Mark::encode).ifPresent(marks::add);
+      if (ruling.mark() instanceof Mark.Start start) {
+        started.add(start.capture().shape().relation());
+      }
+    }
+    marks.addAll(patrol.baselines(started));
     if (!marks.isEmpty()) {
       session.mark(marks);
     }

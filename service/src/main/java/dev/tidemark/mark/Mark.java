@@ -1,6 +1,9 @@
 package dev.tidemark.mark;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Chunk;
@@ -9,6 +12,7 @@ import dev.tidemark.source.Token;
 import dev.tidemark.staging.Runs;
 import dev.tidemark.staging.Staged;
 import dev.tidemark.table.Capture;
+import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.Shape;
 import java.util.List;
@@ -29,8 +33,18 @@ public sealed interface Mark {
    * @param token taken on the same session, just before this mark was written
    * @param since what {@code Session.mark} returned for this session's previous mark, or zero. This
    *     mark's transaction id is a barrier for all commits below that position.
+   * @param fingerprints taken before the token
    */
-  record Heartbeat(Token token, long since) implements Mark {}
+  record Heartbeat(
+      Token token,
+      long since,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Fingerprint> fingerprints)
+      implements Mark {
+    public Heartbeat(Token token, long since) {
+      this(token, since, List.of());
+    }
+  }
 
   /** Pauses or resumes the copying of every table, future ones included. */
   record PauseAll(boolean paused) implements Mark {}

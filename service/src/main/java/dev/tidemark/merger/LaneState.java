@@ -7,6 +7,7 @@ import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.TableState;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.table.Capture;
+import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.Shape;
 import java.util.List;
@@ -52,7 +53,8 @@ final class LaneState {
       @Nullable Failure failure,
       LaneProgress.@Nullable Gap gap,
       Ledger.Saved ledger,
-      Copy.@Nullable Saved copy) {
+      Copy.@Nullable Saved copy,
+      @Nullable Fingerprint fingerprint) {
 
     static Saved of(Placement placement) {
       return new Saved(
@@ -70,6 +72,7 @@ final class LaneState {
           null,
           null,
           Ledger.Saved.NEW,
+          null,
           null);
     }
   }
@@ -100,6 +103,10 @@ final class LaneState {
   LaneProgress.@Nullable Gap gap;
   @Nullable Copy copy;
   @Nullable Next next;
+
+  /** The latest that was logged since the present copy, or the last one, began. */
+  @Nullable Fingerprint fingerprint;
+
   RowHasher hasher = new RowHasher(List.of());
 
   /** Whether the current transaction, and whether any since the last report, has touched it. */
@@ -124,6 +131,7 @@ final class LaneState {
     damage = saved.damage();
     failure = saved.failure();
     gap = saved.gap();
+    fingerprint = saved.fingerprint();
     if (saved.capture() != null) {
       setCapture(saved.capture());
     }
@@ -174,7 +182,8 @@ final class LaneState {
         failure,
         gap,
         ledger.save(),
-        copy == null ? null : copy.save());
+        copy == null ? null : copy.save(),
+        fingerprint);
   }
 
   LaneProgress progress() {
@@ -260,6 +269,7 @@ final class LaneState {
 
   void beginCopy(Copy.Mode mode, long estimatedBytes, long estimatedRows) {
     enter(mode == Copy.Mode.FRESH ? TableState.COPYING : TableState.REPAIRING);
+    fingerprint = null;
     LaneProgress.Frozen frozen =
         new LaneProgress.Frozen(ledger.save().seq(), ledger.save().digest());
     Copy.Terms terms = new Copy.Terms(generation, mode, frozen, estimatedBytes, estimatedRows);

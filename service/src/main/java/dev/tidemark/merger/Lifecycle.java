@@ -6,6 +6,7 @@ import dev.tidemark.progress.TableState;
 import dev.tidemark.source.Description;
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Column;
+import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.List;
@@ -111,6 +112,18 @@ final class Lifecycle {
         lane.freeze();
         lane.unfollow();
       }
+    }
+  }
+
+  /** A change that the log announced has ended the generation already. This finds any other. */
+  static void inspected(LaneState lane, Fingerprint now) {
+    Fingerprint before = lane.fingerprint;
+    lane.fingerprint = now;
+    boolean current = lane.copy == null ? lane.state == TableState.LIVE : !lane.copy.retracting();
+    if (current && before != null && !now.continues(before)) {
+      invalidate(lane);
+    } else if (current && now.fields().size() > lane.capture().shape().columns().size()) {
+      lane.freeze();
     }
   }
 

@@ -11,6 +11,7 @@ import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.progress.TableState;
 import dev.tidemark.source.TableException;
 import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Fingerprint;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -233,6 +234,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         lane.unreported |= !copy.isPastBarrier();
         copy.heartbeat(heartbeat);
       }
+    }
+    for (Fingerprint now : heartbeat.fingerprints()) {
+      apply(now.relation(), lane -> Lifecycle.inspected(lane, now));
     }
   }
 

@@ -67,6 +67,7 @@ public record MergerState(
         lane.error() == null ? null : new LaneState.Failure(lane.error(), lane.retry()),
         lane.gap(),
         new Ledger.Saved(lane.seq(), lane.earlySeq(), lane.firstSeq(), lane.digest()),
+        null,
         null);
   }
 }

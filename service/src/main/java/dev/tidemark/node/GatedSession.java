@@ -4,6 +4,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Token;
+import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.List;
@@ -35,6 +36,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   @Override
   public void release(List<TableName> tables) {
     session.release(tables);
+  }
+
+  @Override
+  public List<Fingerprint> fingerprints(List<Long> relations) {
+    return session.fingerprints(relations);
   }
 
   @Override

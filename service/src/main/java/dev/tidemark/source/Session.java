@@ -1,5 +1,6 @@
 package dev.tidemark.source;
 
+import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.List;
@@ -26,6 +27,14 @@ public interface Session extends AutoCloseable {
 
   /** Stops logging these tables' changes for Tidemark, where the source can. */
   void release(List<TableName> tables);
+
+  /**
+   * The present fingerprints of those of these relations that exist. A source whose log cannot miss
+   * a change of definition has none.
+   */
+  default List<Fingerprint> fingerprints(List<Long> relations) {
+    return List.of();
+  }
 
   /** What a read that began now would see. */
   Token token();
@@ -68,5 +77,10 @@ public interface Session extends AutoCloseable {
   void close();
 
   /** A table, with rough figures that may be stale. {@code writes} is a running count. */
-  record Listing(TableName name, long relation, long bytes, long rows, long writes) {}
+  record Listing(
+      TableName name, long relation, long bytes, long rows, long writes, boolean hasChildren) {
+    public Listing(TableName name, long relation, long bytes, long rows, long writes) {
+      this(name, relation, bytes, rows, writes, false);
+    }
+  }
 }

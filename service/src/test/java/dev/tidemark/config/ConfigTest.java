@@ -127,7 +127,7 @@ class ConfigTest {
           [kafka]   | exclude = ['secrets'];[kafka]    | source.exclude needs a schema
           [kafka]   | max_connections = 2;[kafka]      | source.max_connections must be a whole number from 6
           [kafka]   | [output];format = 'jsno';[kafka] | output.format must be one of json, debezium, arrow; did you mean json?
-          [kafka]   | [tables.public.a];[kafka]        | tables.public must name one table with its schema
+          [kafka]   | [tables.public.a];[kafka]        | tables.public must name a table or a pattern with its schema
           [kafka]   | [tables.'a.b'];partitions = 9;[kafka]        | tables."a.b".partitions must be a whole number from 1 to 8
           [kafka]   | [tables.'a.b'];exclude_column = [];[kafka]   | unknown key tables."a.b".exclude_column; did you mean exclude_columns?
           """)

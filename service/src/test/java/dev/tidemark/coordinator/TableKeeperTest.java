@@ -189,6 +189,28 @@ class TableKeeperTest {
   }
 
   @Test
+  void aLaterTableWithAnExcludedColumnWaitsForASection() {
+    String section = "[tables.'public.people']\nexclude_columns = ['id']\n";
+    world.create("people", 1);
+    world.create("unrelated", 1);
+    keeper = keeper(section);
+    assertThat(settle()).hasSize(2).allMatch(Mark.Start.class::isInstance);
+
+    TableName copy = world.create("people_2027", 1);
+    assertThat(only(Mark.Refuse.class).reason()).contains("public.people_2027 has the column id");
+    keeper = keeper(section);
+    assertThat(settle()).isEmpty();
+    assertThat(world.routes())
+        .noneMatch(route -> route.relation() == world.tables.get(copy).relation());
+
+    keeper =
+        keeper(
+            section
+                + "[tables.'public.*']\nformat = 'debezium'\n[tables.'public.unrelated']\n[tables.'public.people_*']\nformat = 'arrow'");
+    assertThat(only(Mark.Start.class).capture().settings().format()).isEqualTo(Format.ARROW);
+  }
+
+  @Test
   void partitionsCannotChange() {
     world.create("t", 1);
     settle();

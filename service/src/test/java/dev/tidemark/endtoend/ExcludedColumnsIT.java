@@ -23,6 +23,8 @@ class ExcludedColumnsIT {
             .set("kafka.properties.\"compression.type\"", "none")
             .set("tables.\"public.people\".exclude_columns", List.of("phone"))
             .set("tables.\"public.cards\".exclude_columns", List.of("number"))
+            .set("tables.\"public.notes\".exclude_columns", List.of("body"))
+            .set("tables.\"public.visits_*\".exclude_columns", List.of("phone"))
             .build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
       server.execute(
@@ -31,7 +33,10 @@ class ExcludedColumnsIT {
           INSERT INTO people VALUES ('visible', 'withheld');
           CREATE TABLE cards (number text) PARTITION BY HASH (number);
           CREATE TABLE cards_0 PARTITION OF cards FOR VALUES WITH (MODULUS 1, REMAINDER 0);
-          ALTER TABLE cards_0 REPLICA IDENTITY FULL; INSERT INTO cards VALUES ('withheld')
+          ALTER TABLE cards_0 REPLICA IDENTITY FULL; INSERT INTO cards VALUES ('withheld');
+          CREATE TABLE notes (body text); CREATE TABLE drafts () INHERITS (notes);
+          ALTER TABLE drafts REPLICA IDENTITY FULL; INSERT INTO drafts VALUES ('withheld');
+          CREATE TABLE visits_1 AS TABLE people; ALTER TABLE visits_1 REPLICA IDENTITY FULL
           """);
       rig.startNodes();
       awaitRows(rig, "people", 1);
@@ -49,7 +54,25 @@ class ExcludedColumnsIT {
       awaitRows(rig, "former", 3);
 
       rig.run("verify", "public.former").succeeded();
-      assertThat(rig.run("status").out()).contains("public.cards_0 has the column number");
+      server.execute(
+          """
+          CREATE TABLE backup AS TABLE former; ALTER TABLE backup REPLICA IDENTITY FULL;
+          CREATE TABLE visits_2 AS TABLE former; ALTER TABLE visits_2 REPLICA IDENTITY FULL
+          """);
+      awaitRows(rig, "visits_2", 3);
+      server.execute(
+          "INSERT INTO backup VALUES ('visible', 'withheld')",
+          "ALTER TABLE visits_1 RENAME phone TO mobile",
+          "INSERT INTO visits_1 VALUES ('visible', 'withheld')",
+          "INSERT INTO former VALUES ('visible', 'withheld')");
+      awaitRows(rig, "former", 4);
+      rig.watch().awaitCaughtUp();
+      assertThat(rig.run("status").out())
+          .contains(
+              "public.cards_0 has the column number",
+              "public.drafts has the column body",
+              "public.backup has the column phone",
+              "public.visits_1 has no column phone");
       assertThat(filesThatHold(rig, "visible")).anyMatch(file -> file.contains("_journal"));
       assertThat(filesThatHold(rig, "withheld")).isEmpty();
     }

@@ -48,9 +48,7 @@ final class Copier {
 
   private static RuntimeException blame(SourceException error, TableName table) {
     return Wire.isBadText(error)
-        ? new TableException(
-            table
-                + " holds text that cannot be converted to UTF-8; correct it, or put its column in exclude_columns")
+        ? new TableException(Obstacles.reason(Obstacles.badText(table)))
         : error;
   }
 

@@ -32,12 +32,17 @@ final class LogDecoder implements AutoCloseable {
 
   /** {@code recentTxid} is any full id within 2³¹ of those in the log. */
   LogDecoder(
-      Wire wire, Messages messages, SourceOptions options, Rollbacks rollbacks, long recentTxid) {
+      Wire wire,
+      LogText text,
+      Messages messages,
+      SourceOptions options,
+      Rollbacks rollbacks,
+      long recentTxid) {
     this.rollbacks = rollbacks;
     this.wire = wire;
     this.messages = messages;
     this.options = options;
-    rows = new RowDecoder(wire, options);
+    rows = new RowDecoder(wire, text, options);
     whole = new TransactionBuffer(options);
     current = whole;
     txid = recentTxid;

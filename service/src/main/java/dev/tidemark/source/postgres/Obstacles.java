@@ -36,6 +36,11 @@ final class Obstacles {
     if (!fullIdentity) {
       return Optional.of(partialIdentity(name));
     }
+    return lostExclusion(name, columns, excluded);
+  }
+
+  static Optional<Problem> lostExclusion(
+      TableName name, List<String> columns, Set<String> excluded) {
     return excluded.stream()
         .filter(column -> !columns.contains(column))
         .sorted()
@@ -83,6 +88,12 @@ final class Obstacles {
     return problem(
         name + " is not in Tidemark's publication",
         "Tidemark adds it as soon as no DDL or VACUUM holds a lock on it");
+  }
+
+  static Problem badText(TableName name) {
+    return problem(
+        name + " holds text that cannot be converted to UTF-8",
+        "correct it, or put its column in exclude_columns");
   }
 
   static Problem rowTooLarge(TableName name) {

@@ -6,6 +6,7 @@ import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.Token;
+import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.Comparator;
@@ -54,7 +55,7 @@ final class PostgresSession implements Session {
           c.relpages::bigint + coalesce((SELECT relpages FROM pg_class WHERE oid = c.reltoastrelid), 0),
           c.reltuples::bigint, pg_stat_get_live_tuples(c.oid),
           pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid)
-            + pg_stat_get_tuples_deleted(c.oid)
+            + pg_stat_get_tuples_deleted(c.oid), c.relhassubclass
         %s AND c.relkind = 'r'
         """
             .formatted(Inventory.TABLES);
@@ -69,7 +70,8 @@ final class PostgresSession implements Session {
                   long rowBytes = measuredRows > 0 ? measuredBytes / measuredRows : 100;
                   TableName name = new TableName(row.getString(1), row.getString(2));
                   long bytes = Math.max(measuredBytes, rows * rowBytes);
-                  return new Listing(name, row.getLong(3), bytes, rows, row.getLong(7));
+                  return new Listing(
+                      name, row.getLong(3), bytes, rows, row.getLong(7), row.getBoolean(8));
                 });
     tables.sort(Comparator.comparing(Listing::name));
     return tables;
@@ -83,6 +85,13 @@ final class PostgresSession implements Session {
   @Override
   public void release(List<TableName> tables) {
     new Publication(idle(), installation, options).release(tables);
+  }
+
+  @Override
+  public List<Fingerprint> fingerprints(List<Long> relations) {
+    return relations.isEmpty()
+        ? List.of()
+        : new Fingerprints(idle(), names, options).take(relations);
   }
 
   @Override

@@ -69,14 +69,22 @@ public final class PostgresSource implements Source {
                 "find it in pg_stat_activity or pg_prepared_xacts, and let it end",
                 false));
       }
-      if (database.test("SELECT getdatabaseencoding() = 'SQL_ASCII'")) {
+      if (new ReplicationSlot(database, names).isLost()) {
         problems.add(
             new Problem(
-                "the database's encoding is SQL_ASCII, so text that is not UTF-8 would stop capture",
-                "store only UTF-8, or convert the database",
+                "PostgreSQL has discarded log that the replication slot %s still needed"
+                    .formatted(names.object()),
+                "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop",
                 false));
       }
-      problems.addAll(Inventory.take(database, options, url.user()).problems());
+      try {
+        problems.addAll(Inventory.take(database, options, url.user()).problems());
+      } catch (SourceException e) {
+        // A name that cannot be read is among the problems already.
+        if (!Wire.isBadText(e)) {
+          throw e;
+        }
+      }
       return problems;
     } catch (SourceException e) {
       return List.of(

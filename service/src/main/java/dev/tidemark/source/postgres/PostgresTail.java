@@ -51,7 +51,11 @@ final class PostgresTail implements LogTail {
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     // A large transaction is sent ahead in pieces of this size, and each holds up the rest.
     database.execute("SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = '60s'");
+    LogText text = LogText.of(database);
     wire = database.wire();
+    if (!(text instanceof LogText.Converted)) {
+      wire.execute("SET client_encoding = SQL_ASCII");
+    }
     wire.sendQuery(
         names.sql(
             "START_REPLICATION SLOT @name@ LOGICAL 0/0 (proto_version '2',"
@@ -61,7 +65,7 @@ final class PostgresTail implements LogTail {
         throw wire.readError();
       }
     }
-    decoder = new LogDecoder(wire, messages, options, rollbacks, recentTxid);
+    decoder = new LogDecoder(wire, text, messages, options, rollbacks, recentTxid);
     pinger = Thread.ofVirtual().name("postgres-ping").start(this::ping);
   }
 

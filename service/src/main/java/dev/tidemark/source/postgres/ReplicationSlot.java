@@ -33,6 +33,11 @@ record ReplicationSlot(Database database, Names names) {
         """);
   }
 
+  boolean isLost() {
+    return database.test("SELECT confirmed_flush_lsn IS NOT NULL" + ROW, names.object())
+        && position().isEmpty();
+  }
+
   OptionalLong headroomBytes() {
     return number(
         "SELECT CASE WHEN wal_status = 'lost' OR safe_wal_size < 0 THEN 0 ELSE safe_wal_size END"

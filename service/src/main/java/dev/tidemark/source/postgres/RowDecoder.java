@@ -7,8 +7,11 @@ import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.table.TableName;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ final class RowDecoder {
   private static final long CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
   private final Wire wire;
+  private final LogText text;
   private final SourceOptions options;
 
   /**
@@ -38,25 +42,31 @@ final class RowDecoder {
 
   private boolean tooLarge;
   private boolean incomplete;
+  private boolean badText;
 
+  /** With an {@code obstacle}, its rows may hold an excluded column under another name. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Relation(TableName name, int layout, boolean[] captured) {}
+  private record Relation(
+      TableName name, int layout, boolean[] captured, Optional<Source.Problem> obstacle) {}
 
-  RowDecoder(Wire wire, SourceOptions options) {
+  RowDecoder(Wire wire, LogText text, SourceOptions options) {
+    this.text = text;
     this.wire = wire;
     this.options = options;
   }
 
   void readRelation() {
     int id = wire.readInt();
-    TableName name = new TableName(wire.readString(), wire.readString());
+    TableName name = new TableName(readName(), readName());
     wire.skip(1);
     Set<String> excluded = options.excluded(Integer.toUnsignedLong(id), name);
     boolean[] captured = new boolean[wire.readShort()];
     Layout layout = new Layout();
+    List<String> columns = new ArrayList<>();
     for (int column = 0; column < captured.length; column++) {
       wire.skip(1);
-      String columnName = wire.readString();
+      String columnName = readName();
+      columns.add(columnName);
       int typeId = wire.readInt();
       int modifier = wire.readInt();
       captured[column] = !excluded.contains(columnName);
@@ -64,7 +74,10 @@ final class RowDecoder {
         layout.add(columnName, typeId, modifier);
       }
     }
-    relations.put(id, new Relation(name, layout.value(), captured));
+    relations.put(
+        id,
+        new Relation(
+            name, layout.value(), captured, Obstacles.lostExclusion(name, columns, excluded)));
     if (cellStarts.length <= captured.length) {
       cellStarts = new int[captured.length + 1];
     }
@@ -77,7 +90,13 @@ final class RowDecoder {
     if (relation == null) {
       throw new SourceException("pgoutput sent a row of a table that it has not described");
     }
+    if (relation.obstacle().isPresent()) {
+      transaction.addRefusal(
+          part, id, relation.name(), Obstacles.reason(relation.obstacle().get()));
+      return;
+    }
     tooLarge = false;
+    badText = false;
     incomplete = type != 'I' && wire.readByte() != 'O';
     Slice oldRow = type == 'I' || incomplete ? null : readTuple(relation, before, false);
     Slice newRow = null;
@@ -85,7 +104,10 @@ final class RowDecoder {
       wire.skip(1);
       newRow = readTuple(relation, after, oldRow != null);
     }
-    if (tooLarge || incomplete) {
+    if (badText) {
+      transaction.addRefusal(
+          part, id, relation.name(), Obstacles.reason(Obstacles.badText(relation.name())));
+    } else if (tooLarge || incomplete) {
       TableName name = relation.name();
       Source.Problem why = tooLarge ? Obstacles.rowTooLarge(name) : Obstacles.partialIdentity(name);
       transaction.addRefusal(part, id, name, Obstacles.reason(why));
@@ -98,6 +120,21 @@ final class RowDecoder {
     if (before.array().length + after.array().length > 16 * USUAL_BYTES) {
       before = new ByteWriter(USUAL_BYTES);
       after = new ByteWriter(USUAL_BYTES);
+    }
+  }
+
+  private String readName() {
+    return text.name(wire.readTerminated());
+  }
+
+  private void readValue(int length, ByteWriter image) {
+    if (text instanceof LogText.Converted) {
+      image.writeVarLong(length + 1L);
+      wire.copy(length, image);
+    } else {
+      Slice value = text.toUtf8(wire.read(length));
+      badText |= value == null;
+      image.writeSized(value);
     }
   }
 
@@ -120,8 +157,7 @@ final class RowDecoder {
       } else if (kind == 'n') {
         image.writeByte(0);
       } else if (kind == 't' && length <= Image.MAX_BYTES - image.length()) {
-        image.writeVarLong(length + 1L);
-        wire.copy(length, image);
+        readValue(length, image);
         kept = image.length();
       } else if (kind == 't') {
         tooLarge = true;

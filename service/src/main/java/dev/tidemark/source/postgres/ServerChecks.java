@@ -46,6 +46,7 @@ record ServerChecks(Database database, Names names, SourceOptions options, Strin
           new Problem("event_triggers is off", "run ALTER SYSTEM RESET event_triggers", true));
     }
     slots(problems);
+    encoding(problems);
     risks(problems);
     return problems;
   }
@@ -111,6 +112,39 @@ record ServerChecks(Database database, Names names, SourceOptions options, Strin
       problems.add(
           new Problem(
               "no WAL sender is free", "raise max_wal_senders and restart PostgreSQL", true));
+    }
+  }
+
+  private void encoding(List<Problem> problems) {
+    String encoding = setting("server_encoding");
+    if (encoding.equals("UTF8")) {
+      return;
+    }
+    if (LogText.isMultibyte(database)) {
+      problems.add(
+          risk(
+              "unconvertible_text",
+              "the database's encoding is %s, and one character that UTF-8 lacks would stop every table"
+                  .formatted(encoding),
+              "convert the database to UTF8"));
+    }
+    try {
+      database.execute(
+          """
+          SELECT count(convert_to(name, 'UTF8')) FROM (
+            SELECT nspname FROM pg_namespace UNION ALL SELECT relname FROM pg_class
+            UNION ALL SELECT attname FROM pg_attribute UNION ALL SELECT typname FROM pg_type
+            UNION ALL SELECT enumlabel FROM pg_enum) names (name)
+          """);
+    } catch (SourceException e) {
+      if (!Wire.isBadText(e)) {
+        throw e;
+      }
+      problems.add(
+          new Problem(
+              "the name of a schema, table, column, type or enum label cannot be converted to UTF-8",
+              "rename it",
+              true));
     }
   }
 

@@ -63,6 +63,17 @@ final class Wire {
     send('Q', (sql + '\0').getBytes(UTF_8));
   }
 
+  /** Runs a statement that the driver would object to. */
+  void execute(String sql) {
+    sendQuery(sql);
+    for (int type = next(); type != 'Z'; type = next()) {
+      if (type == 'E') {
+        throw readError();
+      }
+    }
+    skip(bodyBytesLeft);
+  }
+
   /** May be called from any thread. */
   synchronized void send(char type, byte[] body) {
     ByteBuffer message = ByteBuffer.allocate(1 + Integer.BYTES + body.length);
@@ -132,13 +143,18 @@ final class Wire {
 
   /** Reads up to a zero byte. Any user can send a long one, so only its beginning is kept. */
   String readString() {
+    return readTerminated().text();
+  }
+
+  /** As {@link #readString}, but not decoded. */
+  Slice readTerminated() {
     ByteWriter text = new ByteWriter(64);
     for (int next = readByte(); next != 0; next = readByte()) {
       if (text.length() < NAME_LIMIT_BYTES) {
         text.writeByte(next);
       }
     }
-    return text.slice().text();
+    return text.slice();
   }
 
   /** The bytes are valid until the next call. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every kind of schema change ends exact with no operator, on real nodes under writes. */
@@ -93,6 +94,51 @@ class MigrationIT {
         rig.assertExact();
       }
     }
+  }
+
+  /** Emptying the triggers' function does on any version what {@code event_triggers = off} does. */
+  @ParameterizedTest
+  @CsvSource({"LIVE, json", "DOWN, json", "DOWN, debezium"})
+  void endsExactIfNoTriggerFires(When when, String format) {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("output.format", format).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      rig.checker()
+          .rebase(() -> inEachSchema(server, index -> "CREATE SCHEMA s" + index + ";" + TABLES));
+      rig.startNodes();
+      rig.assertExact();
+      if (when == When.DOWN) {
+        rig.killNodes();
+      }
+      String silence =
+          server.majorVersion() >= 17
+              ? "SET event_triggers = off;"
+              : Names.of(Rig.NAME)
+                  .sql(
+                      "CREATE OR REPLACE FUNCTION @name@.on_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';");
+      long rewritten = generation(rig, "s6");
+      long clustered = generation(rig, "s9");
+      rig.checker()
+          .rebase(() -> {
+            // With no trigger to unpublish it, PostgreSQL rejects a delete that has no identity.
+            inEachSchema(
+                server,
+                index -> silence + MIGRATIONS.get(index).replace("DELETE FROM", "SELECT FROM"));
+            server.execute(
+                "UPDATE s6.t SET n = 1 WHERE id % 10 = 0", "DELETE FROM s7.t WHERE id < 9");
+            rig.startNodes();
+            rig.watch().await("the rewrite is noticed", () -> generation(rig, "s6") != rewritten);
+            rig.run("status", "--wait-live", "180").succeeded();
+          });
+      rig.run("verify").succeeded();
+      assertThat(generation(rig, "s9")).isEqualTo(clustered);
+    }
+  }
+
+  private static long generation(Rig rig, String schema) {
+    return lanes(rig).stream()
+        .filter(lane -> lane.placement().table().schema().equals(schema))
+        .mapToLong(LaneProgress::generation)
+        .sum();
   }
 
   @Test

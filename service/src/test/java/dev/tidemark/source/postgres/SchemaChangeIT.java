@@ -9,10 +9,12 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
+import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,8 @@ class SchemaChangeIT {
     Shape shape = database.capture("t");
     Map<Slice, Long> before = database.read(shape);
 
+    Fingerprint print = fingerprint(shape).orElseThrow();
+
     database.client().execute(Names.of(database.name).sql(ddl));
 
     Outcome outcome = Outcome.KEPT;
@@ -124,6 +128,11 @@ class SchemaChangeIT {
       }
     }
     assertThat(outcome).isEqualTo(expected);
+    if (!ddl.matches(".*(RENAME TO|SET SCHEMA).*")) {
+      assertThat(fingerprint(shape).filter(now -> now.continues(print)).isPresent())
+          .as("the catalog alone tells the same, but for the table's name")
+          .isEqualTo(expected == Outcome.KEPT);
+    }
     if (outcome == Outcome.KEPT) {
       assertThat(database.read(shape)).isEqualTo(before);
     }
@@ -295,6 +304,37 @@ class SchemaChangeIT {
       assertThat((Throwable) statement.getWarnings()).hasMessageContaining("could not follow");
     }
     assertThat(alterations(other)).singleElement().matches(Altered::imagesChanged);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | TRUNCATE t
+          true  | ALTER TABLE t ALTER n SET NOT NULL; VACUUM FULL t
+          true  | VACUUM FULL; VACUUM FREEZE; ANALYZE; REINDEX TABLE t
+          true  | GRANT SELECT (n) ON t TO PUBLIC
+          false | ALTER TABLE t ADD c int DEFAULT 5; VACUUM FULL t
+          false | ALTER TABLE t ALTER n TYPE int USING 9; ALTER TABLE t ALTER n SET NOT NULL; VACUUM FULL t
+          false | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'; ALTER TYPE mood RENAME VALUE 'blue' TO 'sad'
+          false | ALTER TYPE pair ADD ATTRIBUTE d int; ALTER TYPE pair DROP ATTRIBUTE d
+          false | ALTER PUBLICATION @name@ DROP TABLE t; ALTER PUBLICATION @name@ ADD TABLE t
+          false | UPDATE pg_enum SET enumlabel = 'deep' WHERE enumlabel = 'low'
+          """)
+  void aFingerprintSeesThroughSeveralCommands(boolean continues, String commands) {
+    database.execute(SCHEMA);
+    Shape shape = database.capture("t");
+    Fingerprint before = fingerprint(shape).orElseThrow();
+
+    database.execute(Names.of(database.name).sql(commands).split(";", -1));
+
+    assertThat(fingerprint(shape).orElseThrow().continues(before)).isEqualTo(continues);
+  }
+
+  private Optional<Fingerprint> fingerprint(Shape shape) {
+    return database.session().fingerprints(List.of(shape.relation())).stream().findFirst();
   }
 
   private String reason(String table) {

@@ -232,6 +232,29 @@ class SetUpIT {
   }
 
   @Test
+  void checkSaysThatTheSlotIsLost() {
+    database.events();
+    database.disconnect();
+    assertThat(database.source().check()).isEmpty();
+    String old = database.query("SHOW max_slot_wal_keep_size");
+    set("max_slot_wal_keep_size", "1MB");
+    try {
+      TestDatabase.await(() -> {
+        database.execute(
+            "SELECT pg_logical_emit_message(true, '', '')", "SELECT pg_switch_wal()", "CHECKPOINT");
+        return database.query("SELECT 1 FROM pg_replication_slots WHERE wal_status = 'lost'")
+            != null;
+      });
+    } finally {
+      set("max_slot_wal_keep_size", old);
+    }
+
+    assertThat(database.source().check().toString()).contains("has discarded log", "fatal=false");
+    database.events();
+    assertThat(database.source().check()).isEmpty();
+  }
+
+  @Test
   void namesWhatIsWrongWithAServer() throws IOException {
     try (PostgresServer server =
         PostgresServer.start("wal_level = replica", "max_replication_slots = 0")) {

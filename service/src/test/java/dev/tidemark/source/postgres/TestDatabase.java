@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Range;
@@ -82,12 +83,14 @@ final class TestDatabase implements AutoCloseable {
     return log;
   }
 
-  /**
-   * English where the server has ICU, else the only other one that Tidemark does not take for C.
-   */
+  /** One that does not order text by its bytes. Skips the test on a server that has none. */
   static String languageCollation(PostgresServer server) {
-    return server.query(
-        "SELECT max(collname) FROM pg_collation WHERE collname IN ('en-x-icu', 'C.utf8')");
+    String name =
+        server.query(
+            "SELECT max(collname) FROM pg_collation WHERE collname IN ('en-x-icu', 'en_US.utf8')");
+    assumeThat(name).as("a server with ICU or the locale en_US").isNotNull();
+    assertThat(server.query("SELECT 'a' < 'B' COLLATE " + Names.quote(name))).isEqualTo("t");
+    return name;
   }
 
   void forgetLog() {

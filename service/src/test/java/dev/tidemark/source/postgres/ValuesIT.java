@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row has the same bytes from a read and from the log, on a server with awkward defaults. */
@@ -178,10 +179,55 @@ class ValuesIT {
                   shape.relation(), shape.layout(), null, Image.of(List.of("€é"))));
       assertThat(western.read(shape)).containsOnlyKeys(Image.of(List.of("€é")));
       assertThat(shape.columns().getFirst().order()).isEqualTo(Column.Order.NONE);
+    }
+  }
 
-      western.execute("INSERT INTO t VALUES (convert_from('\\x81', 'WIN1252'))");
-      assertThatThrownBy(() -> western.read(shape)).isInstanceOf(TableException.class);
-      assertThatThrownBy(western::events).hasMessageContaining("cannot be converted to UTF-8");
+  @ParameterizedTest
+  @CsvSource({"WIN1252, e9", "SQL_ASCII, c3a9"})
+  void textThatUtf8LacksFailsOnlyItsTable(String encoding, String accentedE) {
+    try (TestDatabase odd = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING " + encoding)) {
+      odd.excludedColumns.put("good", Set.of("hidden"));
+      odd.execute("CREATE TABLE bad (c text)", "CREATE TABLE good (c text, hidden text)");
+      Shape bad = odd.capture("bad");
+      Shape good = odd.capture("good");
+      String stray = "convert_from('\\x81', getdatabaseencoding())";
+      String fine = "convert_from('\\x%s', getdatabaseencoding())".formatted(accentedE);
+
+      odd.execute(
+          "SELECT pg_logical_emit_message(true, %s, '')".formatted(stray),
+          "INSERT INTO bad VALUES (%s)".formatted(stray),
+          "INSERT INTO good VALUES (%s, %s)".formatted(fine, stray));
+
+      String reason = Obstacles.reason(Obstacles.badText(bad.name()));
+      Slice row = Image.of(List.of("é"));
+      assertThat(odd.events())
+          .containsExactly(
+              new LogRecorder.Altered(
+                  bad.relation(), new Description.Refused(bad.name(), reason), true),
+              new LogRecorder.Changed(good.relation(), good.layout(), null, row));
+      assertThat(odd.read(good)).containsOnlyKeys(row);
+      assertThatThrownBy(() -> odd.read(bad)).isInstanceOf(TableException.class).hasMessage(reason);
+      assertThat(odd.source().check()).isEmpty();
+
+      odd.execute("DO $$ BEGIN EXECUTE format('CREATE TABLE %%I ()', %s); END $$".formatted(stray));
+      assertThat(odd.source().check())
+          .singleElement()
+          .matches(found -> found.remedy().equals("rename it"));
+    }
+  }
+
+  @Test
+  void aMultibyteEncodingIsRefusedUnlessItsRiskIsAccepted() {
+    try (TestDatabase eastern = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING EUC_JP")) {
+      assertThatThrownBy(eastern::session).hasMessageContainingAll("EUC_JP", "unconvertible_text");
+      eastern.disconnect();
+      eastern.acceptedRisks.add("unconvertible_text");
+      eastern.execute("CREATE TABLE t (c text)");
+      Shape shape = eastern.capture("t");
+      eastern.execute("INSERT INTO t VALUES ('潮')");
+      assertThat(eastern.replay(shape))
+          .isEqualTo(eastern.read(shape))
+          .containsOnlyKeys(Image.of(List.of("潮")));
     }
   }
 }
