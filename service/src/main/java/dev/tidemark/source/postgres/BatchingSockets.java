@@ -18,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Public only so that the driver can load it.
  */
 public final class BatchingSockets extends SocketFactory {
-  private static final int SIP_BYTES = 16 << 10;
-  private static final long PAUSE_NANOS = 1_000_000;
+  private static final int SIP_BYTES = 64 << 10;
+
+  private final ReadPause pause = new ReadPause();
+
+  /** The driver makes a factory for each connection. */
+  ReadPause pause() {
+    return pause;
+  }
 
   @Override
   public Socket createSocket() {
@@ -60,7 +66,7 @@ public final class BatchingSockets extends SocketFactory {
     return new UnsupportedOperationException("the driver connects its sockets itself");
   }
 
-  private static final class Pausing extends FilterInputStream {
+  private final class Pausing extends FilterInputStream {
     private int lastBytes = SIP_BYTES;
 
     Pausing(InputStream socket) {
@@ -70,7 +76,7 @@ public final class BatchingSockets extends SocketFactory {
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
       if (lastBytes < SIP_BYTES) {
-        LockSupport.parkNanos(PAUSE_NANOS);
+        LockSupport.parkNanos(pause.nextMicros() * 1000);
       }
       lastBytes = in.read(target, offset, length);
       return lastBytes;

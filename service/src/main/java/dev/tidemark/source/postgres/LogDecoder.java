@@ -29,6 +29,7 @@ final class LogDecoder implements AutoCloseable {
 
   private TransactionBuffer current;
   private long txid;
+  private long commitMicros;
 
   /** {@code recentTxid} is any full id within 2³¹ of those in the log. */
   LogDecoder(
@@ -52,6 +53,11 @@ final class LogDecoder implements AutoCloseable {
   static long widen(int xid, long near) {
     int distance = xid - (int) near;
     return near + distance;
+  }
+
+  /** Of the last transaction that has been read whole. */
+  long commitMicros() {
+    return commitMicros;
   }
 
   /** Reads one message, and returns whether a transaction was delivered. */
@@ -126,6 +132,7 @@ final class LogDecoder implements AutoCloseable {
     // The commit's start can equal the end of the one before, so only ends are positions.
     wire.skip(1 + Long.BYTES);
     long end = wire.readLong();
-    return buffer.deliver(listener, end, txid, wire.readLong() + EPOCH_MICROS);
+    commitMicros = wire.readLong() + EPOCH_MICROS;
+    return buffer.deliver(listener, end, txid, commitMicros);
   }
 }

@@ -162,7 +162,8 @@ final class PostgresTail implements LogTail {
 
   private boolean receive(LogListener listener) {
     if (wire.readByte() == 'w') {
-      wire.skip(3 * Long.BYTES);
+      wire.skip(2 * Long.BYTES);
+      wire.pause().sent(wire.readLong() + LogDecoder.EPOCH_MICROS, decoder.commitMicros());
       return decoder.decode(listener);
     }
     received = wire.readLong();

@@ -37,6 +37,7 @@ final class Wire {
   private static final long CANCEL_NANOS = 2_000_000_000;
 
   private final Socket socket;
+  private final ReadPause pause;
   private final Database database;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private final ByteBuffer numbers = ByteBuffer.wrap(buffer);
@@ -49,14 +50,19 @@ final class Wire {
     try {
       Field stream = QueryExecutorBase.class.getDeclaredField("pgStream");
       stream.setAccessible(true);
-      socket =
-          ((PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor()))
-              .getSocket();
+      var opened = (PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+      socket = opened.getSocket();
+      pause = opened.getSocketFactory() instanceof BatchingSockets own ? own.pause() : new ReadPause();
     } catch (SQLException e) {
       throw database.failure(e);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of the PostgreSQL driver hides its socket", e);
     }
+  }
+
+  /** Has no effect on a socket that is not from {@link BatchingSockets}. */
+  ReadPause pause() {
+    return pause;
   }
 
   void sendQuery(String sql) {
