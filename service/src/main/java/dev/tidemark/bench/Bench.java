@@ -12,6 +12,7 @@ import dev.tidemark.testbed.Testbed;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,7 +37,7 @@ public record Bench(
       SourceServer server = testbed.start(source);
       Data data = new Data(Database.at(server.url()), scenario, seed);
       if (scenario.number("brokers") > 1) {
-        testbed.replicate(scenario.number("brokers"));
+        testbed.replicate(scenario.number("brokers"), Map.of("num.replica.fetchers", scenario.text("fetchers")));
       }
       Config config =
           testbed.configure(data.prefix() + "bench", toml(scenario, server.url(), data));

@@ -39,7 +39,8 @@ public record Scenario(String name, Map<String, String> settings) {
   private static final String DEFAULTS =
       "measure=copy tables=0 rows=5000000 layout=keyed shape=order tidewater_tables=0"
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
-          + " partitions=1 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=lz4 brokers=1 shards=8";
+          + " partitions=1 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=lz4 brokers=1"
+          + " fetchers=1 shards=8";
 
   private static final String TIDEWATER = "tidewater_tables=4000";
   private static final Map<String, String> NAMED = new LinkedHashMap<>();
@@ -153,7 +154,7 @@ public record Scenario(String name, Map<String, String> settings) {
   private void validate() {
     List.of("rate", "heap_mb", "partitions", "connections", "chunk_mb", "shards")
         .forEach(this::number);
-    List.of("nodes", "brokers", "changes", "seconds")
+    List.of("nodes", "brokers", "fetchers", "changes", "seconds")
         .forEach(key -> require(number(key) > 0, key + " must be above 0"));
     require(text("flush").matches("on|off"), "flush must be on or off");
     int big = bigTables("").size();

@@ -19,17 +19,22 @@ final class Draft {
   /** Below this, setting up a compressor costs more than it saves. */
   private static final int COMPRESS_BYTES = 4 << 10;
 
+  /** Below this, handing the work to another thread does. */
+  private static final int ENCODE_AHEAD_BYTES = 64 << 10;
+
   private final TopicPartition partition;
   private final Compression compression;
+  private final Executor encoders;
   private final List<Consumer<BatchBuilder>> parts = new ArrayList<>();
   private final List<LongConsumer> offsetListeners = new ArrayList<>();
   private long bytes;
   private boolean compressible;
   private @Nullable CompletableFuture<EncodedBatch> encoding;
 
-  Draft(TopicPartition partition, Compression compression) {
+  Draft(TopicPartition partition, Compression compression, Executor encoders) {
     this.partition = partition;
     this.compression = compression;
+    this.encoders = encoders;
   }
 
   TopicPartition partition() {
@@ -57,8 +62,11 @@ final class Draft {
     offsetListeners.forEach(listener -> listener.accept(offset));
   }
 
-  void encodeAhead(Executor encoders) {
-    encoding = CompletableFuture.supplyAsync(this::encode, encoders);
+  /** Call when nothing more is to be added. */
+  void encodeAhead() {
+    if (encoding == null && bytes >= ENCODE_AHEAD_BYTES) {
+      encoding = CompletableFuture.supplyAsync(this::encode, encoders);
+    }
   }
 
   /** Takes over the records of the draft that follows this one, if that is still possible. */

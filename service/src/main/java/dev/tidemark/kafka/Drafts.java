@@ -10,9 +10,6 @@ import org.apache.kafka.common.compress.Compression;
 
 /** One shard's records since the last hand-over to its sender, by partition. For one thread. */
 final class Drafts {
-  /** A smaller draft is encoded by the sender, which may first join it to its neighbours. */
-  private static final long ENCODE_AHEAD_BYTES = 64 << 10;
-
   private final Sender sender;
   private final Compression compression;
   private final Executor encoders;
@@ -33,7 +30,7 @@ final class Drafts {
     if (openBytes >= batchBytes) {
       seal().forEach(sender::write);
     }
-    Draft draft = open.computeIfAbsent(partition, _ -> new Draft(partition, compression));
+    Draft draft = open.computeIfAbsent(partition, _ -> new Draft(partition, compression, encoders));
     draft.add(bytes, compressible, part);
     openBytes += bytes;
     return draft;
@@ -49,8 +46,9 @@ final class Drafts {
     open.clear();
     openBytes = 0;
     for (Draft draft : sealed) {
-      if (draft.bytes() >= ENCODE_AHEAD_BYTES) {
-        draft.encodeAhead(encoders);
+      // A smaller one stays open to its neighbours, as each batch waits for replication in turn.
+      if (draft.bytes() >= batchBytes / 2) {
+        draft.encodeAhead();
       }
     }
     return sealed;

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.JournalWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.compress.Compression;
 final class KafkaJournalWriter implements JournalWriter {
   private final Topics topics;
   private final Links links;
+  private final Executor encoders;
   private final int shards;
   private final Sender sender;
   private final AtomicLong durable = new AtomicLong();
@@ -19,6 +21,7 @@ final class KafkaJournalWriter implements JournalWriter {
   KafkaJournalWriter(Clients clients, Topics topics) {
     this.topics = topics;
     links = clients.links();
+    encoders = clients.encoders();
     shards = topics.shards();
     sender =
         new Sender(
@@ -44,7 +47,7 @@ final class KafkaJournalWriter implements JournalWriter {
   @Override
   public void append(int shard, byte[] batch) {
     // Uncompressed, so that the size of a fetch bounds the memory of each of a node's mergers.
-    Draft draft = new Draft(topics.names().partition(Topic.JOURNAL, shard), Compression.NONE);
+    Draft draft = new Draft(topics.names().partition(Topic.JOURNAL, shard), Compression.NONE, encoders);
     draft.add(batch.length + 16L, false, builder -> builder.add(null, Slice.of(batch)));
     sender.awaitRoom();
     sender.commit(List.of(draft), durable::incrementAndGet);

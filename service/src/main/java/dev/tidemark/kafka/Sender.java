@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Overlap}.
  */
 final class Sender implements AutoCloseable {
-  /** After this long with no work it takes an empty turn, which settles the last commit. */
-  private static final int IDLE_MILLIS = 500;
-
   private static final long HEAD_START_NANOS = Duration.ofMillis(10).toNanos();
   private static final long PUT_OFF_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -131,10 +128,9 @@ final class Sender implements AutoCloseable {
     }
   }
 
-  @SuppressWarnings("WaitNotInLoop") // Waking early only makes an empty turn.
   private synchronized List<Job> take() throws InterruptedException {
-    if (jobs.isEmpty()) {
-      wait(IDLE_MILLIS);
+    while (jobs.isEmpty()) {
+      wait();
     }
     List<Job> taken = new ArrayList<>();
     boolean commits = waitingCommits > 0;
@@ -159,8 +155,9 @@ final class Sender implements AutoCloseable {
         }
       }
     }
-    boolean endsAtCommit = !taken.isEmpty() && taken.getLast() instanceof Commit;
+    boolean endsAtCommit = taken.getLast() instanceof Commit;
     taken.clear();
+    queues.values().forEach(queue -> queue.forEach(Draft::encodeAhead));
     if (transactions != null) {
       transactions.join(queues.keySet(), recreateTopics);
     }
@@ -178,6 +175,10 @@ final class Sender implements AutoCloseable {
       afterCommit.forEach(Runnable::run);
       afterCommit.clear();
       committedNanos = System.nanoTime();
+      // Before the next turn is taken, so that it carries what arrives meanwhile.
+      if (transactions != null) {
+        transactions.awaitCompletion();
+      }
     }
   }
 

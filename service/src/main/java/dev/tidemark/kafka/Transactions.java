@@ -107,6 +107,12 @@ final class Transactions {
     }
   }
 
+  /** Returns once the coordinator would let the next transaction begin. */
+  void awaitCompletion() {
+    settle();
+    coordinator.state();
+  }
+
   /** Returns once the last commit has reached all its partitions. */
   void settle() {
     Attempts attempts = link.attempts("complete a commit for " + id);

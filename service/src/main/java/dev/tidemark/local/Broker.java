@@ -39,13 +39,17 @@ public final class Broker implements AutoCloseable {
 
   /** Starts a cluster on free loopback ports, and returns once every broker serves. */
   public static List<Broker> startCluster(Path directory, int size) {
+    return startCluster(directory, size, Map.of());
+  }
+
+  public static List<Broker> startCluster(Path directory, int size, Map<String, String> overrides) {
     List<InetSocketAddress> clients = freeAddresses(size);
     List<InetSocketAddress> controllers = freeAddresses(size);
     List<Broker> brokers =
         IntStream.range(0, size)
             .mapToObj(index ->
                 new BrokerSettings(
-                    directory.resolve("broker-" + index), clients, controllers, index, Map.of()))
+                    directory.resolve("broker-" + index), clients, controllers, index, overrides))
             .map(Broker::new)
             .toList();
     try {

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -64,8 +65,8 @@ public final class Testbed implements AutoCloseable {
   }
 
   /** Starts this many brokers, to be used in place of the embedded one. */
-  public void replicate(int brokers) {
-    replicated.addAll(Broker.startCluster(directory.resolve("kafka"), brokers));
+  public void replicate(int brokers, Map<String, String> overrides) {
+    replicated.addAll(Broker.startCluster(directory.resolve("kafka"), brokers, overrides));
     bootstrap = replicated.getFirst().bootstrap();
   }
 
