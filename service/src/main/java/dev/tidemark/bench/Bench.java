@@ -37,7 +37,8 @@ public record Bench(
       SourceServer server = testbed.start(source);
       Data data = new Data(Database.at(server.url()), scenario, seed);
       if (scenario.number("brokers") > 1) {
-        testbed.replicate(scenario.number("brokers"), Map.of("num.replica.fetchers", scenario.text("fetchers")));
+        testbed.replicate(
+            scenario.number("brokers"), Map.of("num.replica.fetchers", scenario.text("fetchers")));
       }
       Config config =
           testbed.configure(data.prefix() + "bench", toml(scenario, server.url(), data));

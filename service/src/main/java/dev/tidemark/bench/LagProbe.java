@@ -2,9 +2,9 @@ package dev.tidemark.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.load.Percentiles;
+import dev.tidemark.table.Placement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -28,8 +28,6 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * arrival. Every change committed while the probe is open counts, however late it comes.
  */
 final class LagProbe implements AutoCloseable {
-  private static final int CONSUMERS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
   private static final byte[] COMMIT_TIME = ",\"ts\":".getBytes(UTF_8);
 
   /** The field follows the rows, among others that take less room than this. */
@@ -42,20 +40,19 @@ final class LagProbe implements AutoCloseable {
   private volatile boolean finishing;
   private volatile boolean closed;
 
-  /** Starts at the ends of the partitions of every table that is captured now. */
-  LagProbe(Pipeline pipeline) {
+  /** Starts at the ends of the partitions of these tables. */
+  LagProbe(Pipeline pipeline, List<Placement> tables, int mostConsumers) {
     Set<TopicPartition> distinct = new LinkedHashSet<>();
-    for (Catalog.Route route : pipeline.catalog().routes()) {
-      for (int lane = 0; lane < route.placement().lanes(); lane++) {
-        distinct.add(
-            new TopicPartition(route.placement().topic(), route.placement().partition(lane)));
+    for (Placement table : tables) {
+      for (int lane = 0; lane < table.lanes(); lane++) {
+        distinct.add(new TopicPartition(table.topic(), table.partition(lane)));
       }
     }
     List<TopicPartition> all = List.copyOf(distinct);
     Map<String, Object> properties = pipeline.clientProperties();
     properties.put("isolation.level", "read_committed");
     properties.put("max.poll.records", 10_000);
-    int count = Math.min(CONSUMERS, all.size());
+    int count = Math.min(mostConsumers, all.size());
     for (int index = 0; index < count; index++) {
       List<TopicPartition> own =
           all.subList(all.size() * index / count, all.size() * (index + 1) / count);

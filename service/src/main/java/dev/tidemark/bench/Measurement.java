@@ -7,9 +7,11 @@ import dev.tidemark.load.Table;
 import dev.tidemark.load.Traffic;
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The timed part of a run, from starting the nodes to stopping the writers. */
@@ -31,6 +34,10 @@ final class Measurement implements AutoCloseable {
   private final Supplier<Cpu> cpu;
   private @Nullable Traffic traffic;
   private @Nullable LagProbe probe;
+
+  /** The tables that share a shard with a huge transaction. {@link #probe} has the rest. */
+  private @Nullable LagProbe neighbours;
+
   private final List<Double> quarterSeconds = new ArrayList<>();
   private long startUpNanos;
 
@@ -47,7 +54,8 @@ final class Measurement implements AutoCloseable {
       long bytes,
       long changes,
       @Nullable Report load,
-      @Nullable Percentiles lag) {}
+      @Nullable Percentiles lag,
+      @Nullable Percentiles neighboursLag) {}
 
   Measurement(
       Scenario scenario,
@@ -75,9 +83,7 @@ final class Measurement implements AutoCloseable {
 
   @Override
   public void close() {
-    if (probe != null) {
-      probe.close();
-    }
+    probes().forEach(LagProbe::close);
     if (traffic != null) {
       traffic.close();
     }
@@ -142,6 +148,11 @@ final class Measurement implements AutoCloseable {
     awaitAllLive();
     warmUp();
     Moment begin = begin();
+    if (scenario.number("huge") > 0) {
+      data.big().add(data.bigTables().getFirst(), scenario.number("huge"));
+      long committedMillis = System.currentTimeMillis();
+      watch.await("the huge transaction", () -> watch.passed(committedMillis));
+    }
     pause(Duration.ofSeconds(scenario.number("seconds")));
     return end(begin, null, 0);
   }
@@ -189,7 +200,21 @@ final class Measurement implements AutoCloseable {
   }
 
   private void warmUp() {
-    probe = new LagProbe(watch.pipeline());
+    List<Placement> tables = new ArrayList<>();
+    watch.pipeline().catalog().routes().forEach(route -> tables.add(route.placement()));
+    if (scenario.number("huge") > 0) {
+      TableName name = data.bigTables().getFirst().tableName();
+      Placement huge =
+          tables.stream().filter(one -> one.table().equals(name)).findAny().orElseThrow();
+      tables.remove(huge);
+      List<Placement> near =
+          tables.stream()
+              .filter(one -> !Collections.disjoint(one.shards(), huge.shards()))
+              .toList();
+      tables.removeAll(near);
+      neighbours = new LagProbe(watch.pipeline(), near, 1);
+    }
+    probe = new LagProbe(watch.pipeline(), tables, scenario.number("consumers"));
     write();
     pause(WARM_UP);
   }
@@ -209,17 +234,13 @@ final class Measurement implements AutoCloseable {
   }
 
   private Moment begin() {
-    if (probe != null) {
-      probe.begin();
-    }
+    probes().forEach(LagProbe::begin);
     return now();
   }
 
   private Figures end(Moment begin, @Nullable Load copied, long drained) {
     Moment end = now();
-    if (probe != null) {
-      probe.end();
-    }
+    probes().forEach(LagProbe::end);
     if (traffic != null) {
       traffic.close();
     }
@@ -235,7 +256,12 @@ final class Measurement implements AutoCloseable {
         copied == null ? 0 : copied.filledBytes(),
         drained + end.writes - begin.writes,
         traffic == null ? null : traffic.report(),
-        probe == null ? null : probe.finish());
+        probe == null ? null : probe.finish(),
+        neighbours == null ? null : neighbours.finish());
+  }
+
+  private Stream<LagProbe> probes() {
+    return Stream.concat(Stream.ofNullable(probe), Stream.ofNullable(neighbours));
   }
 
   private Moment now() {

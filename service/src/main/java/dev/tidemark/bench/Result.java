@@ -13,6 +13,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * The figures of one run. Rates and CPU times cover {@code seconds}.
  *
+ * @param neighboursLag of the tables in the shard of a huge transaction, which {@code lag} leaves
+ *     out
  * @param secondsWithStartUp adds the time to start the nodes and for them to take up the work
  * @param quarterSeconds when a copy had committed its first row, and one to three quarters of all
  * @param rows that the copied tables held at the start; zero if no copy was timed
@@ -29,6 +31,7 @@ public record Result(
     Verdict verdict,
     @Nullable Report load,
     @Nullable Percentiles lag,
+    @Nullable Percentiles neighboursLag,
     double secondsWithStartUp,
     double seconds,
     List<Double> quarterSeconds,
@@ -52,6 +55,7 @@ public record Result(
         verdict,
         figures.load(),
         figures.lag(),
+        figures.neighboursLag(),
         rounded(seconds + figures.startUpSeconds()),
         rounded(seconds),
         figures.quarterSeconds(),
@@ -85,9 +89,10 @@ public record Result(
       line.append(changesPerSecond).append(" changes/s, ");
     }
     if (lag != null) {
-      line.append("lag ")
-          .append(new JsonMapper().writeValueAsString(lag).replace("\"", ""))
-          .append(", ");
+      line.append("lag ").append(text(lag)).append(", ");
+    }
+    if (neighboursLag != null) {
+      line.append("in the same shard ").append(text(neighboursLag)).append(", ");
     }
     return line
         + "%s s; CPU s: nodes %s, source %s, broker %s; %s"
@@ -97,6 +102,10 @@ public record Result(
                 cpuSeconds.source(),
                 cpuSeconds.broker(),
                 exact ? "exact" : "NOT EXACT " + verdict.findings());
+  }
+
+  private static String text(Percentiles lag) {
+    return new JsonMapper().writeValueAsString(lag).replace("\"", "");
   }
 
   static double rounded(double value) {

@@ -40,7 +40,7 @@ public record Scenario(String name, Map<String, String> settings) {
       "measure=copy tables=0 rows=5000000 layout=keyed shape=order tidewater_tables=0"
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
           + " partitions=1 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=lz4 brokers=1"
-          + " fetchers=1 shards=8";
+          + " fetchers=1 shards=8 consumers=4 huge=0";
 
   private static final String TIDEWATER = "tidewater_tables=4000";
   private static final Map<String, String> NAMED = new LinkedHashMap<>();
@@ -64,6 +64,9 @@ public record Scenario(String name, Map<String, String> settings) {
     NAMED.put("lag-per-table", "measure=lag rate=60000 " + TIDEWATER);
     NAMED.put("lag-during-copy", "tables=1 rows=10000000 rate=60000 topics=shared " + TIDEWATER);
     NAMED.put("lag-120k", "measure=lag rate=120000 topics=shared " + TIDEWATER);
+    NAMED.put(
+        "lag-huge",
+        "measure=lag rate=5000 tidewater_tables=100 tables=1 rows=1000 huge=3000000 seconds=5");
     NAMED.put("small-tables", "measure=start " + TIDEWATER);
     NAMED.put(
         "small-heap", "measure=lag rate=60000 topics=shared nodes=1 heap_mb=512 " + TIDEWATER);
@@ -145,6 +148,11 @@ public record Scenario(String name, Map<String, String> settings) {
         .toList();
   }
 
+  /** The store's writer would cut a huge transaction into small ones. */
+  public boolean needsPostgres() {
+    return number("huge") > 0;
+  }
+
   /** Whether the run measures lag. */
   boolean probes() {
     return measure() == Measure.LAG
@@ -152,9 +160,9 @@ public record Scenario(String name, Map<String, String> settings) {
   }
 
   private void validate() {
-    List.of("rate", "heap_mb", "partitions", "connections", "chunk_mb", "shards")
+    List.of("rate", "heap_mb", "partitions", "connections", "chunk_mb", "shards", "huge")
         .forEach(this::number);
-    List.of("nodes", "brokers", "fetchers", "changes", "seconds")
+    List.of("nodes", "brokers", "fetchers", "consumers", "changes", "seconds")
         .forEach(key -> require(number(key) > 0, key + " must be above 0"));
     require(text("flush").matches("on|off"), "flush must be on or off");
     int big = bigTables("").size();
@@ -164,6 +172,9 @@ public record Scenario(String name, Map<String, String> settings) {
     require(measure() != Measure.START || big == 0, "measure=start needs tables=0");
     require(measure() != Measure.LAG || number("rate") > 0, "measure=lag needs a rate");
     require(measure() != Measure.DRAIN || number("rate") == 0, "measure=drain needs rate=0");
+    require(
+        number("huge") == 0 || (measure() == Measure.LAG && big > 0 && small > 0),
+        "huge needs measure=lag, tables and tidewater_tables");
     require(!probes() || text("format").equals("json"), "lag is measured only with format=json");
   }
 

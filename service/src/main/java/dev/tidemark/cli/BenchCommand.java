@@ -78,9 +78,18 @@ final class BenchCommand implements Callable<Integer> {
     }
     List<String> overrides = words.stream().filter(word -> word.contains("=")).toList();
     List<String> names = words.stream().filter(word -> !word.contains("=")).toList();
+    boolean all = names.equals(List.of("all"));
     List<Scenario> scenarios =
-        (names.isEmpty() ? USUAL : names.equals(List.of("all")) ? Scenario.names() : names)
-            .stream().map(name -> Scenario.of(name, overrides)).toList();
+        (names.isEmpty() ? USUAL : all ? Scenario.names() : names)
+            .stream()
+                .map(name -> Scenario.of(name, overrides))
+                .filter(one -> !all || canRun(one))
+                .toList();
+    for (Scenario scenario : scenarios) {
+      if (!canRun(scenario)) {
+        throw new ConfigException(scenario.name() + ": huge needs PostgreSQL as the source");
+      }
+    }
     boolean exact = true;
     for (Scenario scenario : scenarios) {
       long startNanos = System.nanoTime();
@@ -98,6 +107,12 @@ final class BenchCommand implements Callable<Integer> {
       exact &= result.exact();
     }
     return exact ? 0 : 1;
+  }
+
+  private boolean canRun(Scenario scenario) {
+    return !scenario.needsPostgres()
+        || postgres != null
+        || (url != null && !url.startsWith("store:"));
   }
 
   private Function<Path, SourceServer> source() {

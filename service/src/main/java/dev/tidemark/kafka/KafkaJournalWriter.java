@@ -47,7 +47,8 @@ final class KafkaJournalWriter implements JournalWriter {
   @Override
   public void append(int shard, byte[] batch) {
     // Uncompressed, so that the size of a fetch bounds the memory of each of a node's mergers.
-    Draft draft = new Draft(topics.names().partition(Topic.JOURNAL, shard), Compression.NONE, encoders);
+    Draft draft =
+        new Draft(topics.names().partition(Topic.JOURNAL, shard), Compression.NONE, encoders);
     draft.add(batch.length + 16L, false, builder -> builder.add(null, Slice.of(batch)));
     sender.awaitRoom();
     sender.commit(List.of(draft), durable::incrementAndGet);

@@ -90,6 +90,15 @@ public final class Load {
     inParallel(finishes);
   }
 
+  /**
+   * Adds rows to a table that has only its first ones. PostgreSQL takes them in one transaction.
+   */
+  public void add(Table table, long rows) {
+    try (Client client = database.connect()) {
+      fill(client, table, table.filledRows(), table.filledRows() + rows);
+    }
+  }
+
   public Traffic start(double writesPerSecond) {
     return start(writesPerSecond, Listener.NONE);
   }

@@ -50,9 +50,11 @@ final class Wire {
     try {
       Field stream = QueryExecutorBase.class.getDeclaredField("pgStream");
       stream.setAccessible(true);
-      var opened = (PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+      var opened =
+          (PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
       socket = opened.getSocket();
-      pause = opened.getSocketFactory() instanceof BatchingSockets own ? own.pause() : new ReadPause();
+      pause =
+          opened.getSocketFactory() instanceof BatchingSockets own ? own.pause() : new ReadPause();
     } catch (SQLException e) {
       throw database.failure(e);
     } catch (ReflectiveOperationException e) {
