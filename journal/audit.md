@@ -43,5 +43,4 @@ None of these was run.
 |---|---|---|
 | Large rows on a small node. Updates of 8 MiB rows in four shards ended a 256 MB node. So did a first copy of four tables with a 32 MiB row each, and a single update of such a row, which 512 MB survived with a repair. | The node exits; nothing is lost. | A reader must learn a batch's size before it fetches it, to wait for memory. |
 | With shared topics, each table's repair reads its whole partition. | Slow. | One pass that sorts a partition by table. An index of offsets would not do: live changes put every table everywhere. |
-| Commands, test connections and the tail's second connection share one spare. | A few connections over the limit. At a load average of 200, `NodeIT` once counted 9 against 8; whether this was the cause is not known. | A count that the source keeps. |
 | A source transaction that takes a merger over 15 minutes to emit. | Kafka aborts it each time. Raise `transaction.timeout.ms` and the brokers' limit. | Commits inside a source transaction. |

@@ -21,6 +21,8 @@ public final class Bulletin {
   private final Map<String, Dismissal> dismissals = new ConcurrentSkipListMap<>();
   private volatile @Nullable String error;
   private volatile boolean prepared;
+  private volatile boolean settled;
+  private volatile int borrowedSlots;
   private volatile int readerSlots;
   private volatile int readerSessions;
   private volatile @Nullable Long headroomBytes;
@@ -58,9 +60,27 @@ public final class Bulletin {
     });
   }
 
-  /** Whether the connections of every dead node have been ended at least once. */
+  /** Whether the last coordinator's connections have made room, and the spare one is free again. */
+  public boolean settled() {
+    return settled;
+  }
+
+  public void settle() {
+    settled = true;
+  }
+
+  /** How many of the readers' connections others are using. */
+  int borrowedSlots() {
+    return borrowedSlots;
+  }
+
+  public void setBorrowedSlots(int borrowedSlots) {
+    this.borrowedSlots = borrowedSlots;
+  }
+
+  /** Whether it has settled, and each dead node's connections have been ended at least once. */
   public boolean cleared() {
-    return dismissals.values().stream().allMatch(Dismissal::last);
+    return settled && dismissals.values().stream().allMatch(Dismissal::last);
   }
 
   public void setError(@Nullable String error) {

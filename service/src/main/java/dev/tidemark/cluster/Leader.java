@@ -40,6 +40,7 @@ final class Leader {
   private long nextDecreeMillis;
   private long notLostMillis;
   private boolean resigned;
+  private boolean announcedReady;
 
   Leader(
       String self,
@@ -117,7 +118,10 @@ final class Leader {
     if (reach != Reach.LOST) {
       notLostMillis = nowMillis;
     }
-    if (nowMillis >= nextDecreeMillis) {
+    // A new relay needs the spare connection, as does a new coordinator before it.
+    boolean ready = bulletin.prepared() && bulletin.settled();
+    if (nowMillis >= nextDecreeMillis || ready != announcedReady) {
+      announcedReady = ready;
       nextDecreeMillis = nowMillis + DECREE_MILLIS;
       decree(reach, nowMillis);
     }
@@ -136,6 +140,10 @@ final class Leader {
             .map(Presence::id)
             .findFirst()
             .orElse(null);
+    String prober = permit.holder(nodes, reach == Reach.LOST, nowMillis);
+    if (prober != null) {
+      sourceUsers.add(prober);
+    }
     voice.accept(
         new Decree(
             term,
@@ -147,8 +155,8 @@ final class Leader {
             fittest,
             slots.draining(),
             bulletin.dismissed(),
-            permit.holder(nodes, reach == Reach.LOST, nowMillis),
-            bulletin.prepared(),
+            prober,
+            announcedReady,
             bulletin.headroomBytes(),
             bulletin.error()));
     if (heir != null) {
@@ -171,7 +179,8 @@ final class Leader {
     bulletin.setReaderSessions(sessions);
     List<Presence> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
-    slots.plan(workers, bulletin.readerSlots(), sourceIsUp, balancer::load);
+    int room = Math.max(0, quotas.readerSlots() - bulletin.borrowedSlots());
+    slots.plan(workers, Math.min(room, bulletin.readerSlots()), sourceIsUp, balancer::load);
     slots.grant(nodes, number, bulletin.dismissed().isEmpty());
     sourceUsers.retainAll(known);
     stranded.retainAll(known);

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster;
 
+import dev.tidemark.source.Source;
+
 /**
  * What the coordinator shares out.
  *
@@ -7,10 +9,7 @@ package dev.tidemark.cluster;
  * @param readBytesPerSecond for the whole cluster; zero for no cap
  */
 public record Quotas(int shards, int connections, long readBytesPerSecond) {
-  /** The relay's, the coordinator's three, and one for probes, handovers and commands. */
-  public static final int RESERVED_CONNECTIONS = 5;
-
   public int readerSlots() {
-    return Math.max(1, connections - RESERVED_CONNECTIONS);
+    return Source.readerConnections(connections);
   }
 }

@@ -39,7 +39,7 @@ public sealed interface Signal {
    * @param draining nodes that may still have more readers' connections than they are granted
    * @param dismissed dead nodes that may still have connections to the source
    * @param prober the one node that may open a connection just to see whether it can
-   * @param prepared whether the source has been set up
+   * @param prepared whether the source has been set up, and has room for a new relay
    */
   record Decree(
       long term,

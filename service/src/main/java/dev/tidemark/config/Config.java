@@ -146,6 +146,7 @@ public record Config(
         this::includes,
         table -> table(table).excludeColumns(),
         source.acceptRisks(),
-        node.spillDirectory());
+        node.spillDirectory(),
+        source.maxConnections());
   }
 }

@@ -29,7 +29,7 @@ public final class Checks {
     try {
       List<Source.Problem> problems = new ArrayList<>(source.check());
       if (problems.stream().noneMatch(Source.Problem::fatal)) {
-        try (Session session = source.connect("command")) {
+        try (Session session = source.connect(Source.COMMAND)) {
           problems.addAll(
               names(config, session.list().stream().map(Session.Listing::name).toList()));
         }
@@ -88,7 +88,7 @@ public final class Checks {
     if (bound.isEmpty() || bound.get().address().equals(source.address())) {
       return Optional.empty();
     }
-    try (Session session = source.connect("command")) {
+    try (Session session = source.connect(Source.COMMAND)) {
       return session.identity().equals(bound.get().identity())
           ? Optional.empty()
           : Optional.of(

@@ -92,7 +92,7 @@ public final class Control implements AutoCloseable {
     Catalog.Binding binding =
         (pipeline.exists() ? pipeline.catalog().binding() : Optional.<Catalog.Binding>empty())
             .orElseThrow(() -> new IllegalStateException("no node has read the source's log yet"));
-    Session session = source.connect("command");
+    Session session = source.connect(Source.COMMAND);
     try {
       if (!binding.identity().equals(session.identity())) {
         throw new IllegalStateException(

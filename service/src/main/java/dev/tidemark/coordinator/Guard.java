@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.source.Session;
+import java.util.OptionalLong;
 
 /**
  * Protects the source from Tidemark: ends the connections of dead nodes, and the reads that writers
@@ -12,10 +13,17 @@ public final class Guard implements AutoCloseable {
   public static final long INTERVAL_MILLIS = 50;
   private static final long YIELD_MILLIS = 200;
 
+  /** The coordinator's other two, and the spare. */
+  private static final int NEEDED_PLACES = 3;
+
+  /** A predecessor that is alive closes its connections well within this. */
+  private static final long SETTLE_MILLIS = 500;
+
   private final Session session;
   private final Bulletin bulletin;
   private final Throttle throttle;
   private long nextYieldMillis = Long.MIN_VALUE;
+  private OptionalLong firstMillis = OptionalLong.empty();
 
   public Guard(Session session, Bulletin bulletin, Throttle throttle) {
     this.session = session;
@@ -24,7 +32,18 @@ public final class Guard implements AutoCloseable {
   }
 
   public void step(long nowMillis) {
+    if (firstMillis.isEmpty()) {
+      firstMillis = OptionalLong.of(nowMillis);
+      session.expireWhenIdle();
+    }
     bulletin.carryOutDismissals(session::disconnect, nowMillis);
+    if (!bulletin.settled()) {
+      if (session.places().free() < NEEDED_PLACES
+          && nowMillis - firstMillis.getAsLong() < SETTLE_MILLIS) {
+        return;
+      }
+      bulletin.settle();
+    }
     if (nowMillis >= nextYieldMillis) {
       nextYieldMillis = nowMillis + YIELD_MILLIS;
       throttle.busyWriters(session.yieldToWriters(), nowMillis);

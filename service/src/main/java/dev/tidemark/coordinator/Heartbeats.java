@@ -30,12 +30,16 @@ public final class Heartbeats implements AutoCloseable {
   }
 
   public void step(long nowMillis) {
+    if (since == 0) {
+      session.expireWhenIdle();
+    }
     byte[] mark = new Mark.Heartbeat(session.token(), since).encode();
     long startNanos = nanoClock.getAsLong();
     since = session.mark(List.of(mark));
     throttle.markTook((nanoClock.getAsLong() - startNanos) / 1000);
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
+      bulletin.setBorrowedSlots(session.places().borrowed());
       OptionalLong headroom = session.headroomBytes();
       bulletin.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
     }

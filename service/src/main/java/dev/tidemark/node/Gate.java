@@ -133,7 +133,11 @@ final class Gate implements Source {
       sourceHealth.connected(startedMillis);
       return connection;
     } catch (RuntimeException e) {
-      onFailure.run();
+      if (e instanceof SourceException refusal && refusal.isCrowded()) {
+        sourceHealth.answered();
+      } else {
+        onFailure.run();
+      }
       pass.close();
       throw e;
     }

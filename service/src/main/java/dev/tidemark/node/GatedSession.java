@@ -75,6 +75,16 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
+  public Places places() {
+    return session.places();
+  }
+
+  @Override
+  public void expireWhenIdle() {
+    session.expireWhenIdle();
+  }
+
+  @Override
   public void disconnect(String owner) {
     session.disconnect(owner);
   }

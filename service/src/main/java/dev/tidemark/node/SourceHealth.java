@@ -94,7 +94,11 @@ final class SourceHealth {
       source.connect(owner).close();
       connected(startedMillis);
     } catch (SourceException e) {
-      refused();
+      if (e.isCrowded()) {
+        answered();
+      } else {
+        refused();
+      }
     }
   }
 

@@ -69,6 +69,17 @@ public interface Session extends AutoCloseable {
    */
   int yieldToWriters();
 
+  /** The cluster's connections, as the source counts them. One that keeps no count has room. */
+  default Places places() {
+    return new Places(Integer.MAX_VALUE, 0);
+  }
+
+  /**
+   * Has the source close this connection once it has been idle for a few seconds. Then a frozen
+   * node cannot keep out the one that would end its other connections.
+   */
+  default void expireWhenIdle() {}
+
   /** Ends the connections of a node that is taken for dead. */
   void disconnect(String owner);
 
@@ -83,4 +94,12 @@ public interface Session extends AutoCloseable {
       this(name, relation, bytes, rows, writes, false);
     }
   }
+
+  /**
+   * The room that {@code source.max_connections} leaves.
+   *
+   * @param free how many more sessions fit just now
+   * @param borrowed how many of the readers' places commands or other users have taken
+   */
+  record Places(int free, int borrowed) {}
 }

@@ -7,6 +7,17 @@ import java.util.List;
  * each tail is exactly one connection, which never reconnects.
  */
 public interface Source {
+  /** The owner of each connection that a command opens. */
+  String COMMAND = "command";
+
+  /** The relay's, the coordinator's three, and a spare that nobody keeps for long. */
+  int RESERVED_CONNECTIONS = 5;
+
+  /** How many of the cluster's connections are for readers, and for commands that borrow one. */
+  static int readerConnections(int maxConnections) {
+    return Math.max(1, maxConnections - RESERVED_CONNECTIONS);
+  }
+
   /** Host, port and database, without credentials. */
   String address();
 

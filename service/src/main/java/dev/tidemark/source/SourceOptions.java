@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param included whether a table is captured
  * @param excludedColumns the columns to keep out of a table's shape and images. A table that lacks
  *     one of them is refused, as it may have been renamed.
+ * @param maxConnections for the whole cluster
  * @param formerNames the names under which a relation was captured before it got this one, latest
  *     first
  * @param acceptedRisks names of the unsafe server settings that the user accepts
@@ -27,6 +28,7 @@ public record SourceOptions(
     Function<TableName, Set<String>> excludedColumns,
     Set<String> acceptedRisks,
     Path spillDirectory,
+    int maxConnections,
     BiFunction<Long, TableName, List<TableName>> formerNames) {
 
   /** For a pipeline that has captured nothing. */
@@ -36,7 +38,8 @@ public record SourceOptions(
       Predicate<TableName> included,
       Function<TableName, Set<String>> excludedColumns,
       Set<String> acceptedRisks,
-      Path spillDirectory) {
+      Path spillDirectory,
+      int maxConnections) {
     this(
         url,
         pipeline,
@@ -44,12 +47,20 @@ public record SourceOptions(
         excludedColumns,
         acceptedRisks,
         spillDirectory,
+        maxConnections,
         (_, _) -> List.of());
   }
 
   public SourceOptions withFormerNames(BiFunction<Long, TableName, List<TableName>> names) {
     return new SourceOptions(
-        url, pipeline, included, excludedColumns, acceptedRisks, spillDirectory, names);
+        url,
+        pipeline,
+        included,
+        excludedColumns,
+        acceptedRisks,
+        spillDirectory,
+        maxConnections,
+        names);
   }
 
   /** The table's own excluded columns, or else those that it had under an earlier name. */

@@ -70,7 +70,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     membership =
         new Membership(
             new Identity(id, id, 1, null),
-            new Quotas(broker.shards.size(), Quotas.RESERVED_CONNECTIONS + 3, 0),
+            new Quotas(broker.shards.size(), Source.RESERVED_CONNECTIONS + 3, 0),
             message -> network.speak(host, message),
             world.random,
             world.now());

@@ -14,9 +14,6 @@ import java.time.Duration;
  * frozen reader ignores a cancel.
  */
 final class BlockingReads {
-  /** Other users can choose any {@code application_name}, so the role must match too. */
-  static final String OUR_ROLE = "usename = session_user AND datname = current_database()";
-
   private static final long SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /**
@@ -43,7 +40,7 @@ final class BlockingReads {
         COMMIT;
       END LOOP; END $$
       """
-          .replace("@ours@", OUR_ROLE);
+          .replace("@ours@", Backends.OUR_ROLE);
 
   private final Wire wire;
   private final String loop;

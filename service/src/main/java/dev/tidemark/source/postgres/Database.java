@@ -20,9 +20,12 @@ import org.postgresql.PGConnection;
 final class Database implements AutoCloseable {
   static final int SILENCE_MILLIS = 120_000;
 
+  private static final String TOO_MANY_CONNECTIONS = "53300";
+
   /**
    * The first group decides how values print. The rest keep the server's and the role's defaults
-   * from hiding rows, cutting a read short, or making a mark wait for a standby.
+   * from hiding rows, cutting a read short, or making a mark wait for a standby, and have a backend
+   * give up its place soon after its client has gone.
    */
   private static final String SETTINGS =
       """
@@ -35,6 +38,8 @@ final class Database implements AutoCloseable {
       SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
       SET default_transaction_read_only = off; SET jit = off; SET client_min_messages = error;
       SET max_parallel_workers_per_gather = 0; SET tcp_keepalives_idle = 30;
+      SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 6;
+      SELECT set_config('client_connection_check_interval', '50ms', false) WHERE version() ~ 'linux';
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
       """;
 
@@ -66,8 +71,10 @@ final class Database implements AutoCloseable {
       Connection connection = requireNonNull(new Driver().connect(url.jdbcUrl(), properties));
       database = new Database(connection, url.address());
     } catch (SQLException e) {
-      throw new SourceException(
-          "cannot connect to PostgreSQL at " + url.address() + ": " + firstLine(e), e);
+      String message = "cannot connect to PostgreSQL at " + url.address() + ": " + firstLine(e);
+      throw TOO_MANY_CONNECTIONS.equals(e.getSQLState())
+          ? SourceException.crowded(message, e)
+          : new SourceException(message, e);
     }
     return database.orClose(() -> {
       database.requirePrimary();
@@ -147,6 +154,10 @@ final class Database implements AutoCloseable {
     } catch (SQLException e) {
       throw failure(e);
     }
+  }
+
+  void expireWhenIdle() {
+    execute("SET idle_session_timeout = '2s'");
   }
 
   Wire wire() {

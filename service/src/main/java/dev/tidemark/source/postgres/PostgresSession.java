@@ -142,15 +142,17 @@ final class PostgresSession implements Session {
 
   @Override
   public void disconnect(String owner) {
-    // All are told first. The second round waits until they are gone and their places are free.
-    for (int waitMillis : new int[] {0, 500}) {
-      idle()
-          .find(
-              "SELECT pg_terminate_backend(pid, ?) FROM pg_stat_activity WHERE application_name = ? AND pid <> pg_backend_pid() AND "
-                  + BlockingReads.OUR_ROLE,
-              (long) waitMillis,
-              names.application(owner));
-    }
+    backends().end(owner);
+  }
+
+  @Override
+  public Places places() {
+    return backends().places();
+  }
+
+  @Override
+  public void expireWhenIdle() {
+    idle().expireWhenIdle();
   }
 
   @Override
@@ -164,6 +166,10 @@ final class PostgresSession implements Session {
       blockingReads.pause();
     }
     return database;
+  }
+
+  private Backends backends() {
+    return new Backends(idle(), names, options.maxConnections());
   }
 
   private Copier copier() {

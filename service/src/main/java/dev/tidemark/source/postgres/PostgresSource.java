@@ -15,6 +15,7 @@ public final class PostgresSource implements Source {
   private final PostgresUrl url;
   private final Names names;
   private final Installation installation;
+  private final Connector connector;
 
   /** Throws {@link IllegalArgumentException} if the URL is malformed. */
   public PostgresSource(SourceOptions options) {
@@ -22,6 +23,7 @@ public final class PostgresSource implements Source {
     url = new PostgresUrl(options.url());
     names = Names.of(options.pipeline());
     installation = new Installation(names, url.user());
+    connector = new Connector(url, names, options.maxConnections());
   }
 
   @Override
@@ -31,22 +33,26 @@ public final class PostgresSource implements Source {
 
   @Override
   public Session connect(String owner) {
-    Database database = open(owner);
+    Database database = owner.equals(COMMAND) ? connector.openCommand() : connector.open(owner);
     return database.orClose(() -> new PostgresSession(database, installation, options));
   }
 
   @Override
   public LogTail tail(String owner) {
-    Database database = Database.open(url, names.application(owner), true);
+    Database database;
+    try (Database door = connector.open(owner)) {
+      database = connector.openReplication(door, owner);
+    }
     return database.orClose(() -> {
       checks(database).enforce();
-      return new PostgresTail(database, installation, options, new Rollbacks(() -> open(owner)));
+      return new PostgresTail(
+          database, installation, options, new Rollbacks(() -> connector.openPatiently(owner)));
     });
   }
 
   @Override
   public List<Problem> check() {
-    try (Database database = open("check")) {
+    try (Database database = connector.openCommand()) {
       List<Problem> problems = new ArrayList<>(checks(database).problems());
       if (installation.guard(database).isEmpty()
           && !database.test("SELECT current_setting('is_superuser')::boolean")) {
@@ -97,7 +103,7 @@ public final class PostgresSource implements Source {
 
   @Override
   public String setUpScript() {
-    try (Database database = open("check")) {
+    try (Database database = connector.openCommand()) {
       return SetUpScript.write(
           checks(database), installation, Inventory.take(database, options, url.user()));
     }
@@ -105,13 +111,9 @@ public final class PostgresSource implements Source {
 
   @Override
   public List<String> destroy(boolean remove) {
-    try (Database database = open("destroy")) {
+    try (Database database = connector.openCommand()) {
       return installation.destroy(database, remove);
     }
-  }
-
-  private Database open(String owner) {
-    return Database.open(url, names.application(owner), false);
   }
 
   private ServerChecks checks(Database database) {

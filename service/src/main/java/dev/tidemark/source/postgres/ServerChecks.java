@@ -45,6 +45,7 @@ record ServerChecks(Database database, Names names, SourceOptions options, Strin
       problems.add(
           new Problem("event_triggers is off", "run ALTER SYSTEM RESET event_triggers", true));
     }
+    roleLimit().problem().ifPresent(problems::add);
     slots(problems);
     encoding(problems);
     risks(problems);
@@ -58,6 +59,10 @@ record ServerChecks(Database database, Names names, SourceOptions options, Strin
         UNION ALL
         SELECT pg_has_role(oid, 'USAGE') FROM pg_roles WHERE rolname = 'rds_replication'
         """);
+  }
+
+  RoleLimit roleLimit() {
+    return RoleLimit.find(database, names, role, options.maxConnections());
   }
 
   String setting(String name) {

@@ -42,6 +42,13 @@ final class SetUpScript {
           "ALTER SYSTEM RESET max_slot_wal_keep_size;");
       add("SELECT pg_reload_conf();", "SELECT pg_reload_conf();");
     }
+    RoleLimit limit = server.roleLimit();
+    if (limit.present() != limit.wanted()) {
+      add(
+          limit.statement(limit.wanted())
+              + "; -- leave this out if anything else logs in as this role",
+          limit.statement(limit.present()) + ";");
+    }
     if (!server.mayReplicate()) {
       String alter = "ALTER ROLE " + Names.quote(server.role());
       add(alter + " REPLICATION;", alter + " NOREPLICATION;");

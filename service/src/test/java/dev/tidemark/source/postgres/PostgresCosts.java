@@ -38,7 +38,8 @@ public final class PostgresCosts implements LogListener {
     Path spills = Path.of(System.getProperty("java.io.tmpdir"));
     source =
         new PostgresSource(
-            new SourceOptions(server.url(), "costs", _ -> true, _ -> Set.of(), Set.of(), spills));
+            new SourceOptions(
+                server.url(), "costs", _ -> true, _ -> Set.of(), Set.of(), spills, 16));
   }
 
   public static void main(String[] arguments) throws Exception {

@@ -54,7 +54,7 @@ class SetUpIT {
       Source source = secured.source(url, "Orders-EU");
       String untouched = inventory(secured);
       assertThat(source.check()).filteredOn(Problem::fatal).hasSize(2);
-      assertThat(source.check()).filteredOn(problem -> !problem.fatal()).hasSize(2);
+      assertThat(source.check()).filteredOn(problem -> !problem.fatal()).hasSize(3);
       assertThat(inventory(secured)).isEqualTo(untouched);
 
       String script = source.setUpScript();
@@ -287,6 +287,7 @@ class SetUpIT {
             "pg_event_trigger",
             "pg_replication_slots",
             "pg_roles WHERE rolreplication",
+            "pg_roles WHERE rolconnlimit >= 0",
             "pg_class WHERE relreplident = 'f'")
         .stream()
         .map(from -> from + "=" + database.query("SELECT count(*) FROM " + from))

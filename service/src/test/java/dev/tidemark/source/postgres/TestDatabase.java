@@ -38,6 +38,7 @@ final class TestDatabase implements AutoCloseable {
   final String name = "test" + COUNT.incrementAndGet();
   final Map<String, Set<String>> excludedColumns = new HashMap<>();
   final List<String> acceptedRisks = new ArrayList<>();
+  int maxConnections = 16;
   private final Deque<AutoCloseable> open = new ArrayDeque<>();
   private Client client;
   private Session session;
@@ -64,7 +65,8 @@ final class TestDatabase implements AutoCloseable {
             table -> true,
             table -> excludedColumns.getOrDefault(table.table(), Set.of()),
             Set.of(acceptedRisks),
-            Path.of(System.getProperty("java.io.tmpdir"))));
+            Path.of(System.getProperty("java.io.tmpdir")),
+            maxConnections));
   }
 
   /** The first call sets capture up. */

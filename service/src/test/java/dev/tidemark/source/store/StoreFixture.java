@@ -55,7 +55,7 @@ final class StoreFixture implements SourceFixture {
     String url =
         store.url() + (replicas.isEmpty() ? "" : "?replicas=" + String.join(",", addresses));
     return new StoreSource(
-        new SourceOptions(url, pipeline, _ -> true, _ -> excluded, Set.of(), directory));
+        new SourceOptions(url, pipeline, _ -> true, _ -> excluded, Set.of(), directory, 16));
   }
 
   @Override

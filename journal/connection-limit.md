@@ -1,0 +1,27 @@
+# Holding `source.max_connections` while nodes fail
+
+## The problem
+The outside check once saw 12 connections against a limit of 10. It did not recur in a rerun, so the
+cause comes from reading the code. Nine were in use. If the coordinator and the relay were frozen, a new
+coordinator, a new relay and a test connection could each take the one spare at once, which makes 12.
+A backend also outlives its client: the coordinator's loop did so for up to 400 ms.
+
+## Options
+- **More spares.** Commands ask nobody, so no number is enough.
+- **Count on connecting, and leave if there are too many.** The extra connection has been made by then.
+  And in a rolling restart to a lower limit, a new relay would be turned away until the copy ends.
+- **The role's `CONNECTION LIMIT` (chosen).** `InitializeSessionUserId` checks it before the backend
+  shows under the role's name. Its race can turn two away where one would fit, but admits none too many.
+
+## What a hard limit needs
+| danger | answer |
+|---|---|
+| WAL senders are not counted. | The relay ends its predecessor from an ordinary connection, under a lock, and then connects. |
+| Frozen nodes hold every place, so nobody can get in to end them. | Two of the coordinator's connections have `idle_session_timeout`. |
+| `verify` holds the spare for minutes, and waits for a relay that needs it. | The coordinator takes a reader away for each command. |
+| "Too many connections" looks like a lost source, and moves roles. | It counts as an answer. |
+| The application logs in as the same role. | The script then sets no limit. |
+
+No limit binds a superuser. For that case a new coordinator waits until the server shows room, a new
+relay waits for the coordinator, and `client_connection_check_interval` ends a backend within 50 ms of
+its client. docs/postgresql.md lists what can still coincide.

@@ -1,0 +1,117 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.testing.PostgresServer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The limit holds whatever nodes and commands do, and leaves a way in for a new coordinator. */
+@Timeout(120)
+class ConnectionLimitIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  private static final int LIMIT = 6;
+  private static final Executor THREADS = task -> Thread.ofPlatform().daemon().start(task);
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final String role = "role_" + database.name;
+  private Source source;
+
+  @BeforeEach
+  void createRole() {
+    database.maxConnections = LIMIT;
+    database.execute("CREATE ROLE " + role + " LOGIN");
+    source =
+        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+  }
+
+  @Test
+  void noSampleSeesTooManyThoughEveryoneConnectsAtOnceAndNoRelayCloses() {
+    database.execute(source.setUpScript());
+    source.tail("first").close();
+    for (int node = 0; node < 2; node++) {
+      database.closeLater(source.connect("node"));
+    }
+    CompletableFuture<Void> crowd =
+        CompletableFuture.allOf(
+            IntStream.range(0, 9)
+                .mapToObj(index -> CompletableFuture.runAsync(() -> jostle(index), THREADS))
+                .toArray(CompletableFuture<?>[]::new));
+
+    int most = 0;
+    while (!crowd.isDone()) {
+      String count =
+          database.query("SELECT count(*) FROM pg_stat_activity WHERE usename = '" + role + "'");
+      most = Math.max(most, Integer.parseInt(count));
+    }
+
+    crowd.join();
+    assertThat(most).isEqualTo(LIMIT);
+  }
+
+  private void jostle(int index) {
+    for (int turn = 0; turn < 10; turn++) {
+      try {
+        if (index % 3 == 0) {
+          database.closeLater(source.tail("relay" + index));
+        } else {
+          source.connect(index % 3 == 1 ? Source.COMMAND : "prober").close();
+        }
+      } catch (SourceException turnedAwayOrEnded) {
+        // The count is what matters.
+      }
+    }
+  }
+
+  @Test
+  void aFrozenCoordinatorGivesWayEvenIfEveryPlaceIsTaken() {
+    database.execute(source.setUpScript());
+    List<Session> frozen =
+        IntStream.range(1, LIMIT)
+            .mapToObj(_ -> database.closeLater(source.connect("frozen")))
+            .toList();
+    assertThatThrownBy(() -> source.connect("next"))
+        .isInstanceOfSatisfying(SourceException.class, e -> assertThat(e.isCrowded()).isTrue());
+
+    frozen.getFirst().expireWhenIdle();
+
+    Session next = database.closeLater(source.connect(Source.COMMAND));
+    assertThat(next.places().free()).isZero();
+    next.disconnect("frozen");
+    TestDatabase.await(() -> next.places().equals(new Session.Places(LIMIT - 2, 1)));
+  }
+
+  @Test
+  void readersMakeWayForOtherUsersOfTheRoleAndForALowerLimit() {
+    database.execute(source.setUpScript());
+    database.maxConnections = LIMIT + 3;
+    Source raised =
+        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+    Source neighbour =
+        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), "neighbour");
+    assertThat(raised.check().toString())
+        .contains("may open only 5", "CONNECTION LIMIT 8", "fatal=false");
+    database.closeLater(neighbour.connect("node"));
+
+    assertThat(database.closeLater(raised.connect("node")).places().borrowed()).isEqualTo(4);
+  }
+
+  @Test
+  void theScriptLimitsNoRoleThatAnApplicationMayUse() {
+    assertThat(source.setUpScript()).contains("CONNECTION LIMIT 5", "CONNECTION LIMIT -1");
+    database.execute("CREATE TABLE t (id int)", "GRANT INSERT ON t TO " + role);
+    assertThat(source.setUpScript()).doesNotContain("CONNECTION LIMIT");
+    assertThat(database.source().setUpScript()).doesNotContain("CONNECTION LIMIT");
+  }
+}
