@@ -27,7 +27,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * Stock {@code read_committed} consumers that time each change from its commit in the source to its
  * arrival. Every change committed while the probe is open counts, however late it comes.
  */
-final class LagProbe implements AutoCloseable {
+public final class LagProbe implements AutoCloseable {
   private static final byte[] COMMIT_TIME = ",\"ts\":".getBytes(UTF_8);
 
   /** The field follows the rows, among others that take less room than this. */
@@ -111,7 +111,7 @@ final class LagProbe implements AutoCloseable {
   }
 
   /** Zero for a record that is no change in the source. No table of the load has such a column. */
-  static long commitMicros(byte[] json) {
+  public static long commitMicros(byte[] json) {
     for (int end = json.length;
         end >= Math.max(COMMIT_TIME.length, json.length - TAIL_BYTES);
         end--) {

@@ -29,6 +29,9 @@ final class Clients implements AutoCloseable {
   private static final int REQUEST_MILLIS = 15_000;
   private static final String LOOKUP_MILLIS = "1500";
 
+  /** A consumer gives a silent broker up before Kafka has replaced it, which takes 9 s. */
+  private static final String FETCH_MILLIS = "5000";
+
   /** The most that a stock broker allows. A merger commits only between source transactions. */
   private static final String TRANSACTION_MILLIS = "900000";
 
@@ -101,8 +104,11 @@ final class Clients implements AutoCloseable {
     Map<String, Object> properties = tuned(role);
     properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
     properties.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+    int requestMillis = Integer.parseInt(option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, String.valueOf(REQUEST_MILLIS)));
+    // This limit is left for the network client's own small requests: handshakes and metadata.
+    limitRequests(properties, LOOKUP_MILLIS);
     try {
-      return new Link(properties);
+      return new Link(properties, requestMillis);
     } catch (KafkaException e) {
       throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
     }
@@ -111,6 +117,8 @@ final class Clients implements AutoCloseable {
   /** A consumer of committed records with no group, and so with no thread. */
   KafkaConsumer<byte[], byte[]> consumer(String role, int fetchBytes, Duration fetchWait) {
     Map<String, Object> properties = tuned(role);
+    limitRequests(properties, FETCH_MILLIS);
+    properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1_000);
     properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
     properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
@@ -176,6 +184,10 @@ final class Clients implements AutoCloseable {
     admins.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 
+  private void limitRequests(Map<String, Object> properties, String millis) {
+    properties.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, millis));
+  }
+
   private String option(String name, String otherwise) {
     return options.properties().getOrDefault(name, otherwise);
   }
@@ -195,6 +207,8 @@ final class Clients implements AutoCloseable {
             CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG,
             10,
             CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG,
+            1_500,
+            CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG,
             3_000,
             CommonClientConfigs.SEND_BUFFER_CONFIG,
             -1,

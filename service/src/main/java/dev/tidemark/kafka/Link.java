@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link implements AutoCloseable {
   private static final int POLL_MILLIS = 100;
-  private static final int DOUBT_MILLIS = 1_000;
+  private static final int DOUBT_MILLIS = 500;
 
   private final Set<String> topics = new HashSet<>();
   private final Metrics metrics = new Metrics();
@@ -44,11 +45,11 @@ final class Link implements AutoCloseable {
   private final String bootstrap;
   private final int requestTimeoutMillis;
 
-  Link(Map<String, Object> properties) {
+  Link(Map<String, Object> properties, int requestTimeoutMillis) {
     ProducerConfig config = new ProducerConfig(properties);
     List<String> servers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
     bootstrap = String.join(",", servers);
-    requestTimeoutMillis = config.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG);
+    this.requestTimeoutMillis = requestTimeoutMillis;
     LogContext context = new LogContext();
     long maxAgeMillis = config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG);
     metadata =
@@ -139,6 +140,7 @@ final class Link implements AutoCloseable {
     long connectBy = now() + requestTimeoutMillis;
     long doubtAt = now() + DOUBT_MILLIS;
     int version = metadata.updateVersion();
+    List<Node> brokers = metadata.fetch().nodes();
     int sent = 0;
     while (true) {
       for (Node broker : List.copyOf(unsent.keySet())) {
@@ -164,10 +166,10 @@ final class Link implements AutoCloseable {
       }
       if (now() > doubtAt) {
         doubtAt = now() + DOUBT_MILLIS;
-        if (metadata.updateVersion() != version) {
-          requests.keySet().stream()
-              .filter(this::isDropped)
-              .forEach(broker -> client.disconnect(broker.idString()));
+        // A request to a living broker may be waiting for one that it has sent to the dead one.
+        if (metadata.updateVersion() != version
+            && Stream.concat(brokers.stream(), requests.keySet().stream()).anyMatch(this::isDropped)) {
+          requests.keySet().forEach(broker -> client.disconnect(broker.idString()));
         }
         version = metadata.requestUpdate(false);
       }

@@ -1,0 +1,68 @@
+package dev.tidemark.testing;
+
+import dev.tidemark.bench.LagProbe;
+import dev.tidemark.kafka.Pipeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** The longest that a change took from its commit to a consumer, in each partition of a topic. */
+final class WorstLag implements AutoCloseable {
+  private static final long CAUGHT_UP_MILLIS = 500;
+
+  private final AtomicLongArray worstMillis;
+  private final AtomicLongArray committedMillis;
+  private volatile boolean closed;
+
+  WorstLag(Pipeline pipeline, String topic, int partitions) {
+    worstMillis = new AtomicLongArray(partitions);
+    committedMillis = new AtomicLongArray(partitions);
+    Map<String, Object> properties = pipeline.clientProperties();
+    properties.put("isolation.level", "read_committed");
+    properties.put("max.poll.records", 10_000);
+    // By default the consumer itself would wait 30 s for a broker that has fallen silent.
+    properties.put("request.timeout.ms", 1500);
+    properties.put("socket.connection.setup.timeout.ms", 1000);
+    properties.put("socket.connection.setup.timeout.max.ms", 1000);
+    Thread.ofPlatform().daemon().start(() -> consume(properties, topic));
+  }
+
+  /** By partition, in milliseconds, since the last call. */
+  List<Long> take() {
+    return IntStream.range(0, worstMillis.length()).mapToObj(index -> worstMillis.getAndSet(index, 0)).toList();
+  }
+
+  boolean isCaughtUp() {
+    long nowMillis = System.currentTimeMillis();
+    return IntStream.range(0, committedMillis.length())
+        .allMatch(index -> nowMillis - committedMillis.get(index) < CAUGHT_UP_MILLIS);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void consume(Map<String, Object> properties, String topic) {
+    try (var consumer =
+        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      consumer.assign(IntStream.range(0, worstMillis.length()).mapToObj(index -> new TopicPartition(topic, index)).toList());
+      while (!closed) {
+        var records = consumer.poll(Duration.ofMillis(50));
+        long arrivalMillis = System.currentTimeMillis();
+        for (var record : records) {
+          long millis = LagProbe.commitMicros(record.value()) / 1000;
+          if (millis > 0) {
+            committedMillis.set(record.partition(), millis);
+            worstMillis.accumulateAndGet(record.partition(), arrivalMillis - millis, Math::max);
+          }
+        }
+      }
+    }
+  }
+}
