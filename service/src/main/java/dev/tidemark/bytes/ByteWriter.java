@@ -17,7 +17,7 @@ public final class ByteWriter {
   private int length;
 
   public ByteWriter(int capacityBytes) {
-    array = new byte[capacityBytes];
+    array = LargeBuffers.allocate(capacityBytes);
   }
 
   /** The backing array, valid until the next write. */
@@ -37,9 +37,18 @@ public final class ByteWriter {
   /** Makes room for more bytes and returns the backing array. */
   public byte[] reserve(int bytes) {
     if (bytes > array.length - length) {
-      array = Arrays.copyOf(array, Math.max(Math.addExact(length, bytes), length + (length >> 1)));
+      grow(Math.addExact(length, bytes));
     }
     return array;
+  }
+
+  /** A long value is often followed by a few bytes, which must not cost another copy of it. */
+  private void grow(int neededBytes) {
+    boolean large = LargeBuffers.isLarge(neededBytes);
+    int spareBytes = large ? neededBytes >> 6 : 0;
+    byte[] grown = LargeBuffers.allocate(Math.max(Math.addExact(neededBytes, spareBytes), length + (length >> (large ? 3 : 1))));
+    System.arraycopy(array, 0, grown, 0, array.length);
+    array = grown;
   }
 
   public void writeByte(int value) {

@@ -51,11 +51,6 @@ public final class SpillFile implements AutoCloseable {
     return size;
   }
 
-  /** The most memory that reading needs. */
-  public int largestBlockBytes() {
-    return largestBlockBytes;
-  }
-
   /** Writes one block that holds these parts, end to end. */
   public void append(Slice... parts) {
     int length = 0;
@@ -116,6 +111,12 @@ public final class SpillFile implements AutoCloseable {
       return position < size;
     }
 
+    /** Passes over a block that is known to hold this many bytes, and returns its offset. */
+    public long skip(int length) {
+      position += HEADER_BYTES + length;
+      return position - HEADER_BYTES - length;
+    }
+
     /** The bytes are valid until the next call. */
     public Slice next() {
       try {
@@ -127,7 +128,7 @@ public final class SpillFile implements AutoCloseable {
         }
         if (length > buffer.length) {
           int slack = buffer.length == HEADER_BYTES ? 0 : SLACK_BYTES;
-          buffer = new byte[Math.min(largestBlockBytes, length + slack)];
+          buffer = LargeBuffers.allocate(Math.min(largestBlockBytes, length + slack));
         }
         Slice block = read(length);
         CRC32C crc = new CRC32C();

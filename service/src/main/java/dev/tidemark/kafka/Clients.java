@@ -32,7 +32,7 @@ final class Clients implements AutoCloseable {
   /** A consumer gives a silent broker up before Kafka has replaced it, which takes 9 s. */
   private static final String FETCH_MILLIS = "5000";
 
-  /** The most that a stock broker allows. A merger commits only between source transactions. */
+  /** The most that a stock broker allows. A merger commits inside a source transaction only when it must. */
   private static final String TRANSACTION_MILLIS = "900000";
 
   private final KafkaOptions options;
@@ -120,6 +120,7 @@ final class Clients implements AutoCloseable {
     limitRequests(properties, FETCH_MILLIS);
     properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1_000);
     properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    properties.remove(ConsumerConfig.GROUP_PROTOCOL_CONFIG);
     properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
@@ -127,8 +128,8 @@ final class Clients implements AutoCloseable {
     properties.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, fetchBytes);
     properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) fetchWait.toMillis());
     try {
-      return new KafkaConsumer<>(
-          properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      return Receipts.budget(new KafkaConsumer<>(
+          properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
     } catch (KafkaException e) {
       throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
     }

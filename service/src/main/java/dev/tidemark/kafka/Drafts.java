@@ -36,6 +36,12 @@ final class Drafts {
     return draft;
   }
 
+  /** Hands everything over, and waits until the sender has room again. */
+  void flush() {
+    seal().forEach(sender::write);
+    sender.awaitRoom();
+  }
+
   void commit(Runnable then) {
     sender.commit(seal(), then);
   }

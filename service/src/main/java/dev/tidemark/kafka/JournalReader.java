@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one shard's journal, and notices when the topic is no longer the one that it was. */
 final class JournalReader implements AutoCloseable {
   private static final int FETCH_BYTES = 1 << 20;
+  private static final Duration LARGE_BATCH_WAIT = Duration.ofSeconds(5);
   private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -62,7 +64,12 @@ final class JournalReader implements AutoCloseable {
   List<ShardLog.Stored> poll(int waitMillis) {
     checkIdentity();
     try {
-      return consumer.poll(Duration.ofMillis(waitMillis)).records(partition).stream()
+      var records = consumer.poll(Duration.ofMillis(waitMillis));
+      if (records.isEmpty() && LargeBuffers.hasTurn()) {
+        // A large batch has begun to arrive, and must be merged within this turn.
+        records = consumer.poll(LARGE_BATCH_WAIT);
+      }
+      return records.records(partition).stream()
           .map(record -> new ShardLog.Stored(record.offset(), Slice.of(record.value())))
           .toList();
     } catch (OffsetOutOfRangeException e) {

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import java.util.function.Supplier;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Emitted;
 import dev.tidemark.output.Lane;
@@ -30,7 +31,11 @@ final class KafkaEmitted implements Emitted {
   /** Lets a read that goes on where the last one stopped skip what came before. */
   private final Map<LaneId, Bookmark> bookmarks = new ConcurrentHashMap<>();
 
-  KafkaEmitted(KafkaTopicReader topics) {
+  private final Map<Integer, SharedReads> shared = new ConcurrentHashMap<>();
+  private final Supplier<SharedReads> newShared;
+
+  KafkaEmitted(KafkaTopicReader topics, Supplier<SharedReads> newShared) {
+    this.newShared = newShared;
     this.topics = topics;
   }
 
@@ -53,9 +58,14 @@ final class KafkaEmitted implements Emitted {
     Bookmark bookmark = bookmarks.remove(id);
     Bookmark start =
         bookmark != null && bookmark.seq() <= pass.firstSeq ? bookmark : new Bookmark(1, 0);
-    long offset =
-        pass.firstSeq - start.seq() > NEAR_RECORDS ? search(pass, start.offset()) : start.offset();
-    topics.read(placement, pass.lane.index(), offset, pass::visit);
+    int lane = pass.lane.index();
+    if (!placement.shared()
+        || !shared
+            .computeIfAbsent(placement.partition(lane), _ -> newShared.get())
+            .read(placement, lane, start.offset(), pass::visit)) {
+      boolean far = pass.firstSeq - start.seq() > NEAR_RECORDS;
+      topics.read(placement, lane, far ? search(pass, start.offset()) : start.offset(), pass::visit);
+    }
     if (!pass.replay.flaws().isEmpty()) {
       LOG.warn("the output of {} is damaged: {}", id.table(), pass.replay.flaws().getFirst());
     }

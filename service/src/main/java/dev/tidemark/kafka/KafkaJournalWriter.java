@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.JournalWriter;
 import java.util.List;
@@ -52,6 +53,9 @@ final class KafkaJournalWriter implements JournalWriter {
     draft.add(batch.length + 16L, false, builder -> builder.add(null, Slice.of(batch)));
     sender.awaitRoom();
     sender.commit(List.of(draft), durable::incrementAndGet);
+    if (LargeBuffers.isLarge(batch.length)) {
+      sender.awaitRoom();
+    }
   }
 
   @Override

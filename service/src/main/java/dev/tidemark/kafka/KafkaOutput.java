@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import java.util.function.Consumer;
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.Ending;
@@ -34,6 +36,8 @@ final class KafkaOutput implements Output {
   /** Also read by the sender's thread, when a topic has gone missing. */
   private final Map<TableName, Writer> writers = new ConcurrentHashMap<>();
 
+  private boolean muted;
+
   private record Writer(Lane lane, Headers.Fixed headers, Framer framer, Codec earlyCodec) {}
 
   KafkaOutput(Drafts drafts, TopicPartition early, TopicPartition schemas) {
@@ -60,7 +64,7 @@ final class KafkaOutput implements Output {
   @Override
   public void early(Lane lane, Change change) {
     Writer writer = writer(lane);
-    drafts.add(
+    add(
         early,
         writer.framer().weightOf(change),
         true,
@@ -76,6 +80,44 @@ final class KafkaOutput implements Output {
     long bytes = SCHEMA_BYTES_PER_COLUMN * (2L + lane.capture().shape().columns().size());
     drafts.add(
         schemas, bytes, true, batch -> SchemaJson.write(lane, seq, pos, batch.about(headers)));
+  }
+
+  /** An arrow record's rows wait for one another, and a commit inside a transaction leaves some. */
+  @Override
+  public Output muted() {
+    return new Output() {
+      @Override
+      public void change(Lane lane, Change change, Ending ending) {
+        silently(() -> KafkaOutput.this.change(lane, change, ending));
+      }
+
+      @Override
+      public void early(Lane lane, Change change) {
+        silently(() -> writer(lane));
+      }
+
+      @Override
+      public void rows(Lane lane, long seq, long pos, Segment rows, boolean repair, Ending end) {}
+
+      @Override
+      public void schema(Lane lane, long seq, long pos) {}
+    };
+  }
+
+  private void silently(Runnable step) {
+    muted = true;
+    step.run();
+    muted = false;
+  }
+
+  private void add(TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
+    if (!muted) {
+      drafts.add(partition, bytes, compressible, part);
+      if (LargeBuffers.isLarge(bytes)) {
+        LargeBuffers.awaitTurn();
+        drafts.flush();
+      }
+    }
   }
 
   /** A commit that left rows behind would lose them in a crash. */
@@ -118,7 +160,7 @@ final class KafkaOutput implements Output {
         new Framer(
             capture,
             (bytes, piece) ->
-                drafts.add(
+                add(
                     partition,
                     bytes,
                     !packs || bytes < PACKED_BYTES,

@@ -25,6 +25,7 @@ final class KafkaShardLog implements ShardLog {
   private static final long NONE = -1;
 
   private final int shard;
+  private final int patienceMillis;
   private final Topics topics;
   private final CommittedReads reads;
   private final Links links;
@@ -53,6 +54,7 @@ final class KafkaShardLog implements ShardLog {
     this.topics = topics;
     this.reads = reads;
     links = clients.links();
+    patienceMillis = clients.transactionTimeoutMillis() / 4;
     Link link = clients.link(node);
     try {
       Transactions transactions =
@@ -145,6 +147,20 @@ final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
+    checkpoint(place, state, progress);
+  }
+
+  @Override
+  public void commitPart(byte[] place) {
+    checkpoint(place, null, null);
+  }
+
+  @Override
+  public int patienceMillis() {
+    return patienceMillis;
+  }
+
+  private void checkpoint(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     Uuid journalId = journal.journal();
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {

@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import java.util.List;
+import org.apache.kafka.common.Uuid;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
@@ -32,6 +34,16 @@ final class KafkaTopicReader implements TopicReader {
     if (topics.exists(table.topic())) {
       reads.committed(partition(table, lane), fromOffset, record -> visitor.test(stored(record)));
     }
+  }
+
+  /** Changes whenever records of the lane's partition are deleted. */
+  record Start(Uuid topic, long offset) {}
+
+  Start start(Placement table, int lane) {
+    var found = topics.maker().describe(List.of(table.topic())).get(table.topic());
+    return found == null
+        ? new Start(Uuid.ZERO_UUID, 0)
+        : new Start(found.topicId(), topics.extent(partition(table, lane)).start());
   }
 
   /** Above every record of the lane. */

@@ -73,6 +73,7 @@ final class Link implements AutoCloseable {
             metadata,
             null,
             null);
+    Receipts.budget(client);
   }
 
   /** Starts the clock on one operation. {@code what} completes "cannot ...". */

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import java.nio.file.Path;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
@@ -31,7 +32,6 @@ public final class Pipeline implements AutoCloseable {
   private final KafkaCatalog catalog;
   private final KafkaProgress progress;
   private final KafkaTopicReader topicReader;
-  private final Emitted emitted;
   private final Runs runs;
 
   private Pipeline(KafkaOptions options) {
@@ -44,7 +44,6 @@ public final class Pipeline implements AutoCloseable {
     catalog = new KafkaCatalog(clients.links(), topics);
     progress = new KafkaProgress(clients, topics);
     topicReader = new KafkaTopicReader(reads, topics);
-    emitted = new KafkaEmitted(topicReader);
     runs = new KafkaRuns(clients, topics);
   }
 
@@ -154,8 +153,9 @@ public final class Pipeline implements AutoCloseable {
     return topicReader;
   }
 
-  public Emitted emitted() {
-    return emitted;
+  /** A new reader, which may keep a copy of the shared topic in this folder. */
+  public Emitted emitted(Path spillDirectory) {
+    return new KafkaEmitted(topicReader, () -> new SharedReads(topicReader, spillDirectory, shards()));
   }
 
   public TableTail tail(Placement placement) {

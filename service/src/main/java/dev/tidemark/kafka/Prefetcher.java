@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.row.Segment;
 import dev.tidemark.staging.Staged;
 import dev.tidemark.staging.StagingReader;
@@ -22,11 +23,18 @@ final class Prefetcher implements StagingReader, AutoCloseable {
   private static final int MAX_EXPECTED = 1024;
   private static final long UNCLAIMED_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private sealed interface Ahead {}
+
+  private record Loaded(Optional<List<Segment>> rows) implements Ahead {}
+
+  /** It has a row that may be in memory only during its shard's turn. */
+  private record TooLarge() implements Ahead {}
+
   private final Function<Staged, Optional<List<Segment>>> load;
   private final Executor threads;
   private final Semaphore permits;
   private final Set<Staged> waiting = new LinkedHashSet<>();
-  private final Map<Staged, CompletableFuture<Optional<List<Segment>>>> started =
+  private final Map<Staged, CompletableFuture<Ahead>> started =
       new LinkedHashMap<>();
   private long usedNanos;
 
@@ -50,7 +58,7 @@ final class Prefetcher implements StagingReader, AutoCloseable {
   public Optional<List<Segment>> fetch(Staged staged) {
     // Chunks are fetched in the order in which they were expected, so earlier ones were ignored.
     boolean known = started.containsKey(staged) || waiting.contains(staged);
-    CompletableFuture<Optional<List<Segment>>> ahead = null;
+    CompletableFuture<Ahead> ahead = null;
     while (known && ahead == null && !started.isEmpty()) {
       Staged first = started.keySet().iterator().next();
       ahead = first.equals(staged) ? started.get(first) : null;
@@ -62,7 +70,8 @@ final class Prefetcher implements StagingReader, AutoCloseable {
     }
     startSome();
     try {
-      return ahead == null ? load.apply(staged) : ahead.get();
+      LargeBuffers.endTurn();
+      return ahead != null && ahead.get() instanceof Loaded(var rows) ? rows : load.apply(staged);
     } catch (ExecutionException | InterruptedException e) {
       throw PipelineException.of("fetch a staged chunk", e);
     }
@@ -82,12 +91,19 @@ final class Prefetcher implements StagingReader, AutoCloseable {
     waiting.clear();
   }
 
+  private Ahead loadAhead(Staged staged) {
+    Optional<List<Segment>> rows = load.apply(staged);
+    return rows.stream().flatMap(List::stream).anyMatch(one -> LargeBuffers.isLarge(one.rows().length()))
+        ? new TooLarge()
+        : new Loaded(rows);
+  }
+
   private void startSome() {
     usedNanos = System.nanoTime();
     while (!waiting.isEmpty() && started.size() < MAX_AHEAD && permits.tryAcquire()) {
       Staged next = waiting.iterator().next();
       waiting.remove(next);
-      started.put(next, CompletableFuture.supplyAsync(() -> load.apply(next), threads));
+      started.put(next, CompletableFuture.supplyAsync(() -> LargeBuffers.step(() -> loadAhead(next)), threads));
     }
   }
 }

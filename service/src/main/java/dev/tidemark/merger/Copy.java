@@ -177,6 +177,11 @@ final class Copy implements CopyView, AutoCloseable {
   }
 
   @Override
+  public int epoch() {
+    return shard.epoch;
+  }
+
+  @Override
   public boolean readable() {
     return pastBarrier && !paused && !shard.paused;
   }

@@ -14,6 +14,9 @@ public interface CopyView {
 
   long generation();
 
+  /** The history of the source in which the generation is a position. */
+  int epoch();
+
   /** Whether reads would count: the barrier has been passed and the table is not paused. */
   boolean readable();
 

@@ -1,5 +1,6 @@
 package dev.tidemark.merger;
 
+import java.util.function.Supplier;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Entry;
 import dev.tidemark.output.Change;
@@ -26,6 +27,21 @@ final class Ledger {
     static final Saved NEW = new Saved(0, 0, 1, Digest.EMPTY);
   }
 
+  private final class HeldChange implements Consumer<Ending> {
+    private final Lane lane;
+    private final Change change;
+
+    HeldChange(Lane lane, Change change) {
+      this.lane = lane;
+      this.change = change;
+    }
+
+    @Override
+    public void accept(Ending ending) {
+      shard.output.change(lane, change, ending);
+    }
+  }
+
   private final Shard shard;
   private long seq;
   private long earlySeq;
@@ -50,7 +66,7 @@ final class Ledger {
     digest = before == null ? digest : digest.plus(before, -1);
     digest = after == null ? digest : digest.plus(after, 1);
     Change change = inTransaction(take(1), before, after, origin);
-    hold(ending -> shard.output.change(lane, change, ending));
+    hold(new HeldChange(lane, change));
   }
 
   void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
@@ -101,6 +117,20 @@ final class Ledger {
    */
   void skipStrays() {
     seq += 100 * SEQS_PER_MILLI;
+  }
+
+  /**
+   * A held change is a view of its batch. A transaction can leave one in each of thousands of lanes,
+   * each of another batch, so small ones are copied and large ones go to disk.
+   */
+  void park() {
+    if (held instanceof HeldChange heldChange) {
+      Lane lane = heldChange.lane;
+      Change bare = heldChange.change.withImages(null, null);
+      Supplier<@Nullable Slice> before = shard.spills.park(heldChange.change.before());
+      Supplier<@Nullable Slice> after = shard.spills.park(heldChange.change.after());
+      held = ending -> shard.output.change(lane, bare.withImages(before.get(), after.get()), ending);
+    }
   }
 
   void release(Ending ending) {

@@ -108,6 +108,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     interrupt(shard.pos(), LaneState.Damage.LOST);
   }
 
+  /** Lets go of the batch that has just been merged, as its transaction goes on. */
+  public void parkHeldChanges() {
+    touched.forEach(lane -> lane.ledger.park());
+  }
+
   public MergerState save() {
     reshaped = false;
     List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
@@ -187,6 +192,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   @Override
   public void close() {
     lanes.all().forEach(LaneState::dropCopy);
+    shard.spills.clearParking();
   }
 
   private void mark(Mark mark) {
@@ -293,6 +299,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       lane.touched = false;
     }
     touched.clear();
+    shard.spills.clearParking();
   }
 
   private void interrupt(long pos, LaneState.Damage damage) {

@@ -1,5 +1,8 @@
 package dev.tidemark.merger;
 
+import java.util.function.Supplier;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.SpillFile;
 import dev.tidemark.row.RowHasher;
 import dev.tidemark.row.Tally;
 import java.nio.file.Path;
@@ -14,12 +17,15 @@ final class Spills {
   /** Files are left behind at this size, so that trimmed windows give their room back. */
   private static final long FILE_BYTES = 256L << 20;
 
+  private static final int PARKED_IN_MEMORY_BYTES = 4 << 10;
+
   private final long budgetBytes;
   private final Path directory;
   private final Set<Backlog> backlogs = new LinkedHashSet<>();
   private long heldBytes;
   private long spilledBytes;
   private @Nullable SharedSpill file;
+  private @Nullable SpillFile parking;
 
   /** Half of the budget holds windows, and half folds one. */
   Spills(long budgetBytes, Path directory) {
@@ -29,6 +35,29 @@ final class Spills {
 
   Tally newTally(RowHasher hasher) {
     return new Tally(hasher, budgetBytes, directory);
+  }
+
+  /** Keeps a copy of the image, to be taken once. */
+  Supplier<@Nullable Slice> park(@Nullable Slice image) {
+    if (image == null || image.length() <= PARKED_IN_MEMORY_BYTES) {
+      Slice copy = image == null ? null : Slice.of(image.toArray());
+      return () -> copy;
+    }
+    if (parking == null) {
+      parking = new SpillFile(directory);
+    }
+    SpillFile target = parking;
+    long offset = target.size();
+    target.append(image);
+    return () -> target.blocksFrom(offset).next();
+  }
+
+  /** Once no parked image is needed any more. */
+  void clearParking() {
+    if (parking != null) {
+      parking.close();
+      parking = null;
+    }
   }
 
   long spilledBytes() {

@@ -82,7 +82,7 @@ final class Duties {
                 pipeline.stagingWriter(),
                 pipeline.runs(),
                 new LazyProgress(pipeline),
-                pipeline.emitted(),
+                pipeline.emitted(config.node().spillDirectory()),
                 new SecureRandom()),
             new Limits(
                 config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()));

@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.relay.WrongSourceException;
@@ -85,7 +86,7 @@ final class Worker {
   /** Returns how long to wait before the next attempt. */
   private long attempt() {
     try {
-      Run run = role.start().get();
+      Run run = LargeBuffers.step(role.start());
       try {
         stepUntilStopped(run);
       } finally {
@@ -109,7 +110,10 @@ final class Worker {
     long startedMillis = Clock.nowMillis();
     while (!stopped) {
       long nowMillis = Clock.nowMillis();
-      run.step().accept(nowMillis);
+      LargeBuffers.step(() -> {
+        run.step().accept(nowMillis);
+        return run;
+      });
       if (trouble != null && nowMillis - startedMillis >= RECOVERED_MILLIS) {
         LOG.info("{} works again", role.name());
         trouble = null;

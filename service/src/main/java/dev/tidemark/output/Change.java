@@ -24,4 +24,8 @@ public record Change(
     BOUNDARY,
     REPAIR
   }
+
+  public Change withImages(@Nullable Slice newBefore, @Nullable Slice newAfter) {
+    return new Change(seq, pos, newBefore, newAfter, txid, commitMicros, origin);
+  }
 }

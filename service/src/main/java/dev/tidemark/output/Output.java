@@ -17,4 +17,9 @@ public interface Output {
 
   /** The lane's records from {@code seq} on have this shape. */
   void schema(Lane lane, long seq, long pos);
+
+  /** For records that an earlier owner of the shard has been given. None of them is written. */
+  default Output muted() {
+    return new MutedOutput();
+  }
 }

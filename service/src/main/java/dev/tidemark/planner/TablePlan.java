@@ -172,27 +172,11 @@ final class TablePlan {
     return ranges.issue(table, table.uncovered(), repair.orElse(null), urgency, allowed);
   }
 
-  /** Empty until every lane has committed the start of this generation. A retraction has one. */
+  /** A retraction is for this shard's lane alone. */
   private Optional<Repair> frozen() {
     Placement placement = table.capture().placement();
-    placement = table.retracting() ? placement.only(dispatcher.shard()) : placement;
-    List<LaneProgress> lanes = progress.lanes(placement);
-    if (lanes.size() < placement.lanes()
-        || lanes.stream()
-            .anyMatch(lane ->
-                lane.generation() != generation || lane.retracting() != table.retracting())) {
-      return Optional.empty();
-    }
-    List<Repair.Records> records = new ArrayList<>();
-    Digest digest = Digest.EMPTY;
-    for (LaneProgress lane : lanes) {
-      if (lane.frozen() != null) {
-        records.add(
-            new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
-        digest = digest.plus(lane.frozen().digest());
-      }
-    }
-    return Optional.of(new Repair(records, digest, table.retracting()));
+    return new Generation(table.epoch(), generation, table.retracting())
+        .repair(table.retracting() ? placement.only(dispatcher.shard()) : placement, progress);
   }
 
   private boolean overtaken(Claim claim) {

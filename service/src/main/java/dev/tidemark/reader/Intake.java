@@ -1,5 +1,6 @@
 package dev.tidemark.reader;
 
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Tally;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ final class Intake implements Consumer<Slice>, AutoCloseable {
     rows++;
     bytes += image.length() + 1;
     if (bytes >= BATCH_BYTES) {
+      LargeBuffers.endTurn();
       context.localTask().checkCancelled();
       account();
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.reader;
 
+import dev.tidemark.bytes.LargeBuffers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -132,7 +133,7 @@ final class ReaderPool implements AutoCloseable {
     private void run() {
       try (slot) {
         while (true) {
-          Slot.Step step = slot.step(nowMillis());
+          Slot.Step step = LargeBuffers.step(() -> slot.step(nowMillis()));
           if (step == Slot.Step.IDLE && retired) {
             return;
           }

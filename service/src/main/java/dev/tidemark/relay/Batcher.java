@@ -1,5 +1,6 @@
 package dev.tidemark.relay;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchBuilder;
 import dev.tidemark.journal.Cursor;
@@ -20,6 +21,8 @@ final class Batcher {
   private final List<Feed> inTransaction = new ArrayList<>();
 
   private long floor;
+  private @Nullable Feed latest;
+  private long latestNumber;
 
   private long committedPos;
   private long committedStamp;
@@ -65,6 +68,14 @@ final class Batcher {
   /** The builder to which this shard's entry with this number is to be added. */
   BatchBuilder builder(int shard, long number) {
     Feed feed = feeds[shard];
+    Feed last = latest;
+    // Otherwise each shard could be left holding a huge row until the commit.
+    if (last != null && last != feed && last.open && last.builder.bytes() >= 2L * splitBytes) {
+      send(last, new Cursor(transaction.pos(), latestNumber), stamp());
+      open(last);
+    }
+    latest = feed;
+    latestNumber = number;
     if (!feed.open) {
       feed.open = true;
       inTransaction.add(feed);

@@ -1,5 +1,6 @@
 package dev.tidemark.row;
 
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -148,7 +149,7 @@ final class Arena {
       filled = Arrays.copyOf(filled, pageCount * 2);
     }
     int size = Math.max(entryBytes, Math.clamp(bytes, FIRST_PAGE_BYTES, PAGE_BYTES));
-    pages[pageCount++] = new byte[size];
+    pages[pageCount++] = LargeBuffers.allocate(size);
     bytes += size;
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.row;
 
+import java.lang.ref.WeakReference;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
@@ -12,13 +13,18 @@ import java.nio.file.Path;
  * <pre>
  * block = (hash: 8 bytes | signed varint count | varint length | image)*
  * </pre>
+ *
+ * A huge image is left out, ends its block, and follows as a block of its own. It is read only when
+ * it is asked for, so a merge of many runs need not hold one for each.
  */
 final class Run implements AutoCloseable {
   private static final int BLOCK_BYTES = 32 << 10;
+  private static final int HUGE_BYTES = 512 << 10;
   private static final Slice NOTHING = Slice.of(new byte[0]);
 
   private final SpillFile file;
   private final int level;
+  private int largestBlockBytes;
 
   private Run(SpillFile file, int level) {
     this.file = file;
@@ -43,11 +49,11 @@ final class Run implements AutoCloseable {
 
   /** The memory that a cursor needs. */
   int largestBlockBytes() {
-    return file.largestBlockBytes();
+    return largestBlockBytes;
   }
 
   RowCursor cursor() {
-    return new Cursor(file.blocksFrom(0));
+    return new Cursor();
   }
 
   @Override
@@ -62,7 +68,12 @@ final class Run implements AutoCloseable {
       block.writeLong(rows.hash());
       block.writeSignedVarLong(rows.count());
       block.writeVarLong(image.length());
-      if (image.length() > BLOCK_BYTES) {
+      largestBlockBytes = Math.max(largestBlockBytes, block.length() + (image.length() > HUGE_BYTES ? 0 : image.length()));
+      if (image.length() > HUGE_BYTES) {
+        file.append(block.slice());
+        file.append(image);
+        block.setLength(0);
+      } else if (image.length() > BLOCK_BYTES) {
         // A long image ends its block, which spares a copy of it.
         file.append(block.slice(), image);
         block.setLength(0);
@@ -79,16 +90,14 @@ final class Run implements AutoCloseable {
     }
   }
 
-  private static final class Cursor implements RowCursor {
-    private final SpillFile.Blocks blocks;
+  private final class Cursor implements RowCursor {
+    private final SpillFile.Blocks blocks = file.blocksFrom(0);
     private ByteReader block = new ByteReader(NOTHING);
     private long hash;
     private long count;
     private Slice image = NOTHING;
-
-    Cursor(SpillFile.Blocks blocks) {
-      this.blocks = blocks;
-    }
+    private long hugeOffset;
+    private WeakReference<byte[]> huge = new WeakReference<>(null);
 
     @Override
     public boolean next() {
@@ -100,7 +109,12 @@ final class Run implements AutoCloseable {
       }
       hash = block.readLong();
       count = block.readSignedVarLong();
-      image = block.read(block.readVarLong());
+      int length = (int) block.readVarLong();
+      image = length > HUGE_BYTES ? NOTHING : block.read(length);
+      hugeOffset = length > HUGE_BYTES ? blocks.skip(length) : 0;
+      if (hugeOffset != 0) {
+        huge.clear();
+      }
       return true;
     }
 
@@ -111,7 +125,17 @@ final class Run implements AutoCloseable {
 
     @Override
     public Slice image() {
-      return image;
+      return hugeOffset == 0 ? image : Slice.of(hugeImage());
+    }
+
+    private byte[] hugeImage() {
+      byte[] bytes = huge.get();
+      if (bytes == null) {
+        // The first block that is read fills its buffer exactly.
+        bytes = file.blocksFrom(hugeOffset).next().array();
+        huge = new WeakReference<>(bytes);
+      }
+      return bytes;
     }
 
     @Override

@@ -48,7 +48,7 @@ public record Segment(Slice rows, int entries, long copies, Digest digest, long 
   /** Packs rows, given in order, into segments. */
   public static final class Builder {
     private final Consumer<Segment> sink;
-    private final ByteWriter rows = new ByteWriter(1024);
+    private ByteWriter rows = new ByteWriter(1024);
     private int entries;
     private long copies;
     private Digest digest = Digest.EMPTY;
@@ -72,7 +72,10 @@ public record Segment(Slice rows, int entries, long copies, Digest digest, long 
     /** Ends the current segment, if it has rows. */
     public void flush() {
       if (entries > 0) {
-        sink.accept(new Segment(Slice.of(rows.toArray()), entries, copies, digest, lastHash));
+        boolean large = rows.length() > 4 * TARGET_BYTES;
+        Slice bytes = large ? rows.slice() : Slice.of(rows.toArray());
+        rows = large ? new ByteWriter(1024) : rows;
+        sink.accept(new Segment(bytes, entries, copies, digest, lastHash));
         rows.setLength(0);
         entries = 0;
         copies = 0;

@@ -3,7 +3,7 @@ package dev.tidemark.shard;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.Sequencer;
 
-/** A place between transactions in a shard's journal: the next offset, and the cursor there. */
+/** A place between batches in a shard's journal: the next offset, and the cursor there. */
 record Bookmark(long offset, int epoch, long boot, Cursor cursor) {
   static final Bookmark START = new Bookmark(-1, 0, 0, Cursor.after(0));
 

@@ -68,6 +68,10 @@ final class Playback implements AutoCloseable {
     return phase == Phase.EMIT && sequencer.cursor().betweenTransactions();
   }
 
+  boolean isInsideTransaction() {
+    return phase == Phase.EMIT && !isAtRest();
+  }
+
   Bookmark here() {
     return new Bookmark(offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor());
   }
@@ -96,6 +100,9 @@ final class Playback implements AutoCloseable {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
       sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
+      if (!sequencer.cursor().betweenTransactions()) {
+        merger.parkHeldChanges();
+      }
       offset = next.offset() + 1;
       advancePhase();
     }
@@ -111,7 +118,7 @@ final class Playback implements AutoCloseable {
     try {
       fetched = log.poll(waitMillis);
     } catch (JournalLostException e) {
-      if (phase == Phase.EMIT && !isAtRest()) {
+      if (isInsideTransaction()) {
         // Half a transaction must not be committed. The next owner meets the loss before it.
         throw e;
       }
@@ -160,7 +167,7 @@ final class Playback implements AutoCloseable {
   private void advancePhase() {
     if (phase == Phase.REFILL && offset >= checkpoint.offset()) {
       phase = Phase.REPLAY;
-      merger.setOutput(new MutedOutput(), true);
+      merger.setOutput(log.output().muted(), true);
       if (!here().equals(checkpoint)) {
         diverged();
       }
@@ -194,11 +201,8 @@ final class Playback implements AutoCloseable {
         sequencer.epoch() != last.epoch()
             ? sequencer.epoch() < last.epoch()
             : sequencer.cursor().compareTo(last.cursor()) < 0;
-    sequencer =
-        behind
-            ? last.sequencer()
-            : new Sequencer(
-                sequencer.epoch(), sequencer.boot(), Cursor.after(sequencer.cursor().pos()));
+    Bookmark from = behind ? last : here();
+    sequencer = new Sequencer(from.epoch(), from.boot(), Cursor.after(from.cursor().pos()));
     merger.journalLost(sequencer.epoch());
     phase = Phase.EMIT;
     merger.setOutput(log.output(), false);

@@ -44,6 +44,15 @@ public interface ShardLog extends AutoCloseable {
   void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress);
 
   /**
+   * As {@link #commit}, inside a source transaction. Records that the output holds back are left
+   * out; a replay into its {@link Output#muted muted} form brings them back.
+   */
+  void commitPart(byte[] place);
+
+  /** How long output may stay uncommitted, with time to spare before Kafka would abort it. */
+  int patienceMillis();
+
+  /**
    * Once all commits so far are complete, deletes the journal and staging below these offsets,
    * checkpoints older than the latest state, and progress older than the last full report but one.
    * Best effort, and does not wait.

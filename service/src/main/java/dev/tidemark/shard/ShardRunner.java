@@ -27,6 +27,8 @@ public final class ShardRunner implements AutoCloseable {
 
   private Bookmark reported;
   private long committedEmitted;
+  private long uncommittedMillis;
+  private boolean partlyCommitted;
   private long savedEmitted;
   private long plannedEmitted;
   private long fullMillis = Long.MIN_VALUE;
@@ -93,6 +95,7 @@ public final class ShardRunner implements AutoCloseable {
         && nowMillis >= committedMillis + COMMIT_MILLIS) {
       commit(playback.here(), nowMillis);
     }
+    commitPartIfDue(nowMillis);
     boolean commitSoon = nowMillis < committedMillis + COMMIT_MILLIS;
     int wait = commitSoon ? (int) (committedMillis + COMMIT_MILLIS - nowMillis) : IDLE_WAIT_MILLIS;
     playback.advance(wait);
@@ -120,6 +123,18 @@ public final class ShardRunner implements AutoCloseable {
     }
   }
 
+  /** A transaction may take longer to emit than Kafka lets one stay open. */
+  private void commitPartIfDue(long nowMillis) {
+    if (!playback.isInsideTransaction() || merger.emitted() == committedEmitted) {
+      uncommittedMillis = nowMillis;
+    } else if (nowMillis - uncommittedMillis >= log.patienceMillis()) {
+      log.commitPart(new Checkpoint.Place(playback.here(), merger.emitted()).encode());
+      committedEmitted = merger.emitted();
+      uncommittedMillis = nowMillis;
+      partlyCommitted = true;
+    }
+  }
+
   private void commit(Bookmark here, long nowMillis) {
     boolean moved = !here.equals(reported);
     boolean save =
@@ -129,7 +144,7 @@ public final class ShardRunner implements AutoCloseable {
     boolean full = save && nowMillis >= fullMillis + SAVE_MILLIS;
     boolean report =
         full || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
-    if (!save && !report && merger.emitted() == committedEmitted) {
+    if (!save && !report && merger.emitted() == committedEmitted && !partlyCommitted) {
       return;
     }
     Checkpoint checkpoint = save ? playback.checkpoint() : null;
@@ -139,6 +154,7 @@ public final class ShardRunner implements AutoCloseable {
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();
     committedMillis = nowMillis;
+    partlyCommitted = false;
     if (report) {
       reported = here;
       reportedMillis = nowMillis;

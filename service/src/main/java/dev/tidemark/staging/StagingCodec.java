@@ -1,5 +1,6 @@
 package dev.tidemark.staging;
 
+import dev.tidemark.bytes.LargeBuffers;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
@@ -42,7 +43,9 @@ public final class StagingCodec {
       head.writeVarLong(segment.rows().length());
       head.writeInt(scratch.length());
       parts[2 * index] = head.slice();
-      parts[2 * index + 1] = Slice.of(scratch.toArray());
+      boolean large = LargeBuffers.isLarge(scratch.length());
+      parts[2 * index + 1] = large ? scratch.slice() : Slice.of(scratch.toArray());
+      scratch = large ? new ByteWriter(0) : scratch;
     }
     return Envelope.seal(VERSION, parts);
   }

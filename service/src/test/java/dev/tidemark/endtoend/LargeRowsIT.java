@@ -1,5 +1,8 @@
 package dev.tidemark.endtoend;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.PostgresServer;
@@ -30,5 +33,44 @@ class LargeRowsIT {
       server.execute("UPDATE t SET id = 2");
       assertThat(rig.assertExact().recopies()).isEqualTo(repairs);
     }
+  }
+
+  /** Every shard and every reader gets large rows at the same moment, and so does one transaction. */
+  @ParameterizedTest
+  @CsvSource({"json, 12, 0"})
+  void manyLargeRowsAtOnceFitASmallHeap(String format, int rowMegabytes, int repairs) {
+    manyLargeRows(format, rowMegabytes, repairs);
+  }
+
+  @Tag("long")
+  @ParameterizedTest
+  @CsvSource({"json, 3, 0", "arrow, 12, 0", "debezium, 12, 0", "json, 32, 8", "arrow, 32, 8", "debezium, 32, 8"})
+  void soDoTheyUpToTheLimitInEveryFormat(String format, int rowMegabytes, int repairs) {
+    manyLargeRows(format, rowMegabytes, repairs);
+  }
+
+  private static void manyLargeRows(String format, int rowMegabytes, int repairs) {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).set("shards", 8).set("output.format", format).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      rig.checker()
+          .rebase(() -> {
+            server.execute(
+                "CREATE TEMP TABLE seed AS SELECT string_agg(md5(n::text), '') AS note FROM generate_series(2, %d) n".formatted(rowMegabytes << 15)
+                    + forEachTable(
+                        """
+                        ; CREATE TABLE t# (id int, note text); ALTER TABLE t# REPLICA IDENTITY FULL;
+                        ALTER TABLE t# ALTER note SET STORAGE EXTERNAL;
+                        INSERT INTO t# SELECT n, note FROM seed, generate_series(1, 2) n
+                        """));
+          });
+      rig.startNodes();
+      rig.assertExact();
+      server.execute(forEachTable("UPDATE t# SET id = 3 WHERE id = 1;"));
+      assertThat(rig.assertExact().recopies()).isEqualTo(repairs);
+    }
+  }
+
+  private static String forEachTable(String sql) {
+    return IntStream.range(0, 8).mapToObj(index -> sql.replace("#", "" + index)).collect(joining());
   }
 }

@@ -104,6 +104,38 @@ class LogExpiryIT {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void warnsWhileTheRelayIsStuckAndBeforeTheLogRunsOut(TestSource.Kind kind) {
+    int retainedMegabytes = 512 + 4 * (TestSource.STEP_BYTES >> 20);
+    try (Rig rig =
+        Rig.on(kind)
+            .tables(Tidewater.tables(2, 100))
+            .nodes(1)
+            .storeOptions("--retain-bytes", Long.toString((long) retainedMegabytes << 20))
+            .postgresSettings("max_slot_wal_keep_size = " + retainedMegabytes + "MB")
+            .build()) {
+      rig.startNodes();
+      rig.assertExact();
+      assertThat(warnsOfHeadroom(rig)).isFalse();
+
+      TopicAccess topics = new TopicAccess(rig);
+      topics.refuseWrites(Rig.NAME + "._journal", true);
+      for (int step = 0; step < 6; step++) {
+        rig.source().growLog();
+      }
+      rig.watch().await("status warns", () -> warnsOfHeadroom(rig));
+      topics.refuseWrites(Rig.NAME + "._journal", false);
+      assertThat(rig.assertExact().gaps()).isZero();
+      rig.source().lengthenLog();
+      rig.watch().await("the warning ends", () -> !warnsOfHeadroom(rig));
+    }
+  }
+
+  private static boolean warnsOfHeadroom(Rig rig) {
+    return rig.run("status").out().contains("more of its log");
+  }
+
   private static void awaitRepairing(Rig rig) {
     rig.watch().await("the repair runs", () -> rig.watch().isIn(LARGEST, TableState.REPAIRING));
   }

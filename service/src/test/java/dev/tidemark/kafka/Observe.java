@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,7 +57,7 @@ final class Observe {
 
   static List<Emission> emitted(Pipeline pipeline, Lane lane, long firstSeq, long lastSeq) {
     List<Emission> found = new ArrayList<>();
-    pipeline.emitted().read(lane, firstSeq, lastSeq, Long.MAX_VALUE, found::add);
+    pipeline.emitted(Path.of(System.getProperty("java.io.tmpdir"))).read(lane, firstSeq, lastSeq, Long.MAX_VALUE, found::add);
     return found;
   }
 

@@ -174,6 +174,11 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
   }
 
   @Override
+  public int epoch() {
+    return 0;
+  }
+
+  @Override
   public long generation() {
     return GENERATION;
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.shard;
 
+import dev.tidemark.output.MutedOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -184,6 +185,16 @@ class GiantShardTest implements ShardLog {
   @Override
   public Optional<Remains> remains() {
     return Optional.empty();
+  }
+
+  @Override
+  public void commitPart(byte[] place) {
+    throw new AssertionError("no transaction here takes that long");
+  }
+
+  @Override
+  public int patienceMillis() {
+    return Integer.MAX_VALUE;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.shard;
 
+import dev.tidemark.output.MutedOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

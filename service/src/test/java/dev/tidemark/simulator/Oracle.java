@@ -80,7 +80,9 @@ final class Oracle {
     require(row.seq() == mirror.seq + 1 || (truncate && row.seq() > mirror.seq), "seq: %s", sent);
     require(
         (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
-            || (truncate && (restored || checkpointsWereLost)),
+            || (truncate && (restored || checkpointsWereLost))
+            // The rest of a transaction that was committed in part has been lost with the journal.
+            || (truncate && row.seq() > mirror.seq + 1 && row.pos() > mirror.pos),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);

@@ -25,6 +25,7 @@ final class SimulatedShardLog implements ShardLog, Output {
   private final Host host;
   private final Broker.Topics topics;
   private final int owner;
+  private final int patienceMillis;
   private final List<Oracle.Sent> transaction = new ArrayList<>();
   private long offset;
 
@@ -32,6 +33,7 @@ final class SimulatedShardLog implements ShardLog, Output {
     this.broker = broker;
     this.host = host;
     topics = broker.shards.get(shard);
+    patienceMillis = broker.world.pick(List.of(0, 100, 225_000));
     owner = broker.call(host, () -> ++topics.owner);
   }
 
@@ -115,6 +117,17 @@ final class SimulatedShardLog implements ShardLog, Output {
           }
           return null;
         });
+  }
+
+  @Override
+  public void commitPart(byte[] place) {
+    broker.world.count("commit inside a transaction");
+    commit(place, null, null);
+  }
+
+  @Override
+  public int patienceMillis() {
+    return patienceMillis;
   }
 
   @Override

@@ -31,6 +31,7 @@ class SimulatorTest {
             "append lost",
             "BOUNDARY DELETE",
             "BOUNDARY INSERT",
+            "commit inside a transaction",
             "early",
             "fenced",
             "gap",

@@ -83,7 +83,7 @@ final class FailoverBenchmark {
           Programs.sleep(SETTLE);
           System.out.println("no fault: " + lag.take());
           faults.forEach(benchmark::strike);
-          System.out.printf("%.0f writes/s%n", traffic.report().writesPerSecond());
+          System.out.printf("%d writes/s%n", traffic.report().writesPerSecond());
         }
       }
       try (Checker checker = Checker.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {

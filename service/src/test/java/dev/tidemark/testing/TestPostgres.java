@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A {@link PostgresServer} as a rig's source. */
 public final class TestPostgres implements TestSource {
+  private static final String FILLER = "SELECT pg_logical_emit_message(true, 'test', '')";
+
   private final PostgresServer server;
 
   TestPostgres(List<String> settings) {
@@ -81,16 +83,20 @@ public final class TestPostgres implements TestSource {
     switchSegments(1, "%");
   }
 
+  @Override
+  public void growLog() {
+    server.execute(FILLER, "SELECT pg_switch_wal()");
+  }
+
   private void switchSegments(int segments, String awaitedSlots) {
-    String filler = "SELECT pg_logical_emit_message(true, 'test', '')";
     for (int segment = 0; segment < segments; segment++) {
-      server.execute(filler, "SELECT pg_switch_wal()");
+      growLog();
     }
     String switched = server.query("SELECT pg_current_wal_lsn()");
     Programs.await(
         "the slots have moved on",
         () -> {
-          server.execute("CHECKPOINT", filler);
+          server.execute("CHECKPOINT", FILLER);
           return !anySlot(
               "slot_name LIKE '%s' AND restart_lsn < '%s'".formatted(awaitedSlots, switched));
         });

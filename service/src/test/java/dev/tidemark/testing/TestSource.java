@@ -45,6 +45,9 @@ public interface TestSource extends AutoCloseable {
    */
   void lengthenLog();
 
+  /** Lengthens the log by {@link #STEP_BYTES}, and waits for nobody. */
+  void growLog();
+
   void truncate(Table table);
 
   /** Adds a text column. Existing rows get {@code fill}, which may be null. */

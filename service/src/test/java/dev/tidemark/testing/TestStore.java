@@ -93,12 +93,19 @@ final class TestStore implements TestSource {
   }
 
   @Override
-  public void lengthenLog() {
+  public void growLog() {
     try (StoreClient client = connect()) {
       Slice filler = Slice.of(new byte[STEP_BYTES / 16]);
       for (int part = 0; part < 16; part++) {
         client.commit(new Transaction().message("test", filler));
       }
+    }
+  }
+
+  @Override
+  public void lengthenLog() {
+    growLog();
+    try (StoreClient client = connect()) {
       long end = client.status().logEnd();
       Programs.await(
           "Tidemark has confirmed the log",

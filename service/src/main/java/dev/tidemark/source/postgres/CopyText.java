@@ -16,7 +16,7 @@ final class CopyText {
   private static final long ONES = 0x0101010101010101L;
 
   private final int columns;
-  private final ByteWriter image = new ByteWriter(1024);
+  private final ByteWriter usual = new ByteWriter(1024);
 
   CopyText(int columns) {
     this.columns = columns;
@@ -28,6 +28,7 @@ final class CopyText {
     int end = line.end() - 1;
     int position = line.offset();
     int kept = 0;
+    ByteWriter image = line.length() > Wire.BUFFER_BYTES ? new ByteWriter(0) : usual;
     image.setLength(0);
     for (int column = 0; column < columns; column++) {
       int start = position;

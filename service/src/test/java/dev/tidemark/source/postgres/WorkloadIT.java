@@ -136,7 +136,7 @@ class WorkloadIT {
   @Test
   @Tag("long")
   void rowsAtTheLimitPassThroughOneNode() {
-    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(512).build()) {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).build()) {
       create(rig, "AS SELECT 1 AS id, repeat('x', 32000000) AS big");
       rig.startNodes();
       rig.assertExact();

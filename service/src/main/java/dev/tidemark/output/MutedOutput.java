@@ -1,13 +1,9 @@
-package dev.tidemark.shard;
+package dev.tidemark.output;
 
-import dev.tidemark.output.Change;
-import dev.tidemark.output.Ending;
-import dev.tidemark.output.Lane;
-import dev.tidemark.output.Output;
 import dev.tidemark.row.Segment;
 
 /** Drops records that an earlier owner of the shard has committed. */
-final class MutedOutput implements Output {
+public final class MutedOutput implements Output {
   @Override
   public void change(Lane lane, Change change, Ending ending) {}
 

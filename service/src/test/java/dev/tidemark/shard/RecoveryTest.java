@@ -1,0 +1,294 @@
+package dev.tidemark.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.journal.Batch;
+import dev.tidemark.journal.Cursor;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Samples;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.shard.ScriptedShard.Sent;
+import dev.tidemark.source.Token;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.Settings;
+import dev.tidemark.table.Shape;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A shard's rare ways through lost history. Most of them once gave a wrong output. */
+class RecoveryTest {
+  private static final Placement PLACEMENT = Samples.placement("p", "t", 0);
+  private static final Placement TWO_LANES = Samples.placement("p", "t", 0, 1);
+  private static final long JUMPED = 1_000_000;
+
+  private ScriptedShard shard;
+  private long generation;
+  private Token token;
+
+  @BeforeEach
+  void takeAShard(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    shard.takeOver();
+  }
+
+  @Test
+  void evenATableWithNoOutputIsTruncatedWhenPositionsFall() {
+    beginRead();
+    shard.settle();
+    restore();
+    heartbeat();
+    shard.settle();
+
+    assertThat(shard.committed).containsExactly(new Sent(1, 51, "truncate", Ending.LAST));
+  }
+
+  @Test
+  void evenATableWithNoOutputIsTruncatedWhenSeqJumps() {
+    beginRead();
+    shard.settle();
+    loseABatch();
+    shard.settle();
+
+    assertThat(values()).containsExactly("truncate");
+    assertThat(shard.committed.getFirst().seq()).isGreaterThan(JUMPED);
+  }
+
+  @Test
+  void twoTriesAtAnsweringALossNeverShareASeq() {
+    goLive();
+    loseABatch();
+    shard.step();
+    shard.step();
+    loseABatch();
+    shard.takeOver();
+    shard.settle();
+
+    assertThat(shard.committed).hasSize(1);
+    assertThat(shard.sent).map(Sent::seq).hasSize(2).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
+  void aTableWhoseStartMayHaveBeenLostBeginsWithAJump() {
+    beginRead();
+    shard.loseJournal();
+    beginRead();
+    heartbeat();
+    shard.settle();
+
+    assertThat(values()).containsExactly("truncate");
+    assertThat(shard.lane().earlySeq()).isGreaterThan(JUMPED);
+  }
+
+  @Test
+  void aStartThatARestoredLogBringsBackIsIgnored() {
+    restore();
+    shard.mark(new Mark.Start(capture(PLACEMENT, Format.JSON, "c"), 1, 0, false, 0, 0));
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+  }
+
+  @Test
+  void aWindowIsNotRefilledFromBeforeARestore() {
+    goLive();
+    shard.insert("old");
+    restore();
+    beginRead();
+    shard.insert("new");
+    finishReadAfterTakeover();
+
+    assertThat(values()).containsExactly("old", "truncate", "new");
+  }
+
+  @Test
+  void aWindowThatOpensRightAfterALossIsRefilledWhole() {
+    goLive();
+    loseABatch();
+    beginRead();
+    shard.insert("new");
+    finishReadAfterTakeover();
+
+    assertThat(values()).containsExactly("truncate", "new");
+  }
+
+  @Test
+  void aWindowThatBeganWithTheJournalKnowsWhenItsHeadIsLost() {
+    beginRead();
+    shard.insert("lost");
+    heartbeat();
+    shard.step();
+    shard.step();
+    shard.loseOldestBatches(4);
+    shard.takeOver();
+    finishRead();
+
+    assertThat(values()).containsExactly("truncate");
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+  }
+
+  @Test
+  void halfATransactionIsNotCommittedWhenTheRestIsLost() {
+    goLive();
+    shard.insertWithoutCommit("a");
+    shard.insertWithoutCommit("b");
+    shard.settle();
+    shard.commitTransaction();
+    loseABatch();
+    assertThatThrownBy(shard::settle).isInstanceOf(JournalLostException.class);
+    shard.takeOver();
+    shard.settle();
+
+    assertThat(values()).containsExactly("truncate");
+  }
+
+  @Test
+  void aSlowTransactionIsCommittedInPartsThatASuccessorGoesOnFrom() {
+    shard.patienceMillis = 5000;
+    goLive();
+    String large = "b".repeat(10_000);
+    shard.insertWithoutCommit("a");
+    shard.insertWithoutCommit(large);
+    shard.settle();
+    assertThat(values()).containsExactly("a");
+
+    shard.takeOver();
+    shard.commitTransaction();
+    shard.settle();
+    long pos = shard.cursor.pos();
+    assertThat(shard.sent)
+        .isEqualTo(shard.committed)
+        .containsExactly(new Sent(1, pos, "a", Ending.MORE), new Sent(2, pos, large, Ending.EXACT));
+  }
+
+  @Test
+  void lostCheckpointsAreAnsweredAboveAllThatWasEmitted() {
+    goLive();
+    shard.insert("a");
+    shard.settle();
+    shard.loseCheckpoints();
+    shard.takeOver();
+    heartbeat();
+    shard.settle();
+    beginRead();
+    finishRead();
+
+    assertThat(values()).containsExactly("a", "truncate");
+    assertThat(shard.committed.getLast().seq()).isGreaterThan(JUMPED);
+    assertThat(shard.committed).map(Sent::pos).doesNotHaveDuplicates().isSorted();
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+    assertThat(shard.lane().gap()).isNotNull();
+  }
+
+  @Test
+  void aLaneWithNoRowsJoinsTheRepairOfOneThatHasSome() {
+    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
+    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), true);
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  @Test
+  void aLaneWithNoRowsTakesANewShapeThoughAnotherHasSome() {
+    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
+    start(capture(TWO_LANES, Format.DEBEZIUM, "renamed"), true);
+    shard.settle();
+
+    assertThat(shard.lane().retracting()).isFalse();
+    assertThat(shard.lane().generation()).isEqualTo(generation);
+  }
+
+  @Test
+  void aLateWriteThatNoRelayComparedIsAGapAfterTheSourceRestarts() {
+    goLive();
+    long comparedPos = shard.cursor.pos();
+    shard.insert("late");
+    shard.lineage = new Batch.Lineage(1, 2, comparedPos, comparedPos, 0);
+    heartbeat();
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+    assertThat(shard.lane().gap().from()).isEqualTo(comparedPos);
+  }
+
+  @Test
+  void evenARepeatIsAGapIfItsRelayFoundNoJournalAfterARestart() {
+    goLive();
+    shard.cursor = Cursor.after(shard.cursor.pos() - 2);
+    shard.lineage = new Batch.Lineage(1, 2, 0, 0, 0);
+    heartbeat();
+    heartbeat();
+    // The next relay compares the source with those batches, and finds nothing wrong.
+    shard.lineage = new Batch.Lineage(1, 2, shard.cursor.pos(), shard.cursor.pos(), 0);
+    heartbeat();
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+  }
+
+  private void goLive() {
+    beginRead();
+    finishRead();
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  /** The read finds no row, and sees nothing that comes after it. */
+  private void beginRead() {
+    start(capture(PLACEMENT, Format.JSON, "c"), false);
+    heartbeat();
+    token = new Token(shard.cursor.pos() + 1, List.of());
+    shard.mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
+  }
+
+  private void finishReadAfterTakeover() {
+    shard.settle();
+    shard.takeOver();
+    finishRead();
+  }
+
+  private void finishRead() {
+    List<Staged> nothing = List.of(Staged.NOTHING);
+    shard.mark(new Mark.High(PLACEMENT, generation, 1, token, Chunk.of(Range.ALL), nothing, false, true));
+    shard.settle();
+  }
+
+  private void start(Capture capture, boolean written) {
+    generation = shard.mark(new Mark.Start(capture, shard.lineage.epoch(), Long.MAX_VALUE, written, 0, 0));
+  }
+
+  private void heartbeat() {
+    shard.mark(new Mark.Heartbeat(new Token(shard.cursor.pos() + 1, List.of()), generation));
+  }
+
+  private void restore() {
+    shard.lineage = new Batch.Lineage(2, 2, 0, 0, 0);
+    shard.cursor = Cursor.after(50);
+  }
+
+  private void loseABatch() {
+    heartbeat();
+    shard.loseJournal();
+    heartbeat();
+  }
+
+  private List<String> values() {
+    return shard.committed.stream().map(Sent::what).toList();
+  }
+
+  private static Capture capture(Placement placement, Format format, String columnName) {
+    Column column = new Column(columnName, "text", Column.Kind.TEXT, Column.Order.NONE, true, List.of());
+    Shape shape = new Shape(placement.table(), 1, 1, List.of(column), List.of(), List.of());
+    return new Capture(shape, placement, new Settings(format, false, false, false), List.of());
+  }
+}
