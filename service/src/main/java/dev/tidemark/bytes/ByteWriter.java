@@ -46,7 +46,9 @@ public final class ByteWriter {
   private void grow(int neededBytes) {
     boolean large = LargeBuffers.isLarge(neededBytes);
     int spareBytes = large ? neededBytes >> 6 : 0;
-    byte[] grown = LargeBuffers.allocate(Math.max(Math.addExact(neededBytes, spareBytes), length + (length >> (large ? 3 : 1))));
+    byte[] grown =
+        LargeBuffers.allocate(
+            Math.max(Math.addExact(neededBytes, spareBytes), length + (length >> (large ? 3 : 1))));
     System.arraycopy(array, 0, grown, 0, array.length);
     array = grown;
   }

@@ -32,7 +32,10 @@ final class Clients implements AutoCloseable {
   /** A consumer gives a silent broker up before Kafka has replaced it, which takes 9 s. */
   private static final String FETCH_MILLIS = "5000";
 
-  /** The most that a stock broker allows. A merger commits inside a source transaction only when it must. */
+  /**
+   * The most that a stock broker allows. A merger commits inside a source transaction only when it
+   * must.
+   */
   private static final String TRANSACTION_MILLIS = "900000";
 
   private final KafkaOptions options;
@@ -104,7 +107,9 @@ final class Clients implements AutoCloseable {
     Map<String, Object> properties = tuned(role);
     properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
     properties.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
-    int requestMillis = Integer.parseInt(option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, String.valueOf(REQUEST_MILLIS)));
+    int requestMillis =
+        Integer.parseInt(
+            option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, String.valueOf(REQUEST_MILLIS)));
     // This limit is left for the network client's own small requests: handshakes and metadata.
     limitRequests(properties, LOOKUP_MILLIS);
     try {
@@ -128,8 +133,9 @@ final class Clients implements AutoCloseable {
     properties.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, fetchBytes);
     properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) fetchWait.toMillis());
     try {
-      return Receipts.budget(new KafkaConsumer<>(
-          properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+      return Receipts.budget(
+          new KafkaConsumer<>(
+              properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
     } catch (KafkaException e) {
       throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
     }
@@ -186,7 +192,9 @@ final class Clients implements AutoCloseable {
   }
 
   private void limitRequests(Map<String, Object> properties, String millis) {
-    properties.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, millis));
+    properties.put(
+        CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
+        option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, millis));
   }
 
   private String option(String name, String otherwise) {

@@ -45,19 +45,21 @@ final class Fence {
   record Past(Supplier<Set<TopicPartition>> partitions, Runnable disown) {}
 
   private final Link link;
+  private final String id;
   private final TransactionCoordinator coordinator;
   private final Markers markers;
   private final Past past;
 
-  Fence(Link link, TransactionCoordinator coordinator, Past past) {
+  Fence(Link link, String id, Past past) {
     this.link = link;
-    this.coordinator = coordinator;
+    this.id = id;
+    coordinator = new TransactionCoordinator(link, id);
     this.past = past;
     markers = new Markers(link);
   }
 
   /** Returns the new epoch, once no earlier one has anything open. */
-  InitProducerIdResponseData raise(String id, int timeoutMillis) {
+  ProducerEpoch raise(int timeoutMillis) {
     var request =
         new InitProducerIdRequestData()
             .setTransactionalId(id)
@@ -72,7 +74,7 @@ final class Fence {
         if (earlier.errorCode() == Errors.NONE.code()) {
           settleBelow(granted, earlier.producerId());
         }
-        return granted;
+        return new ProducerEpoch(id, coordinator, granted.producerId(), granted.producerEpoch());
       }
       coordinator.failed(Attempts.cause(response), attempts);
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import java.util.function.Supplier;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Emitted;
 import dev.tidemark.output.Lane;
@@ -11,6 +10,7 @@ import dev.tidemark.table.TableName;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +64,8 @@ final class KafkaEmitted implements Emitted {
             .computeIfAbsent(placement.partition(lane), _ -> newShared.get())
             .read(placement, lane, start.offset(), pass::visit)) {
       boolean far = pass.firstSeq - start.seq() > NEAR_RECORDS;
-      topics.read(placement, lane, far ? search(pass, start.offset()) : start.offset(), pass::visit);
+      topics.read(
+          placement, lane, far ? search(pass, start.offset()) : start.offset(), pass::visit);
     }
     if (!pass.replay.flaws().isEmpty()) {
       LOG.warn("the output of {} is damaged: {}", id.table(), pass.replay.flaws().getFirst());

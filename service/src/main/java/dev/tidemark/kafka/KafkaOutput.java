@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import java.util.function.Consumer;
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
 /** Sorts one shard's records into drafts for their partitions. Encoding comes later. */
@@ -110,7 +110,8 @@ final class KafkaOutput implements Output {
     muted = false;
   }
 
-  private void add(TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
+  private void add(
+      TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
     if (!muted) {
       drafts.add(partition, bytes, compressible, part);
       if (LargeBuffers.isLarge(bytes)) {

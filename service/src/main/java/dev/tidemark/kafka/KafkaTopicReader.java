@@ -1,16 +1,16 @@
 package dev.tidemark.kafka;
 
-import java.util.List;
-import org.apache.kafka.common.Uuid;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.table.Placement;
+import java.util.List;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 

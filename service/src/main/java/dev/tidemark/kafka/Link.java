@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -39,6 +39,7 @@ final class Link implements AutoCloseable {
   private static final int DOUBT_MILLIS = 500;
 
   private final Set<String> topics = new HashSet<>();
+  private final Set<Node> used = new HashSet<>();
   private final Metrics metrics = new Metrics();
   private final Metadata metadata;
   private final NetworkClient client;
@@ -141,6 +142,7 @@ final class Link implements AutoCloseable {
     long connectBy = now() + requestTimeoutMillis;
     long doubtAt = now() + DOUBT_MILLIS;
     int version = metadata.updateVersion();
+    used.addAll(requests.keySet());
     List<Node> brokers = metadata.fetch().nodes();
     int sent = 0;
     while (true) {
@@ -169,7 +171,8 @@ final class Link implements AutoCloseable {
         doubtAt = now() + DOUBT_MILLIS;
         // A request to a living broker may be waiting for one that it has sent to the dead one.
         if (metadata.updateVersion() != version
-            && Stream.concat(brokers.stream(), requests.keySet().stream()).anyMatch(this::isDropped)) {
+            && Stream.concat(brokers.stream(), requests.keySet().stream())
+                .anyMatch(this::isDropped)) {
           requests.keySet().forEach(broker -> client.disconnect(broker.idString()));
         }
         version = metadata.requestUpdate(false);
@@ -199,6 +202,12 @@ final class Link implements AutoCloseable {
     return broker.id() >= 0
         && !cluster.isBootstrapConfigured()
         && cluster.nodeById(broker.id()) == null;
+  }
+
+  /** Whether Kafka has given up a broker that this link has used. Asks it afresh. */
+  boolean missesBroker() {
+    refresh();
+    return used.stream().anyMatch(this::isDropped);
   }
 
   /** Asks for the topics' leaders again, and waits a little for the answer. */

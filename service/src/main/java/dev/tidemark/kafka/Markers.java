@@ -85,7 +85,7 @@ final class Markers {
     return open;
   }
 
-  /** Only for an epoch that has ended, as a late copy of the request would end its next one. */
+  /** Only for an epoch that writes no more, as a late copy would end its next transaction. */
   void write(Open open, boolean commit) {
     TopicPartition partition = open.partition();
     var topic =

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -29,12 +30,12 @@ final class Overlap implements AutoCloseable {
   private record Flight(Batch batch, Future<Long> offset) {}
 
   private final Links links;
-  private final String transactionalId;
+  private final Supplier<String> transactionalId;
   private final Runnable recreateTopics;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
 
-  Overlap(Links links, String transactionalId, Runnable recreateTopics) {
+  Overlap(Links links, Supplier<String> transactionalId, Runnable recreateTopics) {
     this.links = links;
     this.transactionalId = transactionalId;
     this.recreateTopics = recreateTopics;
@@ -74,7 +75,7 @@ final class Overlap implements AutoCloseable {
   private long append(TopicPartition partition, Batch batch) {
     Map<TopicPartition, MemoryRecords> one = Map.of(partition, batch.records());
     return links
-        .use(link -> new Appends(link, transactionalId, recreateTopics).append(one))
+        .use(link -> new Appends(link, transactionalId.get(), recreateTopics).append(one))
         .values()
         .iterator()
         .next();

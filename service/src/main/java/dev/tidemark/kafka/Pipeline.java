@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import java.nio.file.Path;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
@@ -12,6 +11,7 @@ import dev.tidemark.staging.Runs;
 import dev.tidemark.staging.StagingWriter;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -155,7 +155,8 @@ public final class Pipeline implements AutoCloseable {
 
   /** A new reader, which may keep a copy of the shared topic in this folder. */
   public Emitted emitted(Path spillDirectory) {
-    return new KafkaEmitted(topicReader, () -> new SharedReads(topicReader, spillDirectory, shards()));
+    return new KafkaEmitted(
+        topicReader, () -> new SharedReads(topicReader, spillDirectory, shards()));
   }
 
   public TableTail tail(Placement placement) {

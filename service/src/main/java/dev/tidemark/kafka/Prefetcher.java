@@ -34,8 +34,7 @@ final class Prefetcher implements StagingReader, AutoCloseable {
   private final Executor threads;
   private final Semaphore permits;
   private final Set<Staged> waiting = new LinkedHashSet<>();
-  private final Map<Staged, CompletableFuture<Ahead>> started =
-      new LinkedHashMap<>();
+  private final Map<Staged, CompletableFuture<Ahead>> started = new LinkedHashMap<>();
   private long usedNanos;
 
   Prefetcher(Function<Staged, Optional<List<Segment>>> load, Executor threads, Semaphore permits) {
@@ -93,7 +92,9 @@ final class Prefetcher implements StagingReader, AutoCloseable {
 
   private Ahead loadAhead(Staged staged) {
     Optional<List<Segment>> rows = load.apply(staged);
-    return rows.stream().flatMap(List::stream).anyMatch(one -> LargeBuffers.isLarge(one.rows().length()))
+    return rows.stream()
+            .flatMap(List::stream)
+            .anyMatch(one -> LargeBuffers.isLarge(one.rows().length()))
         ? new TooLarge()
         : new Loaded(rows);
   }
@@ -103,7 +104,9 @@ final class Prefetcher implements StagingReader, AutoCloseable {
     while (!waiting.isEmpty() && started.size() < MAX_AHEAD && permits.tryAcquire()) {
       Staged next = waiting.iterator().next();
       waiting.remove(next);
-      started.put(next, CompletableFuture.supplyAsync(() -> LargeBuffers.step(() -> loadAhead(next)), threads));
+      started.put(
+          next,
+          CompletableFuture.supplyAsync(() -> LargeBuffers.step(() -> loadAhead(next)), threads));
     }
   }
 }

@@ -9,9 +9,9 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.memory.MemoryPool;
 
 /**
- * Has a client take the memory for answers from {@link LargeBuffers}. A broker sends a record whole,
- * whatever limit a fetch names, and only here is its size known before it is in memory. Kafka's
- * clients have no setting for their pool, so it is put in by reflection.
+ * Has a client take the memory for answers from {@link LargeBuffers}. A broker sends a record
+ * whole, whatever limit a fetch names, and only here is its size known before it is in memory.
+ * Kafka's clients have no setting for their pool, so it is put in by reflection.
  */
 final class Receipts implements MemoryPool {
   private Receipts() {}

@@ -34,7 +34,6 @@ final class Sender implements AutoCloseable {
   private record Commit(Runnable then) implements Job {}
 
   private final Link link;
-  private final Appends appends;
   private final @Nullable Transactions transactions;
   private final Runnable recreateTopics;
   private final @Nullable Overlap overlap;
@@ -62,9 +61,8 @@ final class Sender implements AutoCloseable {
     this.transactions = transactions;
     this.recreateTopics = recreateTopics;
     this.buffers = buffers;
-    appends = new Appends(link, transactions == null ? null : transactions.id(), recreateTopics);
     overlap =
-        transactions == null ? null : new Overlap(spareLinks, transactions.id(), recreateTopics);
+        transactions == null ? null : new Overlap(spareLinks, transactions::id, recreateTopics);
     thread = Thread.ofPlatform().name(name).daemon().start(this::run);
   }
 
@@ -202,7 +200,8 @@ final class Sender implements AutoCloseable {
           draft.partition(),
           transactions == null ? batch.seal() : transactions.number(draft.partition(), batch));
     }
-    Map<TopicPartition, Long> offsets = appends.append(batches);
+    String id = transactions == null ? null : transactions.id();
+    Map<TopicPartition, Long> offsets = new Appends(link, id, recreateTopics).append(batches);
     heads.forEach(draft -> draft.stored(requireNonNull(offsets.get(draft.partition()))));
     release(heads.stream().mapToLong(Draft::bytes).sum());
   }

@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The reads of one partition of the shared topic. After a gap each of its tables is read back, and a
- * pass for each would take quadratic time. So once several have been asked for, it is sorted by
+ * The reads of one partition of the shared topic. After a gap each of its tables is read back, and
+ * a pass for each would take quadratic time. So once several have been asked for, it is sorted by
  * table, until the asking stops. Safe to share between threads.
  */
 final class SharedReads {
@@ -94,7 +94,8 @@ final class SharedReads {
   }
 
   private void closeWhenIdle() {
-    CompletableFuture.delayedExecutor(IDLE.toNanos(), TimeUnit.NANOSECONDS).execute(this::closeIfIdle);
+    CompletableFuture.delayedExecutor(IDLE.toNanos(), TimeUnit.NANOSECONDS)
+        .execute(this::closeIfIdle);
   }
 
   private synchronized void closeIfIdle() {

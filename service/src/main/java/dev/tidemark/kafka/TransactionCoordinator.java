@@ -64,21 +64,25 @@ final class TransactionCoordinator {
 
   /** Waits while the coordinator is sending markers. */
   DescribeTransactionsResponseData.TransactionState state() {
-    var request = new DescribeTransactionsRequestData().setTransactionalIds(List.of(id));
     Attempts attempts = link.attempts("look up " + id);
     while (true) {
-      var response =
-          (DescribeTransactionsResponse)
-              insist(
-                  new DescribeTransactionsRequest.Builder(request),
-                  Errors.TRANSACTIONAL_ID_NOT_FOUND,
-                  attempts);
-      var state = response.data().transactionStates().getFirst();
+      var state = presentState();
       if (!state.transactionState().startsWith("Prepare")) {
         return state;
       }
       attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
     }
+  }
+
+  DescribeTransactionsResponseData.TransactionState presentState() {
+    var request = new DescribeTransactionsRequestData().setTransactionalIds(List.of(id));
+    var response =
+        (DescribeTransactionsResponse)
+            insist(
+                new DescribeTransactionsRequest.Builder(request),
+                Errors.TRANSACTIONAL_ID_NOT_FOUND,
+                link.attempts("look up " + id));
+    return response.data().transactionStates().getFirst();
   }
 
   void failed(Errors error, Attempts attempts) {

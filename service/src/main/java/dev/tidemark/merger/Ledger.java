@@ -1,6 +1,5 @@
 package dev.tidemark.merger;
 
-import java.util.function.Supplier;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Entry;
 import dev.tidemark.output.Change;
@@ -10,6 +9,7 @@ import dev.tidemark.row.Digest;
 import dev.tidemark.row.Segment;
 import java.time.Instant;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,8 +120,8 @@ final class Ledger {
   }
 
   /**
-   * A held change is a view of its batch. A transaction can leave one in each of thousands of lanes,
-   * each of another batch, so small ones are copied and large ones go to disk.
+   * A held change is a view of its batch. A transaction can leave one in each of thousands of
+   * lanes, each of another batch, so small ones are copied and large ones go to disk.
    */
   void park() {
     if (held instanceof HeldChange heldChange) {
@@ -129,7 +129,8 @@ final class Ledger {
       Change bare = heldChange.change.withImages(null, null);
       Supplier<@Nullable Slice> before = shard.spills.park(heldChange.change.before());
       Supplier<@Nullable Slice> after = shard.spills.park(heldChange.change.after());
-      held = ending -> shard.output.change(lane, bare.withImages(before.get(), after.get()), ending);
+      held =
+          ending -> shard.output.change(lane, bare.withImages(before.get(), after.get()), ending);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.merger;
 
-import java.util.function.Supplier;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.SpillFile;
 import dev.tidemark.row.RowHasher;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one shard's windows within its memory budget, by spilling the largest. */

@@ -1,7 +1,7 @@
 package dev.tidemark.node;
 
-import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.relay.WrongSourceException;
 import dev.tidemark.shard.JournalLostException;

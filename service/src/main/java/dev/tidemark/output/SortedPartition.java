@@ -108,7 +108,12 @@ public final class SortedPartition implements AutoCloseable {
   private static boolean visit(Slice name, Slice block, Predicate<Stored> visitor) {
     for (ByteReader in = new ByteReader(block); in.hasMore(); ) {
       if (!visitor.test(
-          new Stored(in.readVarLong(), name, in.readSignedVarLong(), in.readSignedVarLong(), in.readSized()))) {
+          new Stored(
+              in.readVarLong(),
+              name,
+              in.readSignedVarLong(),
+              in.readSignedVarLong(),
+              in.readSized()))) {
         return false;
       }
     }

@@ -17,18 +17,21 @@ record Generation(int epoch, long pos, boolean retracting) {
     boolean sameEpoch =
         placement.lanes() == 1
             || placement.shards().stream()
-                .allMatch(shard -> progress.shard(shard).filter(last -> last.epoch() == epoch).isPresent());
+                .allMatch(shard ->
+                    progress.shard(shard).filter(last -> last.epoch() == epoch).isPresent());
     List<LaneProgress> lanes = progress.lanes(placement);
     if (!sameEpoch
         || lanes.size() < placement.lanes()
-        || lanes.stream().anyMatch(lane -> lane.generation() != pos || lane.retracting() != retracting)) {
+        || lanes.stream()
+            .anyMatch(lane -> lane.generation() != pos || lane.retracting() != retracting)) {
       return Optional.empty();
     }
     List<Repair.Records> records = new ArrayList<>();
     Digest digest = Digest.EMPTY;
     for (LaneProgress lane : lanes) {
       if (lane.frozen() != null) {
-        records.add(new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
+        records.add(
+            new Repair.Records(lane.lane(), lane.firstSeq(), lane.frozen().lastSeq(), true));
         digest = digest.plus(lane.frozen().digest());
       }
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.relay;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchBuilder;
 import dev.tidemark.journal.Cursor;
@@ -8,6 +7,7 @@ import dev.tidemark.journal.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the log into each shard's chain of batches. */
 final class Batcher {

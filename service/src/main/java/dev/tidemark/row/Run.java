@@ -1,10 +1,10 @@
 package dev.tidemark.row;
 
-import java.lang.ref.WeakReference;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.SpillFile;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 
 /**
@@ -68,7 +68,10 @@ final class Run implements AutoCloseable {
       block.writeLong(rows.hash());
       block.writeSignedVarLong(rows.count());
       block.writeVarLong(image.length());
-      largestBlockBytes = Math.max(largestBlockBytes, block.length() + (image.length() > HUGE_BYTES ? 0 : image.length()));
+      largestBlockBytes =
+          Math.max(
+              largestBlockBytes,
+              block.length() + (image.length() > HUGE_BYTES ? 0 : image.length()));
       if (image.length() > HUGE_BYTES) {
         file.append(block.slice());
         file.append(image);

@@ -1,10 +1,10 @@
 package dev.tidemark.staging;
 
-import dev.tidemark.bytes.LargeBuffers;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Lz4;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Digest;

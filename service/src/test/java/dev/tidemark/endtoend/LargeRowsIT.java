@@ -1,14 +1,14 @@
 package dev.tidemark.endtoend;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,7 +35,9 @@ class LargeRowsIT {
     }
   }
 
-  /** Every shard and every reader gets large rows at the same moment, and so does one transaction. */
+  /**
+   * Every shard and every reader gets large rows at the same moment, and so does one transaction.
+   */
   @ParameterizedTest
   @CsvSource({"json, 12, 0"})
   void manyLargeRowsAtOnceFitASmallHeap(String format, int rowMegabytes, int repairs) {
@@ -44,18 +46,32 @@ class LargeRowsIT {
 
   @Tag("long")
   @ParameterizedTest
-  @CsvSource({"json, 3, 0", "arrow, 12, 0", "debezium, 12, 0", "json, 32, 8", "arrow, 32, 8", "debezium, 32, 8"})
+  @CsvSource({
+    "json, 3, 0",
+    "arrow, 12, 0",
+    "debezium, 12, 0",
+    "json, 32, 8",
+    "arrow, 32, 8",
+    "debezium, 32, 8"
+  })
   void soDoTheyUpToTheLimitInEveryFormat(String format, int rowMegabytes, int repairs) {
     manyLargeRows(format, rowMegabytes, repairs);
   }
 
   private static void manyLargeRows(String format, int rowMegabytes, int repairs) {
-    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256).set("shards", 8).set("output.format", format).build()) {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .heapMegabytes(256)
+            .set("shards", 8)
+            .set("output.format", format)
+            .build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
       rig.checker()
           .rebase(() -> {
             server.execute(
-                "CREATE TEMP TABLE seed AS SELECT string_agg(md5(n::text), '') AS note FROM generate_series(2, %d) n".formatted(rowMegabytes << 15)
+                "CREATE TEMP TABLE seed AS SELECT string_agg(md5(n::text), '') AS note FROM generate_series(2, %d) n"
+                        .formatted(rowMegabytes << 15)
                     + forEachTable(
                         """
                         ; CREATE TABLE t# (id int, note text); ALTER TABLE t# REPLICA IDENTITY FULL;

@@ -8,6 +8,7 @@ import dev.tidemark.load.Client;
 import dev.tidemark.load.Database;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
+import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.TableState;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.Stopwatch;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
@@ -130,6 +132,40 @@ class LogExpiryIT {
       rig.source().lengthenLog();
       rig.watch().await("the warning ends", () -> !warnsOfHeadroom(rig));
     }
+  }
+
+  @Test
+  void repairsManyTablesOfASharedTopicAndNoticesWhenItsRecordsAreGone() {
+    List<Table> tables = Tidewater.tables(120, 40_000);
+    try (Rig rig =
+        Rig.on(TestSource.Kind.STORE)
+            .tables(tables)
+            .nodes(1)
+            .set("output.topics", "shared")
+            .build()) {
+      rig.startNodes();
+      rig.assertExact();
+      loseSomeLog(rig);
+      rig.startNodes();
+      rig.startLoad(1_000);
+      assertThat(rig.assertExact().gaps()).isEqualTo(tables.size());
+      assertThat(firstSeqs(rig)).as("none was truncated").containsOnly(1L);
+
+      rig.stopLoad();
+      rig.assertExact();
+      new TopicAccess(rig).empty(Rig.NAME + ".tables");
+      rig.run("resnapshot", "--all").succeeded();
+      rig.run("status", "--wait-live", "120").succeeded();
+      assertThat(firstSeqs(rig)).as("all with rows were truncated").doesNotContain(1L);
+    }
+  }
+
+  private static List<Long> firstSeqs(Rig rig) {
+    return rig.watch().shards().stream()
+        .flatMap(shard -> shard.lanes().stream())
+        .filter(lane -> lane.seq() > 0)
+        .map(LaneProgress::firstSeq)
+        .toList();
   }
 
   private static boolean warnsOfHeadroom(Rig rig) {

@@ -70,6 +70,25 @@ class OutagesIT {
     }
   }
 
+  /** A frozen broker closes no connection, like one whose machine has died. */
+  @Tag("long")
+  @ParameterizedTest
+  @EnumSource
+  void survivesTheSilenceOfEachOfThreeBrokers(TestSource.Kind kind) {
+    try (Drill drill = new Drill(kind, plan -> plan.brokers(3))) {
+      drill.start();
+      drill.finishCopy();
+      for (Broker broker : drill.rig.brokers()) {
+        Instant began = Instant.now();
+        Programs.signal(broker.process().pid(), "STOP");
+        drill.awaitRecovery("one of three brokers frozen", began);
+        Programs.signal(broker.process().pid(), "CONT");
+        new TopicAccess(drill.rig).awaitAllInSync();
+      }
+      drill.assertNothingWasReadAgain();
+    }
+  }
+
   /** Each node's clock in turn jumps two hours ahead and two hours back. */
   @Tag("long")
   @ParameterizedTest

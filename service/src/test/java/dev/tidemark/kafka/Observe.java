@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.shard.ShardLog;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +57,9 @@ final class Observe {
 
   static List<Emission> emitted(Pipeline pipeline, Lane lane, long firstSeq, long lastSeq) {
     List<Emission> found = new ArrayList<>();
-    pipeline.emitted(Path.of(System.getProperty("java.io.tmpdir"))).read(lane, firstSeq, lastSeq, Long.MAX_VALUE, found::add);
+    pipeline
+        .emitted(Path.of(System.getProperty("java.io.tmpdir")))
+        .read(lane, firstSeq, lastSeq, Long.MAX_VALUE, found::add);
     return found;
   }
 

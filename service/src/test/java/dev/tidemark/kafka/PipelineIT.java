@@ -133,7 +133,11 @@ class PipelineIT {
       assertThat(emitted(pipeline, lane, 12_345, 12_346))
           .extracting(Emission::after)
           .isEqualTo(images.subList(12_344, 12_346));
-      assertThat(pipeline.emitted(Path.of(System.getProperty("java.io.tmpdir"))).read(lane, 1, 9, 49, _ -> {})).isZero();
+      assertThat(
+              pipeline
+                  .emitted(Path.of(System.getProperty("java.io.tmpdir")))
+                  .read(lane, 1, 9, 49, _ -> {}))
+          .isZero();
     }
   }
 

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 class SortedPartitionTest {
   @Test
   void givesEachTableItsRecordsInOrderAndLeavesAGiantOut(@TempDir Path directory) {
-    List<Stored> records = IntStream.range(0, 60_000).mapToObj(SortedPartitionTest::record).toList();
+    List<Stored> records =
+        IntStream.range(0, 60_000).mapToObj(SortedPartitionTest::record).toList();
     try (SortedPartition sorted = new SortedPartition(directory, 16 << 20)) {
       records.forEach(sorted::add);
 
@@ -26,7 +27,8 @@ class SortedPartitionTest {
         sorted.read(table, 1_000, read::add);
         assertThat(sorted.holds(table)).isTrue();
         assertThat(read)
-            .isEqualTo(records.stream().skip(1_000).filter(one -> table.equals(one.table())).toList());
+            .isEqualTo(
+                records.stream().skip(1_000).filter(one -> table.equals(one.table())).toList());
       }
     }
   }

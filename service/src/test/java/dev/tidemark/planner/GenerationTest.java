@@ -36,14 +36,36 @@ class GenerationTest {
     report(1, 2, 0);
 
     assertThat(generation.repair(PLACEMENT, progress)).isEmpty();
-    assertThat(new Generation(2, POS, true).repair(PLACEMENT.only(1), progress).orElseThrow().lanes())
+    assertThat(
+            new Generation(2, POS, true).repair(PLACEMENT.only(1), progress).orElseThrow().lanes())
         .containsExactly(new Repair.Records(1, 1, 9, true));
   }
 
   private void report(int lane, int epoch, long relation) {
     LaneProgress.Frozen frozen = new LaneProgress.Frozen(9, Digest.EMPTY);
     LaneProgress repairing =
-        new LaneProgress(PLACEMENT, lane, TableState.REPAIRING, relation, 1, null, POS, 9, 0, 1, Digest.EMPTY, frozen, 0, 0, 0, false, false, null, false, null, "");
+        new LaneProgress(
+            PLACEMENT,
+            lane,
+            TableState.REPAIRING,
+            relation,
+            1,
+            null,
+            POS,
+            9,
+            0,
+            1,
+            Digest.EMPTY,
+            frozen,
+            0,
+            0,
+            0,
+            false,
+            false,
+            null,
+            false,
+            null,
+            "");
     progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(repairing)));
   }
 }

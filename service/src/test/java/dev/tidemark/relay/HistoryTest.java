@@ -24,7 +24,8 @@ class HistoryTest implements Catalog, JournalWriter {
   private Batch.Lineage last = new Batch.Lineage(1, 1, 0, 0, 0);
 
   /** The second run of a source, whose log has one transaction, at the journal's head. */
-  private record Tail(long start, long txid, String identity, long end, long boot) implements LogTail {
+  private record Tail(long start, long txid, String identity, long end, long boot)
+      implements LogTail {
     Tail(long start, long txid) {
       this(start, txid, "identity", 300, 2);
     }
@@ -63,7 +64,8 @@ class HistoryTest implements Catalog, JournalWriter {
 
   @Test
   void anotherTransactionAtTheHeadBeginsAnEpochBeforeAnythingIsSent() {
-    assertThatThrownBy(() -> comparedPos(new Tail(100, HEAD_TXID + 1))).hasMessageContaining("restored");
+    assertThatThrownBy(() -> comparedPos(new Tail(100, HEAD_TXID + 1)))
+        .hasMessageContaining("restored");
     assertThat(binding.epoch()).isEqualTo(2);
   }
 
@@ -77,7 +79,10 @@ class HistoryTest implements Catalog, JournalWriter {
   @Override
   public Optional<Slice> last(int shard) {
     Cursor head = Cursor.after(HEAD_POS);
-    return Optional.of(Slice.of(new BatchBuilder().finish(last, 0, Cursor.after(0), head, History.stamp(HEAD_TXID, 0))));
+    return Optional.of(
+        Slice.of(
+            new BatchBuilder()
+                .finish(last, 0, Cursor.after(0), head, History.stamp(HEAD_TXID, 0))));
   }
 
   @Override

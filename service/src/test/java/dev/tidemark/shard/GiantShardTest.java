@@ -1,6 +1,5 @@
 package dev.tidemark.shard;
 
-import dev.tidemark.output.MutedOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -11,6 +10,7 @@ import dev.tidemark.journal.BatchBuilder;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.load.OrderRows;
 import dev.tidemark.mark.Mark;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.output.Output;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.source.Token;

@@ -259,12 +259,14 @@ class RecoveryTest {
 
   private void finishRead() {
     List<Staged> nothing = List.of(Staged.NOTHING);
-    shard.mark(new Mark.High(PLACEMENT, generation, 1, token, Chunk.of(Range.ALL), nothing, false, true));
+    shard.mark(
+        new Mark.High(PLACEMENT, generation, 1, token, Chunk.of(Range.ALL), nothing, false, true));
     shard.settle();
   }
 
   private void start(Capture capture, boolean written) {
-    generation = shard.mark(new Mark.Start(capture, shard.lineage.epoch(), Long.MAX_VALUE, written, 0, 0));
+    generation =
+        shard.mark(new Mark.Start(capture, shard.lineage.epoch(), Long.MAX_VALUE, written, 0, 0));
   }
 
   private void heartbeat() {
@@ -287,7 +289,8 @@ class RecoveryTest {
   }
 
   private static Capture capture(Placement placement, Format format, String columnName) {
-    Column column = new Column(columnName, "text", Column.Kind.TEXT, Column.Order.NONE, true, List.of());
+    Column column =
+        new Column(columnName, "text", Column.Kind.TEXT, Column.Order.NONE, true, List.of());
     Shape shape = new Shape(placement.table(), 1, 1, List.of(column), List.of(), List.of());
     return new Capture(shape, placement, new Settings(format, false, false, false), List.of());
   }

@@ -126,7 +126,9 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public Optional<Remains> remains() {
-    return progress.shard(0).map(last -> new Remains(last, Optional.of(Slice.of(journal.getLast()))));
+    return progress
+        .shard(0)
+        .map(last -> new Remains(last, Optional.of(Slice.of(journal.getLast()))));
   }
 
   @Override

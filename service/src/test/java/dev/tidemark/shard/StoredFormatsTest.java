@@ -1,6 +1,5 @@
 package dev.tidemark.shard;
 
-import dev.tidemark.output.MutedOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import dev.tidemark.mark.Mark;
 import dev.tidemark.merger.CopyView;
 import dev.tidemark.merger.Merger;
 import dev.tidemark.merger.MergerState;
+import dev.tidemark.output.MutedOutput;
 import dev.tidemark.row.Image;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Token;

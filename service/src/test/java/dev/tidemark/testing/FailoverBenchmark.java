@@ -6,7 +6,6 @@ import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.load.Database;
 import dev.tidemark.load.Load;
 import dev.tidemark.load.Table;
@@ -48,7 +47,8 @@ final class FailoverBenchmark {
   private final ClusterWatch cluster;
   private final WorstLag lag;
 
-  private FailoverBenchmark(Testbed testbed, List<TestNode> nodes, ClusterWatch cluster, WorstLag lag) {
+  private FailoverBenchmark(
+      Testbed testbed, List<TestNode> nodes, ClusterWatch cluster, WorstLag lag) {
     this.testbed = testbed;
     this.nodes = nodes;
     this.cluster = cluster;
@@ -66,7 +66,10 @@ final class FailoverBenchmark {
       if (faults.stream().anyMatch(fault -> fault.contains("broker"))) {
         testbed.replicate(3);
       }
-      Config config = testbed.configure("failover", "source.url = \"%s\"\noutput.topics = \"shared\"".formatted(source.url()));
+      Config config =
+          testbed.configure(
+              "failover",
+              "source.url = \"%s\"\noutput.topics = \"shared\"".formatted(source.url()));
       List<Table> tables = Tidewater.tables(Integer.parseInt(arguments[2]), 400_000);
       Load load = new Load(Database.at(source.url()), tables, 1);
       testbed.startBrokerDuring(config, load::fill);
@@ -86,7 +89,8 @@ final class FailoverBenchmark {
           System.out.printf("%d writes/s%n", traffic.report().writesPerSecond());
         }
       }
-      try (Checker checker = Checker.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
+      try (Checker checker =
+          Checker.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
         System.out.println(checker.check(Programs.PATIENCE).summary());
       }
     }
@@ -104,7 +108,9 @@ final class FailoverBenchmark {
         output.topics = "shared"
         """
             .formatted(url.replace(":" + port, ":" + proxy.port()), config.kafka().bootstrap());
-    TestNode node = new TestNode(testbed.directory().resolve("node-" + index), HEAP_MEGABYTES, proxy, null, _ -> toml);
+    TestNode node =
+        new TestNode(
+            testbed.directory().resolve("node-" + index), HEAP_MEGABYTES, proxy, null, _ -> toml);
     testbed.undo(node::close);
     node.start();
     return node;
@@ -143,8 +149,10 @@ final class FailoverBenchmark {
                   .findFirst()
                   .orElseThrow();
         };
-    long pid = view.nodes().stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow().pid();
-    TestNode node = nodes.stream().filter(one -> one.process().pid() == pid).findFirst().orElseThrow();
+    long pid =
+        view.nodes().stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow().pid();
+    TestNode node =
+        nodes.stream().filter(one -> one.process().pid() == pid).findFirst().orElseThrow();
     List<Integer> spared = new ArrayList<>(IntStream.range(0, SHARDS).boxed().toList());
     spared.removeIf(shard -> id.equals(roles.relay()) || id.equals(roles.mergers().get(shard)));
     measure(
@@ -184,7 +192,11 @@ final class FailoverBenchmark {
         what,
         began,
         worst.stream().max(Long::compare).orElseThrow(),
-        spared.stream().map(worst::get).max(Long::compare).map(millis -> millis + " ms").orElse("none"),
+        spared.stream()
+            .map(worst::get)
+            .max(Long::compare)
+            .map(millis -> millis + " ms")
+            .orElse("none"),
         worst);
   }
 }

@@ -34,7 +34,9 @@ final class WorstLag implements AutoCloseable {
 
   /** By partition, in milliseconds, since the last call. */
   List<Long> take() {
-    return IntStream.range(0, worstMillis.length()).mapToObj(index -> worstMillis.getAndSet(index, 0)).toList();
+    return IntStream.range(0, worstMillis.length())
+        .mapToObj(index -> worstMillis.getAndSet(index, 0))
+        .toList();
   }
 
   boolean isCaughtUp() {
@@ -51,7 +53,10 @@ final class WorstLag implements AutoCloseable {
   private void consume(Map<String, Object> properties, String topic) {
     try (var consumer =
         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      consumer.assign(IntStream.range(0, worstMillis.length()).mapToObj(index -> new TopicPartition(topic, index)).toList());
+      consumer.assign(
+          IntStream.range(0, worstMillis.length())
+              .mapToObj(index -> new TopicPartition(topic, index))
+              .toList());
       while (!closed) {
         var records = consumer.poll(Duration.ofMillis(50));
         long arrivalMillis = System.currentTimeMillis();
