@@ -1,11 +1,13 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.bytes.LargeBuffers;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -70,10 +72,14 @@ final class CommittedReads implements AutoCloseable {
     long position = -1;
     long movedNanos = System.nanoTime();
     while (position < end) {
-      for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      for (ConsumerRecord<byte[], byte[]> record : records) {
         if (!visitor.test(record)) {
           return;
         }
+      }
+      if (!records.isEmpty()) {
+        LargeBuffers.endTurn();
       }
       long reached = consumer.position(partition);
       if (reached > position) {

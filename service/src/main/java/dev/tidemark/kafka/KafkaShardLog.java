@@ -151,8 +151,8 @@ final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public void commitPart(byte[] place) {
-    checkpoint(place, null, null);
+  public void commitPart(byte[] place, byte @Nullable [] state) {
+    checkpoint(place, state, null);
   }
 
   @Override

@@ -59,8 +59,8 @@ final class Transactions {
   private List<TopicPartition> unsettled = List.of();
   private long committedNanos;
 
-  /** Whether the last commit may still keep its coordinator from beginning another transaction. */
-  private boolean completing;
+  /** Whether there has been a commit, and no transaction has begun since. */
+  private boolean lastWasCommit;
 
   private int overdueLooks;
 
@@ -94,7 +94,7 @@ final class Transactions {
       Errors error = Attempts.cause(own.coordinator().ask(request, attempts));
       if (error == Errors.NONE) {
         joined.addAll(fresh);
-        completing = false;
+        lastWasCommit = false;
         return;
       }
       own.coordinator().failed(error, attempts);
@@ -129,7 +129,7 @@ final class Transactions {
       } else if (error == Errors.NONE) {
         unsettled = List.copyOf(joined);
         committedNanos = System.nanoTime();
-        completing = true;
+        lastWasCommit = true;
         overdueLooks = 0;
         joined.clear();
       } else {
@@ -141,7 +141,13 @@ final class Transactions {
   /** Returns once the coordinator would let the next transaction begin. */
   void awaitCompletion() {
     settle();
-    coordinator.state();
+    Attempts attempts = link.attempts("complete a commit for " + id());
+    while (isCompleting()) {
+      attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+      if (isStuck()) {
+        changeOver(Set.of());
+      }
+    }
   }
 
   /** Returns once the last commit has reached all its partitions. */
@@ -171,13 +177,17 @@ final class Transactions {
 
   /** What is still open after the coordinator has sent all its markers will get none. */
   private boolean areLost(Set<Markers.Open> before) {
-    return !own.coordinator().presentState().transactionState().startsWith("Prepare")
+    return !isCompleting()
         && !Collections.disjoint(before, markers.missing(unsettled, own.producerId()));
+  }
+
+  private boolean isCompleting() {
+    return own.coordinator().presentState().transactionState().startsWith("Prepare");
   }
 
   /** A commit that only waited for the dead broker's replicas completes within a few looks. */
   private boolean isStuck() {
-    return completing
+    return lastWasCommit
         && spare != null
         && System.nanoTime() - committedNanos > OVERDUE_NANOS
         && link.missesBroker()

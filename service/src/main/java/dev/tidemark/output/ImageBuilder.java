@@ -1,6 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ public final class ImageBuilder {
   private static final Slice TRUE = Slice.utf8("t");
   private static final Slice FALSE = Slice.utf8("f");
 
-  private final ByteWriter cells = new ByteWriter(256);
+  private ByteWriter cells = new ByteWriter(256);
   private int keptBytes;
 
   public void add(@Nullable Slice text) {
@@ -26,7 +27,12 @@ public final class ImageBuilder {
 
   /** Returns the image, without its trailing NULLs, and starts the next. */
   public Slice finish() {
-    Slice image = Slice.of(Arrays.copyOf(cells.array(), keptBytes));
+    boolean large = LargeBuffers.isLarge(keptBytes);
+    Slice image =
+        large
+            ? new Slice(cells.array(), 0, keptBytes)
+            : Slice.of(Arrays.copyOf(cells.array(), keptBytes));
+    cells = large ? new ByteWriter(256) : cells;
     cells.setLength(0);
     keptBytes = 0;
     return image;

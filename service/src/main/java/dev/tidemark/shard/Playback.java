@@ -173,9 +173,10 @@ final class Playback implements AutoCloseable {
       }
     }
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
-      phase = Phase.EMIT;
-      merger.setOutput(log.output(), false);
-      if (!new Checkpoint.Place(here(), merger.emitted()).equals(committed)) {
+      if (new Checkpoint.Place(here(), merger.emitted()).equals(committed)) {
+        phase = Phase.EMIT;
+        merger.setOutput(log.output(), false);
+      } else {
         diverged();
       }
     }

@@ -47,7 +47,7 @@ public interface ShardLog extends AutoCloseable {
    * As {@link #commit}, inside a source transaction. Records that the output holds back are left
    * out; a replay into its {@link Output#muted muted} form brings them back.
    */
-  void commitPart(byte[] place);
+  void commitPart(byte[] place, byte @Nullable [] state);
 
   /** How long output may stay uncommitted, with time to spare before Kafka would abort it. */
   int patienceMillis();

@@ -29,6 +29,7 @@ public final class ShardRunner implements AutoCloseable {
   private long committedEmitted;
   private long uncommittedMillis;
   private boolean partlyCommitted;
+  private boolean stateIsPartial;
   private long savedEmitted;
   private long plannedEmitted;
   private long fullMillis = Long.MIN_VALUE;
@@ -128,7 +129,13 @@ public final class ShardRunner implements AutoCloseable {
     if (!playback.isInsideTransaction() || merger.emitted() == committedEmitted) {
       uncommittedMillis = nowMillis;
     } else if (nowMillis - uncommittedMillis >= log.patienceMillis()) {
-      log.commitPart(new Checkpoint.Place(playback.here(), merger.emitted()).encode());
+      // A replay from the saved state might not lead here, and a state from inside a transaction
+      // cannot be continued. Saving one makes a successor see that, and copy the tables again.
+      stateIsPartial |= merger.mustSave();
+      Bookmark here = playback.here();
+      log.commitPart(
+          new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted()).encode(),
+          stateIsPartial ? new Checkpoint(here, here, merger.save()).encode() : null);
       committedEmitted = merger.emitted();
       uncommittedMillis = nowMillis;
       partlyCommitted = true;
@@ -139,6 +146,7 @@ public final class ShardRunner implements AutoCloseable {
     boolean moved = !here.equals(reported);
     boolean save =
         merger.mustSave()
+            || stateIsPartial
             || (moved && nowMillis >= savedMillis + SAVE_MILLIS)
             || merger.emitted() >= savedEmitted + SAVE_AFTER_SEQS;
     boolean full = save && nowMillis >= fullMillis + SAVE_MILLIS;
@@ -155,6 +163,7 @@ public final class ShardRunner implements AutoCloseable {
     committedEmitted = merger.emitted();
     committedMillis = nowMillis;
     partlyCommitted = false;
+    stateIsPartial = false;
     if (report) {
       reported = here;
       reportedMillis = nowMillis;

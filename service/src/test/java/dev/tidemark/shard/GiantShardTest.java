@@ -188,7 +188,7 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
-  public void commitPart(byte[] place) {
+  public void commitPart(byte[] place, byte[] state) {
     throw new AssertionError("no transaction here takes that long");
   }
 

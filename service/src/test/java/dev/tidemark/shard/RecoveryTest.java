@@ -172,6 +172,39 @@ class RecoveryTest {
   }
 
   @Test
+  void aPartThatNoReplayLeadsToIsNotContinued() {
+    shard.patienceMillis = 5000;
+    goLive();
+    heartbeat();
+    shard.loseJournal();
+    shard.insertWithoutCommit("a");
+    shard.settle();
+    shard.takeOver();
+    shard.commitTransaction();
+    heartbeat();
+    shard.settle();
+
+    assertThat(shard.committed).singleElement().returns(shard.cursor.pos(), Sent::pos);
+    assertThat(shard.lane().seq()).isGreaterThan(JUMPED);
+  }
+
+  @Test
+  void aReplayThatGoesAstrayInsideATransactionSendsNothingOfIt() {
+    shard.patienceMillis = 5000;
+    goLive();
+    shard.insertWithoutCommit("a");
+    shard.insertWithoutCommit("b");
+    shard.settle();
+    shard.miscountTheLastCommit();
+    shard.takeOver();
+    shard.commitTransaction();
+    heartbeat();
+    shard.settle();
+
+    assertThat(values()).containsExactly("a", "truncate");
+  }
+
+  @Test
   void lostCheckpointsAreAnsweredAboveAllThatWasEmitted() {
     goLive();
     shard.insert("a");

@@ -98,6 +98,12 @@ final class ScriptedShard implements ShardLog, Output {
     state = null;
   }
 
+  /** As a successor sees it if a chunk that it should replay is gone. */
+  void miscountTheLastCommit() {
+    Checkpoint.Place last = Checkpoint.Place.decode(Slice.of(place));
+    place = new Checkpoint.Place(last.at(), last.emitted() + 1).encode();
+  }
+
   void takeOver() {
     open.clear();
     nowMillis += 1000;
@@ -161,13 +167,13 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public void commit(byte[] newPlace, byte[] newState, ShardProgress report) {
-    commitPart(newPlace);
-    state = newState == null ? state : newState;
+    commitPart(newPlace, newState);
     Optional.ofNullable(report).ifPresent(progress::add);
   }
 
   @Override
-  public void commitPart(byte[] newPlace) {
+  public void commitPart(byte[] newPlace, byte[] newState) {
+    state = newState == null ? state : newState;
     place = newPlace;
     committed.addAll(open);
     open.clear();

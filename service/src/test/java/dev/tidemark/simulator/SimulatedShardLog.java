@@ -120,9 +120,9 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public void commitPart(byte[] place) {
+  public void commitPart(byte[] place, byte[] state) {
     broker.world.count("commit inside a transaction");
-    commit(place, null, null);
+    commit(place, state, null);
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -64,7 +65,7 @@ final class FailoverBenchmark {
                   ? new StoreProcess(folder)
                   : new PostgresProcess(Path.of(arguments[1]), folder));
       if (faults.stream().anyMatch(fault -> fault.contains("broker"))) {
-        testbed.replicate(3);
+        testbed.replicate(3, Map.of());
       }
       Config config =
           testbed.configure(
