@@ -3,7 +3,7 @@
 ## The problem
 Fault tests find what their authors thought of. So someone who had written none of it read packages
 `kafka` and `source.postgres`, beside the source of Kafka 4.4's transaction coordinator, and then each
-limit in the docs. PostgreSQL's source was not at hand; its behaviour was tried on 18.
+limit in the docs. A second pass read PostgreSQL's own source; see [below](#postgresqls-source).
 
 ## Found and fixed
 A test marked * was also seen to fail on the code as it was.
@@ -37,6 +37,29 @@ None of these was run.
 - Sequence numbers wrap by Kafka's own function. When epochs run out, the fence follows the new id.
 - The journal is written without idempotence, and mergers drop a late copy.
 - Transaction ids are widened from the nearest known one, and values are kept out of errors.
+
+## PostgreSQL's source
+Read on the branch of 18, with 14 to 17 where they differ: the parts of `pgoutput`, `proto.c`, `decode.c`,
+`reorderbuffer.c`, `walsender.c` and `logical.c` that the tail relies on, the snapshot and status
+functions, the check of a role's connections, and the commits to decoding since April 2025.
+
+| what went wrong | now | test |
+|---|---|---|
+| With `track_activities = off`, `xact_start` stays empty. No read was ended, so writers waited behind DDL for as long as a reader was frozen. | Any connection counts as a read then. | `HarmlessIT` |
+| 14 and 15 send no relation message after a schema is renamed. The relay went by the old name's exclusions, so a column excluded under the new one reached the journal. | The trigger's announcement renames the relation. | `SchemaChangeIT` |
+| A `bytea` of over 512 MB cannot be printed. The WAL sender failed at it after every restart, which stopped all tables, and a read failed and was retried for ever. | The slot is replaced, which is a gap. The read fails its table. | `ValuesIT` |
+| 14.18, 15.13, 16.9 and 17.5 pass invalidations on to open transactions exponentially. They were the releases that `check` recommended. | A warning, and the next release is named. | `PostgresTextTest` |
+| A role with `enable_indexscan` or `enable_tidscan` off would scan its table for every chunk or piece. | Both are pinned. | none |
+| The newest releases load only the plugins in `output_plugin_libraries`. | `check` looks, if its role may. | none |
+| A role's connection limit leaves out WAL senders and superusers. | See [the connection limit](connection-limit.md). | `ConnectionLimitIT` |
+
+Found sound, by reading:
+
+- An abort for a transaction that was never streamed, which 18 could send, is ignored.
+- `pg_xact_status` says "aborted" of a subtransaction only if it is, also while its parent commits.
+- A reply with no flush position confirms nothing, and lets a shutdown go by the written one.
+- A confirmed position is saved only now and then, so it falls back after a crash. Mergers drop the repeats.
+- A slot that 18 invalidates for being idle counts as lost.
 
 ## Still open
 | case | effect | what it would take |

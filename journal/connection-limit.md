@@ -1,7 +1,7 @@
 # Holding `source.max_connections` while nodes fail
 
 ## The problem
-The outside check once saw 12 connections against a limit of 10. It did not recur in a rerun, so the
+The outside check once saw 12 connections against a limit of 10. It did not recur in six reruns, so the
 cause comes from reading the code. Nine were in use. If the coordinator and the relay were frozen, a new
 coordinator, a new relay and a test connection could each take the one spare at once, which makes 12.
 A backend also outlives its client: the coordinator's loop did so for up to 400 ms.

@@ -19,6 +19,7 @@ final class BlockingReads {
   /**
    * Only an exclusive lock conflicts with a read. Each round commits, so no old snapshot is held.
    * The loop ends now and then while nothing is being read, so that it shows as no stuck query.
+   * With {@code track_activities} off, any connection may be in a transaction.
    */
   private static final String LOOP =
       """
@@ -30,8 +31,9 @@ final class BlockingReads {
                      THEN pg_terminate_backend(pid) ELSE true END)
         INTO working, reading FROM (
           SELECT pid, starts_with(application_name, '@name@ ') AND @ours@ AS ours,
-            coalesce(state = 'active', backend_xmin IS NOT NULL) AS at_work,
-            xact_start IS NOT NULL AND wait_event IS DISTINCT FROM 'PgSleep' AS in_transaction
+            coalesce(nullif(state, 'disabled') = 'active', backend_xmin IS NOT NULL) AS at_work,
+            (xact_start IS NOT NULL OR state = 'disabled')
+              AND wait_event IS DISTINCT FROM 'PgSleep' AS in_transaction
           FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND usename IS NOT NULL
             AND coalesce(backend_type, 'client backend') = 'client backend') connections;
         RAISE INFO '%', working;

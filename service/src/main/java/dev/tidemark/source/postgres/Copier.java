@@ -47,8 +47,11 @@ final class Copier {
   }
 
   private static RuntimeException blame(SourceException error, TableName table) {
-    return Wire.isBadText(error)
-        ? new TableException(Obstacles.reason(Obstacles.badText(table)))
+    if (Wire.isBadText(error)) {
+      return new TableException(Obstacles.reason(Obstacles.badText(table)));
+    }
+    return Wire.isTooLarge(error)
+        ? new TableException(Obstacles.reason(Obstacles.rowTooLarge(table)))
         : error;
   }
 

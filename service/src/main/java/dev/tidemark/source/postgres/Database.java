@@ -24,8 +24,8 @@ final class Database implements AutoCloseable {
 
   /**
    * The first group decides how values print. The rest keep the server's and the role's defaults
-   * from hiding rows, cutting a read short, or making a mark wait for a standby, and have a backend
-   * give up its place soon after its client has gone.
+   * from hiding rows, cutting a read short, making each chunk a scan, or making a mark wait for a
+   * standby, and have a backend give up its place soon after its client has gone.
    */
   private static final String SETTINGS =
       """
@@ -37,6 +37,7 @@ final class Database implements AutoCloseable {
       SET lock_timeout = '5s'; SET idle_in_transaction_session_timeout = 0;
       SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
       SET default_transaction_read_only = off; SET jit = off; SET client_min_messages = error;
+      SET enable_indexscan = on; SET enable_tidscan = on; SET enable_nestloop = on;
       SET max_parallel_workers_per_gather = 0; SET tcp_keepalives_idle = 30;
       SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 6;
       SELECT set_config('client_connection_check_interval', '50ms', false) WHERE version() ~ 'linux';

@@ -44,7 +44,7 @@ final class LogDecoder implements AutoCloseable {
     this.messages = messages;
     this.options = options;
     rows = new RowDecoder(wire, text, options);
-    whole = new TransactionBuffer(options);
+    whole = new TransactionBuffer(options, rows::rename);
     current = whole;
     txid = recentTxid;
   }
@@ -74,7 +74,7 @@ final class LogDecoder implements AutoCloseable {
       case 'S' -> {
         int xid = wire.readInt();
         txid = widen(xid, txid);
-        current = streamed.computeIfAbsent(xid, _ -> new TransactionBuffer(options));
+        current = streamed.computeIfAbsent(xid, _ -> new TransactionBuffer(options, rows::rename));
       }
       case 'E' -> {
         current.setAside();

@@ -19,6 +19,7 @@ final class PostgresTail implements LogTail {
   private static final Duration PING = Duration.ofSeconds(2);
 
   private final Database database;
+  private final Names names;
   private final String identity;
   private final long start;
   private final long end;
@@ -33,10 +34,10 @@ final class PostgresTail implements LogTail {
   PostgresTail(
       Database database, Installation installation, SourceOptions options, Rollbacks rollbacks) {
     this.database = database;
-    Names names = installation.names();
+    names = installation.names();
     identity = database.identity();
     String guard = installation.ensure(database);
-    start = takeSlot(names, guard);
+    start = takeSlot(guard);
     confirmed = start;
     boot = database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
@@ -101,7 +102,7 @@ final class PostgresTail implements LogTail {
       bytes += wire.bodyBytesLeft();
       switch (type) {
         case 'd' -> delivered |= receive(listener);
-        case 'E' -> throw explain(wire.readError());
+        case 'E' -> throw passOverIfLasting(wire.readError());
         case 'c', 'C' -> throw new SourceException("PostgreSQL is shutting down");
         default -> {}
       }
@@ -127,7 +128,7 @@ final class PostgresTail implements LogTail {
   }
 
   /** Returns the position to start from. */
-  private long takeSlot(Names names, String guard) {
+  private long takeSlot(String guard) {
     ReplicationSlot slot = new ReplicationSlot(database, names);
     slot.evict();
     boolean guarded =
@@ -174,12 +175,22 @@ final class PostgresTail implements LogTail {
     return false;
   }
 
-  private static SourceException explain(SourceException error) {
-    return Wire.isBadText(error)
-        ? new SourceException(
-            "the log holds text that cannot be converted to UTF-8; correct the row, then drop Tidemark's replication slot to pass over it",
-            error)
-        : error;
+  /**
+   * The server would fail at the same change after every restart, and no table would move again.
+   */
+  private SourceException passOverIfLasting(SourceException error) {
+    if (!Wire.isBadText(error) && !Wire.isTooLarge(error)) {
+      return error;
+    }
+    wire.awaitReady();
+    wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
+    return new SourceException(
+        "PostgreSQL cannot send a change (%s), so the log is passed over and every table repaired"
+            .formatted(
+                Wire.isBadText(error)
+                    ? "its text has no UTF-8 equivalent"
+                    : "it is over 1 GB as text"),
+        error);
   }
 
   /** Runs beside the listener, which may block for longer than the server would wait. */

@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns {@code pgoutput}'s tuples into images as they come off the socket. */
@@ -44,11 +42,6 @@ final class RowDecoder {
   private boolean incomplete;
   private boolean badText;
 
-  /** With an {@code obstacle}, its rows may hold an excluded column under another name. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Relation(
-      TableName name, int layout, boolean[] captured, Optional<Source.Problem> obstacle) {}
-
   RowDecoder(Wire wire, LogText text, SourceOptions options) {
     this.text = text;
     this.wire = wire;
@@ -59,28 +52,21 @@ final class RowDecoder {
     int id = wire.readInt();
     TableName name = new TableName(readName(), readName());
     wire.skip(1);
-    Set<String> excluded = options.excluded(Integer.toUnsignedLong(id), name);
-    boolean[] captured = new boolean[wire.readShort()];
-    Layout layout = new Layout();
-    List<String> columns = new ArrayList<>();
-    for (int column = 0; column < captured.length; column++) {
+    List<Relation.Field> fields = new ArrayList<>();
+    for (int left = wire.readShort(); left > 0; left--) {
       wire.skip(1);
-      String columnName = readName();
-      columns.add(columnName);
-      int typeId = wire.readInt();
-      int modifier = wire.readInt();
-      captured[column] = !excluded.contains(columnName);
-      if (captured[column]) {
-        layout.add(columnName, typeId, modifier);
-      }
+      fields.add(new Relation.Field(readName(), wire.readInt(), wire.readInt()));
     }
-    relations.put(
-        id,
-        new Relation(
-            name, layout.value(), captured, Obstacles.lostExclusion(name, columns, excluded)));
-    if (cellStarts.length <= captured.length) {
-      cellStarts = new int[captured.length + 1];
+    relations.put(id, Relation.of(id, name, fields, options));
+    if (cellStarts.length <= fields.size()) {
+      cellStarts = new int[fields.size() + 1];
     }
+  }
+
+  /** Before version 16, the server does not describe a table again when its schema is renamed. */
+  void rename(Definition table) {
+    relations.computeIfPresent(
+        (int) table.relation(), (id, old) -> Relation.of(id, table.name(), old.fields(), options));
   }
 
   /** Reads an insert, update or delete. One that cannot be delivered whole refuses its table. */

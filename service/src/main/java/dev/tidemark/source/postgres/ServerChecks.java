@@ -45,6 +45,12 @@ record ServerChecks(Database database, Names names, SourceOptions options, Strin
       problems.add(
           new Problem("event_triggers is off", "run ALTER SYSTEM RESET event_triggers", true));
     }
+    // Only some roles may see this setting. The others learn of it when the slot is created.
+    if (database.test(
+        "SELECT setting !~ 'pgoutput' FROM pg_settings WHERE name = 'output_plugin_libraries'")) {
+      problems.add(
+          new Problem("output_plugin_libraries does not allow pgoutput", "add it there", true));
+    }
     roleLimit().problem().ifPresent(problems::add);
     slots(problems);
     encoding(problems);
@@ -73,13 +79,21 @@ record ServerChecks(Database database, Names names, SourceOptions options, Strin
     long major = Long.parseLong(number) / 10_000;
     long minor = Long.parseLong(number) % 10_000;
     long safe = FIRST_SAFE_MINOR.getOrDefault(major, 0L);
+    if (minor == safe && safe > 0) {
+      return Optional.of(
+          new Problem(
+              "PostgreSQL %d.%d can run out of memory when it decodes DDL beside open transactions"
+                  .formatted(major, minor),
+              "update it to %d.%d or later".formatted(major, safe + 1),
+              false));
+    }
     return minor >= safe
         ? Optional.empty()
         : Optional.of(
             new Problem(
                 "PostgreSQL %d.%d can lose the changes of a table that is added to a publication"
                     .formatted(major, minor),
-                "update it to %d.%d or later".formatted(major, safe),
+                "update it to %d.%d or later".formatted(major, safe + 1),
                 true));
   }
 
@@ -129,7 +143,7 @@ record ServerChecks(Database database, Names names, SourceOptions options, Strin
       problems.add(
           risk(
               "unconvertible_text",
-              "the database's encoding is %s, and one character that UTF-8 lacks would stop every table"
+              "the database's encoding is %s, and one character that UTF-8 lacks would cost every table a gap"
                   .formatted(encoding),
               "convert the database to UTF8"));
     }

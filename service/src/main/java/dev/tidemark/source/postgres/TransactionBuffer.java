@@ -10,6 +10,8 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.table.TableName;
 import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int REFUSAL = 4;
 
   private final SourceOptions options;
+  private final Consumer<Definition> onDefinition;
   private final SpilledEvents spill;
   private final BitSet standing = new BitSet();
   private ByteWriter events = new ByteWriter(0);
@@ -37,7 +40,9 @@ final class TransactionBuffer implements AutoCloseable {
 
   private record Refusal(TableName name, String reason) {}
 
-  TransactionBuffer(SourceOptions options) {
+  /** {@code onDefinition} hears of each new definition once it has committed. */
+  TransactionBuffer(SourceOptions options, Consumer<Definition> onDefinition) {
+    this.onDefinition = onDefinition;
     this.options = options;
     spill = new SpilledEvents(options.spillDirectory());
   }
@@ -136,7 +141,11 @@ final class TransactionBuffer implements AutoCloseable {
         case CHANGE -> listener.change(relation, layout, first, second);
         case TRUNCATE -> listener.truncate(relation);
         case MARK -> listener.mark(requireNonNull(first));
-        case ALTERATION -> Alteration.parse(requireNonNull(first)).deliver(listener, options);
+        case ALTERATION -> {
+          Alteration alteration = Alteration.parse(requireNonNull(first));
+          Optional.ofNullable(alteration.definition()).ifPresent(onDefinition);
+          alteration.deliver(listener, options);
+        }
         default -> {
           Refusal refusal = Definition.JSON.readValue(requireNonNull(first).text(), Refusal.class);
           listener.altered(

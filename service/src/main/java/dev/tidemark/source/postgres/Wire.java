@@ -74,6 +74,11 @@ final class Wire {
   /** Runs a statement that the driver would object to. */
   void execute(String sql) {
     sendQuery(sql);
+    awaitReady();
+  }
+
+  /** Passes over the rest of a statement's answer. */
+  void awaitReady() {
     for (int type = next(); type != 'Z'; type = next()) {
       if (type == 'E') {
         throw readError();
@@ -191,6 +196,12 @@ final class Wire {
 
   static boolean isBadText(SourceException error) {
     return Set.of("22021", "22P05").contains(Database.state(error));
+  }
+
+  /** PostgreSQL can store a row whose text would pass 1 GB, but cannot print it. */
+  static boolean isTooLarge(SourceException error) {
+    return Database.state(error).equals("54000")
+        || String.valueOf(error.getMessage()).contains("invalid memory alloc request size");
   }
 
   SourceException readError() {

@@ -18,6 +18,8 @@ import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that Tidemark does, or fails to do, holds up the application or the server. */
 @Timeout(120)
@@ -56,8 +58,12 @@ class HarmlessIT {
     assertThat(bystander.extent()).isEqualTo(1);
   }
 
-  @Test
-  void goesOnEndingReadsWhenTheNodeThatAskedIsFrozenToo() {
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void goesOnEndingReadsWhenTheNodeThatAskedIsFrozenToo(String tracking) {
+    database.execute(
+        "ALTER DATABASE %s SET track_activities = %s".formatted(database.name, tracking),
+        "SET lock_timeout = '30s'");
     database.execute("CREATE TABLE t (id int)");
     Shape shape = database.capture("t");
     database.closeLater(database.source().connect("frozen")).yieldToWriters();

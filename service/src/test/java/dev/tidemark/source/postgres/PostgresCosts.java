@@ -105,6 +105,8 @@ public final class PostgresCosts implements LogListener {
       time("list 4,000 tables", session::list);
       time("capture them", () -> session.capture(tables));
       time("capture them again", () -> session.capture(tables));
+      List<Long> some = session.list().stream().map(Session.Listing::relation).limit(500).toList();
+      time("20 times 500 fingerprints", () -> repeat(20, () -> session.fingerprints(some)));
       time("500 ALTER TABLE", () -> server.execute(alter));
       Shape shape = ((Description.Usable) session.capture(tables).getFirst()).shape();
       time("500 snapshots", () -> repeat(500, () -> session.snapshot(shape).close()));

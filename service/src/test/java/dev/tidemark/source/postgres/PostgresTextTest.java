@@ -71,8 +71,10 @@ class PostgresTextTest {
 
   @Test
   void refusesReleasesThatCanLoseANewlyPublishedTablesChanges() {
-    assertThat(ServerChecks.version("160008").orElseThrow().remedy()).contains("16.9");
-    assertThat(ServerChecks.version("160009")).isEmpty();
+    assertThat(ServerChecks.version("160008").orElseThrow().remedy()).contains("16.10");
+    assertThat(ServerChecks.version("160008").orElseThrow().fatal()).isTrue();
+    assertThat(ServerChecks.version("160009").orElseThrow().fatal()).isFalse();
+    assertThat(ServerChecks.version("160010")).isEmpty();
     assertThat(ServerChecks.version("180000")).isEmpty();
   }
 

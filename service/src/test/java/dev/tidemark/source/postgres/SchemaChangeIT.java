@@ -241,6 +241,19 @@ class SchemaChangeIT {
   }
 
   @Test
+  void aTableTakesTheExclusionsOfItsSchemasNewName() {
+    database.excludedColumns.put("live.t", Set.of("phone"));
+    database.execute("CREATE TABLE t (id int, phone text)");
+    Shape shape = database.capture("t");
+    database.execute("INSERT INTO t VALUES (1, 'open')", "ALTER SCHEMA public RENAME TO live");
+    database.events();
+
+    database.execute("INSERT INTO live.t VALUES (2, 'secret')");
+
+    assertThat(database.replay(shape)).containsOnlyKeys(Image.of(List.of("2")));
+  }
+
+  @Test
   void refusesATableThatLostAnExcludedColumn() {
     database.excludedColumns.put("t", Set.of("phone"));
     database.execute("CREATE TABLE t (id int, phone text, last int)");

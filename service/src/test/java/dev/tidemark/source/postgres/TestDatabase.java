@@ -63,7 +63,9 @@ final class TestDatabase implements AutoCloseable {
             url,
             pipeline,
             table -> true,
-            table -> excludedColumns.getOrDefault(table.table(), Set.of()),
+            table ->
+                excludedColumns.getOrDefault(
+                    table.toString().replaceFirst("^public\\.", ""), Set.of()),
             Set.of(acceptedRisks),
             Path.of(System.getProperty("java.io.tmpdir")),
             maxConnections));

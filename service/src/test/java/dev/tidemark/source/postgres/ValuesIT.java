@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -228,6 +229,27 @@ class ValuesIT {
       assertThat(eastern.replay(shape))
           .isEqualTo(eastern.read(shape))
           .containsOnlyKeys(Image.of(List.of("潮")));
+
+      eastern.execute("INSERT INTO t VALUES (convert_from('\\xfefe', 'EUC_JP'))");
+      assertPassedOver(eastern, shape, "cannot be converted");
     }
+  }
+
+  @Test
+  @Tag("long")
+  void aRowThatPostgresCannotPrintStopsNoOtherTable() {
+    database.execute("CREATE TABLE t (c bytea)");
+    Shape shape = database.capture("t");
+    database.execute("INSERT INTO t VALUES (repeat(repeat('x', 1000), 540000)::bytea)");
+    assertPassedOver(database, shape, "t has a row over the limit");
+  }
+
+  private static void assertPassedOver(TestDatabase database, Shape shape, String reason) {
+    assertThatThrownBy(database::events).hasMessageContaining("the log is passed over");
+    database.forgetLog();
+    assertThat(database.events()).isEmpty();
+    assertThatThrownBy(() -> database.read(shape))
+        .isInstanceOf(TableException.class)
+        .hasMessageContaining(reason);
   }
 }
