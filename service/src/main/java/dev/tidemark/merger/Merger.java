@@ -30,6 +30,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private boolean replaying;
   private boolean eventful;
   private boolean reshaped;
+  private boolean replayable = true;
 
   public Merger(
       int index,
@@ -105,6 +106,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void journalLost(int epoch) {
     shard.epoch = epoch;
     orphaned = true;
+    replayable = false;
     interrupt(shard.pos(), LaneState.Damage.LOST);
   }
 
@@ -115,6 +117,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   public MergerState save() {
     reshaped = false;
+    replayable = true;
     List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
     return new MergerState(
         shard.epoch, shard.transaction, changes, shard.emitted, shard.paused, orphaned, saved);
@@ -146,6 +149,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** Whether the next commit must save the state, as a replay might not lead to it. */
   public boolean mustSave() {
     return reshaped;
+  }
+
+  /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */
+  public boolean isReplayable() {
+    return replayable;
   }
 
   public long emitted() {
@@ -286,6 +294,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         damaged = true;
       } else if (lane.damage != LaneState.Damage.NONE) {
         touch(lane);
+        replayable &= lane.damage != LaneState.Damage.LOST;
         Lifecycle.heal(lane);
         eventful = true;
         reshaped = true;

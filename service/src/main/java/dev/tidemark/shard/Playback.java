@@ -72,6 +72,15 @@ final class Playback implements AutoCloseable {
     return phase == Phase.EMIT && !isAtRest();
   }
 
+  /** Whether a transaction comes next that may be long, and a new table is yet to be saved. */
+  boolean awaitsSave() {
+    return merger.mustSave()
+        && !merger.isDamaged()
+        && isAtRest()
+        && !waiting.isEmpty()
+        && !waiting.getFirst().batch().to().betweenTransactions();
+  }
+
   Bookmark here() {
     return new Bookmark(offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor());
   }
@@ -96,7 +105,7 @@ final class Playback implements AutoCloseable {
       fetch(waitMillis);
     }
     boolean slow = false;
-    while (!waiting.isEmpty() && !slow) {
+    while (!waiting.isEmpty() && !slow && !awaitsSave()) {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
       sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);

@@ -28,6 +28,7 @@ public final class ShardRunner implements AutoCloseable {
   private Bookmark reported;
   private long committedEmitted;
   private long uncommittedMillis;
+  private boolean hasState;
   private boolean partlyCommitted;
   private boolean stateIsPartial;
   private long savedEmitted;
@@ -56,6 +57,7 @@ public final class ShardRunner implements AutoCloseable {
     this.planning = planning;
     try {
       Optional<ShardLog.Saved> saved = log.recover();
+      hasState = saved.isPresent();
       Checkpoint checkpoint =
           saved.map(found -> Checkpoint.decode(found.state())).orElseGet(() -> afresh(log));
       Checkpoint.Place place =
@@ -93,7 +95,7 @@ public final class ShardRunner implements AutoCloseable {
     planIfDue(nowMillis);
     if (playback.isAtRest()
         && !merger.isDamaged()
-        && nowMillis >= committedMillis + COMMIT_MILLIS) {
+        && (nowMillis >= committedMillis + COMMIT_MILLIS || playback.awaitsSave())) {
       commit(playback.here(), nowMillis);
     }
     commitPartIfDue(nowMillis);
@@ -128,10 +130,12 @@ public final class ShardRunner implements AutoCloseable {
   private void commitPartIfDue(long nowMillis) {
     if (!playback.isInsideTransaction() || merger.emitted() == committedEmitted) {
       uncommittedMillis = nowMillis;
-    } else if (nowMillis - uncommittedMillis >= log.patienceMillis()) {
-      // A replay from the saved state might not lead here, and a state from inside a transaction
-      // cannot be continued. Saving one makes a successor see that, and copy the tables again.
-      stateIsPartial |= merger.mustSave();
+    } else if (nowMillis - uncommittedMillis >= log.patienceMillis()
+        && (hasState || !merger.isReplayable())) {
+      // A state from inside a transaction cannot be continued. Saving one, with a place that fits
+      // no replay, makes a successor copy the tables again.
+      stateIsPartial |= !merger.isReplayable();
+      hasState = true;
       Bookmark here = playback.here();
       log.commitPart(
           new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted()).encode(),
@@ -169,6 +173,7 @@ public final class ShardRunner implements AutoCloseable {
       reportedMillis = nowMillis;
     }
     if (checkpoint != null) {
+      hasState = true;
       savedEmitted = merger.emitted();
       savedMillis = nowMillis;
     }

@@ -110,7 +110,9 @@ final class Oracle {
     for (LaneProgress lane : report.lanes()) {
       Mirror mirror = mirror(new LaneId(lane.placement().table(), lane.lane()));
       mirror.progress = lane;
-      require(lane.seq() >= mirror.seq, "progress has gone back: %s", lane);
+      // A lane that has only ever been emptied can be forgotten when Kafka loses data.
+      boolean forgotten = lane.settings() == null && mirror.counts.isEmpty();
+      require(lane.seq() >= mirror.seq || forgotten, "progress has gone back: %s", lane);
       world.count("state " + lane.state());
       if (lane.gap() != null) {
         world.count("gap");
