@@ -1,6 +1,6 @@
 package dev.tidemark.load;
 
-import dev.tidemark.source.postgres.PostgresUrl;
+import dev.tidemark.source.postgres.connection.PostgresUrl;
 
 /** A PostgreSQL database. */
 final class PostgresDatabase implements Database {

@@ -4,7 +4,7 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
-import dev.tidemark.source.postgres.PostgresUrl;
+import dev.tidemark.source.postgres.connection.PostgresUrl;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;

@@ -6,6 +6,18 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.connection.Connector;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.PostgresUrl;
+import dev.tidemark.source.postgres.connection.Wire;
+import dev.tidemark.source.postgres.log.PostgresTail;
+import dev.tidemark.source.postgres.log.Rollbacks;
+import dev.tidemark.source.postgres.setup.Installation;
+import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import dev.tidemark.source.postgres.setup.ServerChecks;
+import dev.tidemark.source.postgres.setup.SetUpScript;
 import java.util.ArrayList;
 import java.util.List;
 

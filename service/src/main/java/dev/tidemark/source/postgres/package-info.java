@@ -8,6 +8,10 @@
  * PostgresSnapshot ◄─ COPY ── tables
  * </pre>
  *
+ * <p>The parts: {@code log} follows the log and {@code read} reads tables. {@code setup} checks the
+ * server and installs Tidemark's objects. All three use {@code catalog}, which describes tables,
+ * and {@code connection}.
+ *
  * <p>Why the rows are right:
  *
  * <ul>
@@ -17,6 +21,7 @@
  *       the DDL's own transaction, so it arrives in order even if no node was running.
  *   <li>A log written while those triggers may have been off is not trusted: the slot is replaced,
  *       which the relay takes for a gap.
+ *   <li>DDL that fired no trigger shows in the catalog's fingerprints, which mergers compare.
  * </ul>
  *
  * <p>Why writes go on: a table is published only while it has {@code REPLICA IDENTITY FULL}, no

@@ -8,6 +8,7 @@ import dev.tidemark.chunk.Point;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;

@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceConformance;
 import dev.tidemark.source.SourceFixture;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.util.concurrent.CompletableFuture;

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
+import dev.tidemark.source.postgres.catalog.Layout;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.PostgresUrl;
+import dev.tidemark.source.postgres.read.CopyText;
+import dev.tidemark.source.postgres.setup.ServerChecks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -12,6 +12,7 @@ import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.TableException;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;

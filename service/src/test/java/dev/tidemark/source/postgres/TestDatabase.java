@@ -11,6 +11,7 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;

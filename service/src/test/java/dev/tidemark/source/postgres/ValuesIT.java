@@ -9,6 +9,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.TableException;
+import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;

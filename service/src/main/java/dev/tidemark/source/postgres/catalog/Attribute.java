@@ -1,0 +1,77 @@
+package dev.tidemark.source.postgres.catalog;
+
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Column.Kind;
+import dev.tidemark.table.Column.Order;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column as {@code describe} in install.sql gives it.
+ *
+ * @param type the type under any domains, which is what decides a value's text and encoding
+ * @param base the same without its modifier
+ * @param labels null unless the base is an enum
+ * @param bytewise whether its collation, if it has one, orders by bytes
+ * @param generated {@code s} for stored, {@code v} for virtual, else empty
+ * @param filled whether rows older than the column read as its default
+ * @param recent whether the describing transaction may have added or altered it
+ */
+public record Attribute(
+    String name,
+    String type,
+    long typeId,
+    int modifier,
+    String base,
+    boolean domain,
+    @Nullable List<String> labels,
+    boolean nullable,
+    boolean bytewise,
+    String generated,
+    boolean filled,
+    boolean recent) {
+
+  /** The encodings whose bytes sort as they do once converted to UTF-8. */
+  private static final Set<String> CODE_POINT_ENCODINGS = Set.of("UTF8", "LATIN1", "SQL_ASCII");
+
+  Column column(String encoding) {
+    return new Column(
+        name, type, kind(), order(encoding), nullable, labels == null ? List.of() : labels);
+  }
+
+  /** The expression whose order in SQL is the column's {@link Order}. */
+  public String ordered() {
+    // An enum's operators do not accept a domain over it.
+    String value = domain ? Names.quote(name) + "::" + base : Names.quote(name);
+    return bytewise ? value : value + " COLLATE \"C\"";
+  }
+
+  /** Whether its text is another object's name, which can change with no trace in the log. */
+  boolean printsNames() {
+    return base.matches("(reg[a-z]+|aclitem)(\\[])?");
+  }
+
+  private Kind kind() {
+    return switch (base) {
+      case "smallint", "integer", "bigint" -> Kind.INTEGER;
+      case "boolean" -> Kind.BOOLEAN;
+      default -> Kind.TEXT;
+    };
+  }
+
+  /** {@code character(n)} has none: it prints its padding, but compares without it. */
+  private Order order(String encoding) {
+    return switch (base) {
+      case "smallint", "integer", "bigint", "oid", "numeric", "real", "double precision" ->
+          Order.NUMBER;
+      case "date", "timestamp without time zone", "timestamp with time zone" -> Order.CALENDAR;
+      case "boolean", "uuid", "bytea", "time without time zone", "macaddr", "macaddr8" ->
+          Order.BYTES;
+      case "text", "character varying" ->
+          CODE_POINT_ENCODINGS.contains(encoding) ? Order.BYTES : Order.NONE;
+      default -> labels == null ? Order.NONE : Order.LABELS;
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package dev.tidemark.source.postgres.catalog;
+
+import dev.tidemark.source.Description;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A table as {@code describe} in install.sql gives it, and what that means for capture. */
+public record Definition(
+    long relation,
+    String schema,
+    String table,
+    boolean logged,
+    boolean fullIdentity,
+    boolean published,
+    boolean logsGenerated,
+    String encoding,
+    List<Attribute> attributes,
+    List<Index> indexes) {
+
+  public static final JsonMapper JSON =
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+
+  /** A range over n columns takes up to n² index scans; see {@code RangeSql.rows}. */
+  private static final int MOST_INDEX_COLUMNS = 4;
+
+  record Index(boolean primary, List<Part> parts) {}
+
+  /** {@code ordered} is true if the index holds this column in {@link Attribute#ordered} order. */
+  record Part(String name, boolean ordered) {}
+
+  public static Definition parse(String json) {
+    return JSON.readValue(json, Definition.class);
+  }
+
+  public TableName name() {
+    return new TableName(schema, table);
+  }
+
+  /** The columns of an image. Before version 18 the log has no generated ones, so none has. */
+  public List<Attribute> captured(SourceOptions options) {
+    Set<String> excluded = options.excluded(relation, name());
+    return attributes.stream()
+        .filter(attribute -> !excluded.contains(attribute.name()))
+        .filter(attribute -> logsGenerated || attribute.generated().isEmpty())
+        .toList();
+  }
+
+  public Description describe(SourceOptions options) {
+    return obstacle(options)
+        .<Description>map(reason -> new Description.Refused(name(), reason))
+        .orElseGet(() -> new Description.Usable(shape(options)));
+  }
+
+  public Shape shape(SourceOptions options) {
+    List<Attribute> captured = captured(options);
+    Layout layout = new Layout();
+    captured.forEach(each -> layout.add(each.name(), (int) each.typeId(), each.modifier()));
+    List<Column> columns = captured.stream().map(each -> each.column(encoding)).toList();
+    List<String> names = captured.stream().map(Attribute::name).toList();
+    List<Integer> key = List.of();
+    Set<List<Integer>> ranged = new LinkedHashSet<>();
+    for (Index index : indexes) {
+      List<Integer> places = index.parts().stream().map(p -> names.indexOf(p.name())).toList();
+      if (index.primary() && !places.contains(-1)) {
+        key = places;
+      }
+      int usable = 0;
+      while (usable < Math.min(places.size(), MOST_INDEX_COLUMNS)
+          && places.get(usable) >= 0
+          && index.parts().get(usable).ordered()
+          && columns.get(places.get(usable)).order() != Column.Order.NONE) {
+        usable++;
+      }
+      if (usable > 0) {
+        ranged.add(List.copyOf(places.subList(0, usable)));
+      }
+    }
+    return new Shape(name(), relation, layout.value(), columns, key, List.copyOf(ranged));
+  }
+
+  private Optional<String> obstacle(SourceOptions options) {
+    List<String> virtual =
+        attributes.stream().filter(a -> a.generated().equals("v")).map(Attribute::name).toList();
+    List<String> columns = attributes.stream().map(Attribute::name).toList();
+    return Obstacles.inTable(
+            name(), logged, fullIdentity, virtual, columns, options.excluded(relation, name()))
+        .or(() ->
+            captured(options).stream()
+                .filter(column ->
+                    column.printsNames()
+                        && !options.acceptedRisks().contains(Obstacles.OBJECT_NAMES))
+                .findFirst()
+                .map(column -> Obstacles.objectNames(name(), column.name())))
+        .or(() -> published ? Optional.empty() : Optional.of(Obstacles.unpublished(name())))
+        .map(Obstacles::reason);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tidemark.source.postgres.catalog;
+
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.table.Fingerprint;
+import dev.tidemark.table.TableName;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Takes fingerprints from the catalog, for DDL that fired no event trigger. It takes no lock on the
+ * tables, and needs none of Tidemark's functions.
+ *
+ * <p>{@code ALTER COLUMN … USING} leaves a new file and a new version of the column's catalog row.
+ * {@code VACUUM FULL}, {@code CLUSTER} and {@code TRUNCATE} leave a new file too, but keep the
+ * TOAST table.
+ */
+public record Fingerprints(Database database, Names names, SourceOptions options) {
+  /** Types below id 16384 are built in. */
+  private static final String SQL =
+      """
+      SELECT c.oid, n.nspname, c.relname, c.relfilenode, c.reltoastrelid,
+        a.names, a.identities, a.versions, a.filled, ARRAY(
+          WITH RECURSIVE used (type) AS (
+            SELECT unnest(a.types)
+            UNION
+            SELECT part FROM used, LATERAL (
+              SELECT unnest(ARRAY[typbasetype, typelem] || ARRAY(
+                SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0))
+              FROM pg_type WHERE oid = type
+              UNION ALL
+              SELECT rngsubtype FROM pg_range WHERE type IN (rngtypid, rngmultitypid)) parts (part)
+            WHERE part >= 16384)
+          SELECT hashtextextended(fact, 0) FROM (
+            SELECT unnest(ARRAY(
+              SELECT concat('label ', oid, ' ', xmin) FROM pg_enum WHERE enumtypid = type)) FROM used
+            UNION ALL
+            SELECT concat('fields ', type, ARRAY(
+              SELECT atttypid FROM pg_attribute WHERE attnum > 0
+                AND attrelid = (SELECT typrelid FROM pg_type WHERE oid = type) ORDER BY attnum))
+            FROM used
+            UNION ALL
+            SELECT concat('logged ', c.relreplident, a.virtual, ARRAY(
+              SELECT oid FROM pg_publication_rel WHERE prrelid = c.oid
+                AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = '@name@')))
+            UNION ALL
+            SELECT concat('unlogged ', unnest(a.unlogged))
+            UNION ALL
+            SELECT concat('key ', ARRAY(
+              SELECT indkey::text FROM pg_index WHERE indrelid = c.oid AND indisprimary))
+          ) facts (fact) ORDER BY 1)
+      FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
+        SELECT coalesce(array_agg(attname::text) FILTER (WHERE logged), '{}') AS names,
+          coalesce(array_agg(identity) FILTER (WHERE logged), '{}') AS identities,
+          coalesce(array_agg(version) FILTER (WHERE logged), '{}') AS versions,
+          coalesce(array_agg(atthasmissing) FILTER (WHERE logged), '{}') AS filled,
+          array_agg(attnum) FILTER (WHERE NOT logged) AS unlogged,
+          array_agg(atttypid) FILTER (WHERE atttypid >= 16384) AS types,
+          count(*) FILTER (WHERE attgenerated = 'v') AS virtual
+        FROM (
+          SELECT *, xmin::text::bigint AS version,
+            hashtextextended(concat_ws(' ', attnum, attname, atttypid, atttypmod), 0) AS identity,
+            attgenerated = '' OR current_setting('server_version_num')::int >= 180000 AS logged
+          FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+          ORDER BY attnum) columns) a
+      WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid
+      """;
+
+  public List<Fingerprint> take(List<Long> relations) {
+    long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
+    return database.query(names.sql(SQL), this::read, (Object) wanted);
+  }
+
+  private Fingerprint read(ResultSet row) throws SQLException {
+    long relation = row.getLong(1);
+    Set<String> excluded =
+        options.excluded(relation, new TableName(row.getString(2), row.getString(3)));
+    String[] columns = (String[]) row.getArray(6).getArray();
+    Long[] identities = (Long[]) row.getArray(7).getArray();
+    Long[] versions = (Long[]) row.getArray(8).getArray();
+    Boolean[] filled = (Boolean[]) row.getArray(9).getArray();
+    List<Fingerprint.Field> fields = new ArrayList<>();
+    for (int index = 0; index < columns.length; index++) {
+      if (!excluded.contains(columns[index])) {
+        fields.add(new Fingerprint.Field(identities[index], versions[index], filled[index]));
+      }
+    }
+    List<Long> facts = List.of((Long[]) row.getArray(10).getArray());
+    return new Fingerprint(relation, row.getLong(4), row.getLong(5), fields, facts);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.source.postgres.connection;
+
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The pipeline's connections as the server has them, which may be after their clients have gone.
+ */
+public record Backends(Database database, Names names, int maxConnections) {
+  /** Other users can choose any {@code application_name}, so the role must match too. */
+  static final String OUR_ROLE = "usename = session_user AND datname = current_database()";
+
+  private static final Duration EXIT = Duration.ofMillis(500);
+  private static final Duration TAKEOVER = Duration.ofSeconds(5);
+  private static final Duration NAP = Duration.ofMillis(3);
+
+  /** The relay's WAL sender takes the last place, and does not count towards a role's limit. */
+  public static int share(int maxConnections) {
+    return maxConnections - 1;
+  }
+
+  /** A command that is over in a moment is not worth a reader's place. */
+  public Session.Places places() {
+    String sql =
+        """
+        SELECT count(*) FILTER (WHERE ours), count(*) FILTER (WHERE NOT ours),
+          count(*) FILTER (WHERE ours AND application_name = ?
+                           AND backend_start < now() - interval '500ms'),
+          (SELECT rolconnlimit FROM pg_roles WHERE rolname = session_user AND NOT rolsuper
+           AND rolconnlimit >= 0)
+        FROM (SELECT *, @ours@ AS ours FROM pg_stat_activity
+              WHERE usename = session_user AND backend_type = 'client backend') connections
+        """;
+    int share = share(maxConnections);
+    return database
+        .query(
+            expand(sql),
+            row -> {
+              int room =
+                  row.getObject(4) == null ? share : Math.min(share, row.getInt(4) - row.getInt(2));
+              return new Session.Places(room - row.getInt(1), share - room + row.getInt(3));
+            },
+            names.application(Source.COMMAND))
+        .getFirst();
+  }
+
+  /** Commands borrow readers' places, so there can be no more of them than of those. */
+  void admitCommand() {
+    long earlier =
+        database.number(
+            """
+            SELECT count(*) FROM pg_stat_activity WHERE application_name = ? AND %s
+              AND backend_start < (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid()))
+            """
+                .formatted(OUR_ROLE),
+            names.application(Source.COMMAND));
+    if (earlier >= Source.readerConnections(maxConnections)) {
+      throw SourceException.crowded(
+          "other commands hold all that source.max_connections can spare", null);
+    }
+  }
+
+  /** Waits a little for their places to be free. */
+  public void end(String owner) {
+    var _ = await(EXIT, () -> noneLeft("application_name = ?", names.application(owner)));
+  }
+
+  /** Keeps any other relay from doing the same until this connection closes. */
+  void endWalSenders() {
+    // Any user can take an advisory lock, and that must not keep the relay out.
+    String turn =
+        expand(
+            """
+            SELECT pg_try_advisory_lock(hashtext('@name@'), 0) OR NOT EXISTS (
+              SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+              WHERE locktype = 'advisory' AND classid = hashtext('@name@')::oid AND granted AND @ours@)
+            """);
+    if (!await(TAKEOVER, () -> database.test(turn))
+        || !await(TAKEOVER, () -> noneLeft("backend_type = ?", "walsender"))) {
+      throw new SourceException("another relay's connection to PostgreSQL has not ended");
+    }
+  }
+
+  private boolean noneLeft(String condition, String value) {
+    String sql =
+        "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND @ours@ AND ";
+    return database.test(expand(sql + condition), value);
+  }
+
+  private String expand(String sql) {
+    return names.sql(
+        sql.replace("@ours@", "starts_with(application_name, '@name@ ') AND " + OUR_ROLE));
+  }
+
+  private static boolean await(Duration patience, BooleanSupplier done) {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    while (!done.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(NAP.toNanos());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tidemark.source.postgres.connection;
+
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/**
+ * Opens connections within the cluster's limit. PostgreSQL holds the role's ordinary connections to
+ * all places but one; see {@code RoleLimit}. It does not count WAL senders, so the last place is
+ * kept by opening one only from inside an ordinary connection, which has ended every other.
+ */
+public record Connector(PostgresUrl url, Names names, int maxConnections) {
+  /** Outlasts a backend that is on its way out, or another's turn on the spare connection. */
+  private static final Duration BRIEF = Duration.ofMillis(500);
+
+  private static final Duration LONG = Duration.ofMinutes(1);
+
+  /** For a node, which has its own ways of trying again. */
+  public Database open(String owner) {
+    return waiting(BRIEF, () -> connect(owner));
+  }
+
+  /** For a question whose failure would cost more than the wait. */
+  public Database openPatiently(String owner) {
+    return waiting(LONG, () -> connect(owner));
+  }
+
+  public Database openCommand() {
+    return waiting(
+        LONG,
+        () -> {
+          Database database = connect(Source.COMMAND);
+          return database.orClose(() -> {
+            new Backends(database, names, maxConnections).admitCommand();
+            return database;
+          });
+        });
+  }
+
+  /** {@code door} must stay open until this returns, as its lock keeps other relays out. */
+  public Database openReplication(Database door, String owner) {
+    door.expireWhenIdle();
+    new Backends(door, names, maxConnections).endWalSenders();
+    return Database.open(url, names.application(owner), true);
+  }
+
+  private Database connect(String owner) {
+    return Database.open(url, names.application(owner), false);
+  }
+
+  private static Database waiting(Duration patience, Supplier<Database> attempt) {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    for (long restMillis = 10; ; restMillis = Math.min(2 * restMillis, 500)) {
+      try {
+        return attempt.get();
+      } catch (SourceException e) {
+        if (!e.isCrowded()
+            || System.nanoTime() - deadlineNanos > 0
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+      // Two that arrive together can both be turned away, so they must not come back together.
+      LockSupport.parkNanos(
+          ThreadLocalRandom.current().nextLong(Duration.ofMillis(restMillis).toNanos()));
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package dev.tidemark.source.postgres.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.source.SourceException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.function.Supplier;
+import org.postgresql.Driver;
+import org.postgresql.PGConnection;
+
+/** One connection with pinned settings. Every failure becomes a {@link SourceException}. */
+public final class Database implements AutoCloseable {
+  public static final int SILENCE_MILLIS = 120_000;
+
+  private static final String TOO_MANY_CONNECTIONS = "53300";
+
+  /**
+   * The first group decides how values print. The rest keep the server's and the role's defaults
+   * from hiding rows, cutting a read short, making each chunk a scan, or making a mark wait for a
+   * standby, and have a backend give up its place soon after its client has gone.
+   */
+  private static final String SETTINGS =
+      """
+      SET DateStyle = 'ISO, YMD'; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
+      SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C';
+      SET search_path = pg_catalog, pg_temp; SET quote_all_identifiers = off;
+      SET standard_conforming_strings = on;
+      SET row_security = off; SET synchronous_commit = local; SET statement_timeout = 0;
+      SET lock_timeout = '5s'; SET idle_in_transaction_session_timeout = 0;
+      SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed';
+      SET default_transaction_read_only = off; SET jit = off; SET client_min_messages = error;
+      SET enable_indexscan = on; SET enable_tidscan = on; SET enable_nestloop = on;
+      SET max_parallel_workers_per_gather = 0; SET tcp_keepalives_idle = 30;
+      SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 6;
+      SELECT set_config('client_connection_check_interval', '50ms', false) WHERE version() ~ 'linux';
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
+      """;
+
+  private final Connection connection;
+  private final String address;
+
+  private Database(Connection connection, String address) {
+    this.connection = connection;
+    this.address = address;
+  }
+
+  public static Database open(PostgresUrl url, String application, boolean replication) {
+    Properties properties = url.properties();
+    properties.putIfAbsent("connectTimeout", "5");
+    properties.putIfAbsent("socketTimeout", "10");
+    properties.setProperty("ApplicationName", application);
+    properties.setProperty("assumeMinServerVersion", "14");
+    properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("logServerErrorDetail", "false");
+    // Wire reads the socket itself, which works under TLS but not under GSSAPI's wrapping.
+    properties.setProperty("gssEncMode", "disable");
+    properties.setProperty("preferQueryMode", replication ? "simple" : "extendedForPrepared");
+    if (replication) {
+      properties.setProperty("replication", "database");
+      properties.putIfAbsent("socketFactory", BatchingSockets.class.getName());
+    }
+    Database database;
+    try {
+      Connection connection = requireNonNull(new Driver().connect(url.jdbcUrl(), properties));
+      database = new Database(connection, url.address());
+    } catch (SQLException e) {
+      String message = "cannot connect to PostgreSQL at " + url.address() + ": " + firstLine(e);
+      throw TOO_MANY_CONNECTIONS.equals(e.getSQLState())
+          ? SourceException.crowded(message, e)
+          : new SourceException(message, e);
+    }
+    return database.orClose(() -> {
+      database.requirePrimary();
+      database.execute(SETTINGS);
+      database.setSilenceMillis(SILENCE_MILLIS);
+      return database;
+    });
+  }
+
+  /** Builds something that takes this connection over, and closes it if that fails. */
+  public <T> T orClose(Supplier<T> owner) {
+    try {
+      return owner.get();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public void execute(String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  public <T> List<T> query(String sql, RowReader<T> reader, Object... parameters) {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setObject(index + 1, parameters[index]);
+      }
+      List<T> results = new ArrayList<>();
+      try (ResultSet rows = statement.executeQuery()) {
+        while (rows.next()) {
+          results.add(reader.read(rows));
+        }
+      }
+      return results;
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The first value of the first row; empty if there is no row or the value is NULL. */
+  public Optional<String> find(String sql, Object... parameters) {
+    return query(sql, row -> Optional.ofNullable(row.getString(1)), parameters).stream()
+        .findFirst()
+        .flatMap(value -> value);
+  }
+
+  public String text(String sql, Object... parameters) {
+    return find(sql, parameters).orElseThrow();
+  }
+
+  public long number(String sql, Object... parameters) {
+    return Long.parseLong(text(sql, parameters));
+  }
+
+  public boolean test(String sql, Object... parameters) {
+    return query(sql, row -> row.getBoolean(1), parameters).contains(true);
+  }
+
+  public String identity() {
+    return text(
+        """
+        SELECT 'postgresql:' || system_identifier || ':' || oid
+        FROM pg_control_system(), pg_database WHERE datname = current_database()
+        """);
+  }
+
+  /** How long a call may hear nothing from the server; zero for ever. */
+  public void setSilenceMillis(int millis) {
+    try {
+      connection.setNetworkTimeout(Runnable::run, millis);
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  public void expireWhenIdle() {
+    execute("SET idle_session_timeout = '2s'");
+  }
+
+  public Wire wire() {
+    return new Wire(connection, this);
+  }
+
+  void cancel() {
+    try {
+      connection.unwrap(PGConnection.class).cancelQuery();
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The server's SQLSTATE, or the empty string. */
+  public static String state(SourceException failure) {
+    return failure.getCause() instanceof SQLException cause && cause.getSQLState() != null
+        ? cause.getSQLState()
+        : "";
+  }
+
+  @Override
+  public void close() {
+    try {
+      connection.close();
+    } catch (SQLException alreadyBroken) {
+      // There is nothing left to release.
+    }
+  }
+
+  private void requirePrimary() {
+    if (number("SHOW server_version_num") < 140_000) {
+      throw new SourceException("PostgreSQL at " + address + " is older than 14; upgrade it");
+    }
+    // A standby's snapshots leave out running transactions, so they are no tokens.
+    if (test("SELECT pg_catalog.pg_is_in_recovery()")) {
+      throw new SourceException(
+          "PostgreSQL at " + address + " is a standby; point source.url at the primary");
+    }
+  }
+
+  SourceException failure(Exception cause) {
+    return new SourceException("PostgreSQL at " + address + ": " + firstLine(cause), cause);
+  }
+
+  private static String firstLine(Exception cause) {
+    return String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+  }
+
+  public interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+}

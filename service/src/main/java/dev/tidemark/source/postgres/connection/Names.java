@@ -1,0 +1,71 @@
+package dev.tidemark.source.postgres.connection;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.table.TableName;
+import java.util.Locale;
+
+/**
+ * What a pipeline's objects and connections are called in the server, and how other names are
+ * quoted.
+ *
+ * @param object the name of the schema, the publication and the slot; it never needs quotes
+ */
+public record Names(String object) {
+  /** Leaves room for a suffix within PostgreSQL's 63 bytes. */
+  private static final int PIPELINE_CHARACTERS = 30;
+
+  private static final int NAME_BYTES = 63;
+
+  public static Names of(String pipeline) {
+    String plain = pipeline.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9_]", "_");
+    return new Names("tidemark_" + fit(pipeline, plain, PIPELINE_CHARACTERS));
+  }
+
+  /** How the {@code application_name} of each of this pipeline's connections begins. */
+  public String applicationPrefix() {
+    return object + " ";
+  }
+
+  public String application(String owner) {
+    String printable = owner.replaceAll("[^ -~]", "_");
+    return applicationPrefix() + fit(owner, printable, NAME_BYTES - applicationPrefix().length());
+  }
+
+  /** Puts the pipeline's name into a statement. Users' text must be added afterwards. */
+  public String sql(String template) {
+    return template.replace("@name@", object);
+  }
+
+  /** Control characters are escaped, so that a name cannot end a comment in a printed script. */
+  public static String quote(String identifier) {
+    String quoted = '"' + identifier.replace("\"", "\"\"") + '"';
+    if (identifier.chars().noneMatch(Character::isISOControl)) {
+      return quoted;
+    }
+    StringBuilder escaped = new StringBuilder("U&");
+    for (int index = 0; index < quoted.length(); index++) {
+      char next = quoted.charAt(index);
+      boolean plain = next != '\\' && !Character.isISOControl(next);
+      escaped.append(plain ? String.valueOf(next) : "\\%04X".formatted((int) next));
+    }
+    return escaped.toString();
+  }
+
+  public static String quote(TableName name) {
+    return quote(name.schema()) + "." + quote(name.table());
+  }
+
+  /** For statements that take no parameters, such as COPY. */
+  public static String literal(String value) {
+    return "E'" + value.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  /** Adds a hash wherever something is lost, so that different names stay different. */
+  private static String fit(String original, String cleaned, int room) {
+    if (cleaned.equals(original) && cleaned.length() <= room) {
+      return cleaned;
+    }
+    String hash = "_%08x".formatted(Hashing.xxh3_64().hashCharsToInt(original));
+    return cleaned.substring(0, Math.min(cleaned.length(), room - hash.length())) + hash;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Attribute;
+import dev.tidemark.source.postgres.catalog.Definition;
+import dev.tidemark.table.TableName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an event trigger logged about one table.
+ *
+ * @param subtransaction the 32-bit id of the subtransaction that ran the DDL
+ * @param definition null if the table was dropped, or the cause is unknown
+ */
+record Alteration(
+    long subtransaction, long relation, Cause cause, @Nullable Definition definition) {
+
+  enum Cause {
+    /** Nothing is known to have touched stored values, though a new column may have a default. */
+    DEFINITION,
+    /** Stored values were rewritten, read differently now, or are no longer logged. */
+    VALUES,
+    /** A default was dropped, which is also how a generated column becomes an ordinary one. */
+    DEFAULT_DROPPED,
+    /** The trigger failed. */
+    UNKNOWN
+  }
+
+  static Alteration parse(Slice json) {
+    return Definition.JSON.readValue(json.array(), json.offset(), json.length(), Alteration.class);
+  }
+
+  void deliver(LogListener listener, SourceOptions options) {
+    if (definition != null) {
+      listener.altered(relation, definition.describe(options), imagesChanged(definition, options));
+    } else if (cause == Cause.UNKNOWN) {
+      listener.altered(
+          relation,
+          new Description.Refused(
+              new TableName("", Long.toString(relation)),
+              "Tidemark's event trigger could not follow a command; the table will be read again"),
+          true);
+    } else {
+      listener.altered(relation, new Description.Dropped(), true);
+    }
+  }
+
+  /**
+   * A column that joins the end of the shape must be NULL in every row to leave images alone. The
+   * trigger cannot tell a new column from one that was only altered, and errs towards a new read.
+   */
+  private boolean imagesChanged(Definition table, SourceOptions options) {
+    boolean surfaced = cause == Cause.DEFAULT_DROPPED && !table.logsGenerated();
+    return cause == Cause.VALUES
+        || table.captured(options).reversed().stream()
+            .takeWhile(Attribute::recent)
+            .anyMatch(attribute -> attribute.filled() || surfaced);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.Wire;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/**
+ * Reads the logical messages that {@code emit} in install.sql signs, and passes over all others.
+ *
+ * <pre>
+ * content   = signature: 32 bytes | body
+ * body      = version: 1 byte | kind: 1 byte | payload
+ * signature = SHA-256(secret | transaction id: 8 bytes | SHA-256(body))
+ * </pre>
+ *
+ * The kinds are {@code M}, a mark; {@code A}, an {@link Alteration}; and {@code G}, which says that
+ * the event triggers no longer match the guard in its payload.
+ */
+public final class Messages {
+  public static final int MAX_PAYLOAD_BYTES = 16 << 20;
+
+  private static final int VERSION = 1;
+  private static final int SIGNATURE_BYTES = 32;
+  private static final int HEADER_BYTES = SIGNATURE_BYTES + 2;
+
+  private final String prefix;
+  private final byte[] secret;
+  private final String guard;
+  private final MessageDigest sha256;
+
+  Messages(Names names, byte[] secret, String guard) {
+    this.prefix = names.object();
+    this.secret = secret;
+    this.guard = guard;
+    try {
+      sha256 = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  void read(Wire wire, long txid, TransactionBuffer transaction) {
+    boolean transactional = wire.readByte() == 1;
+    wire.skip(Long.BYTES);
+    if (!transactional || !wire.readString().equals(prefix)) {
+      return;
+    }
+    int length = wire.readInt();
+    if (length < HEADER_BYTES || length > HEADER_BYTES + MAX_PAYLOAD_BYTES) {
+      return;
+    }
+    ByteReader content = new ByteReader(wire.read(length));
+    byte[] signature = content.read(SIGNATURE_BYTES).toArray();
+    Slice signed = content.rest();
+    if (!MessageDigest.isEqual(signature, sign(txid, signed))) {
+      return;
+    }
+    ByteReader body = new ByteReader(signed);
+    if (body.readByte() != VERSION) {
+      throw new IllegalStateException(
+          "a newer release set the source up; upgrade Tidemark on this node");
+    }
+    int kind = body.readByte();
+    Slice payload = body.rest();
+    switch (kind) {
+      case 'M' -> transaction.addMark(payload);
+      case 'A' ->
+          transaction.addAlteration(
+              (int) Alteration.parse(payload).subtransaction() - (int) txid, payload);
+      case 'G' -> {
+        if (payload.text().equals(guard)) {
+          throw new SourceException("Tidemark's event triggers or publication were tampered with");
+        }
+      }
+      default -> throw new IllegalStateException("a signed message has the unknown kind " + kind);
+    }
+  }
+
+  private byte[] sign(long txid, Slice body) {
+    sha256.update(body.array(), body.offset(), body.length());
+    byte[] bodyHash = sha256.digest();
+    sha256.update(secret);
+    sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(txid).array());
+    return sha256.digest(bodyHash);
+  }
+}

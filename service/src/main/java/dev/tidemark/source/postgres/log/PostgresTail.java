@@ -1,0 +1,224 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.LogTail;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.LogText;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.Wire;
+import dev.tidemark.source.postgres.setup.Installation;
+import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replication connection: takes the slot over, reads {@code pgoutput}, and confirms. */
+public final class PostgresTail implements LogTail {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresTail.class);
+
+  private static final int POLL_BYTES = 1 << 20;
+  private static final Duration PING = Duration.ofSeconds(2);
+
+  private final Database database;
+  private final Names names;
+  private final String identity;
+  private final long start;
+  private final long end;
+  private final long boot;
+  private final Wire wire;
+  private final LogDecoder decoder;
+  private final Thread pinger;
+  private volatile long received;
+  private long confirmed;
+  private long silentMillis;
+
+  public PostgresTail(
+      Database database, Installation installation, SourceOptions options, Rollbacks rollbacks) {
+    this.database = database;
+    names = installation.names();
+    identity = database.identity();
+    String guard = installation.ensure(database);
+    start = takeSlot(guard);
+    confirmed = start;
+    boot = database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
+    end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
+    Messages messages =
+        new Messages(
+            names,
+            HexFormat.of()
+                .parseHex(
+                    database.text(
+                        names.sql("SELECT encode(secret, 'hex') FROM @name@.tidemark_state"))),
+            guard);
+    long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
+    // A large transaction is sent ahead in pieces of this size, and each holds up the rest.
+    database.execute("SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = '60s'");
+    LogText text = LogText.of(database);
+    wire = database.wire();
+    if (!(text instanceof LogText.Converted)) {
+      wire.execute("SET client_encoding = SQL_ASCII");
+    }
+    wire.sendQuery(
+        names.sql(
+            "START_REPLICATION SLOT @name@ LOGICAL 0/0 (proto_version '2',"
+                + " publication_names '@name@', messages 'true', streaming 'true')"));
+    for (int type = wire.next(); type != 'W'; type = wire.next()) {
+      if (type == 'E') {
+        throw wire.readError();
+      }
+    }
+    decoder = new LogDecoder(wire, text, messages, options, rollbacks, recentTxid);
+    pinger = Thread.ofVirtual().name("postgres-ping").start(this::ping);
+  }
+
+  @Override
+  public String identity() {
+    return identity;
+  }
+
+  @Override
+  public long start() {
+    return start;
+  }
+
+  @Override
+  public long end() {
+    return end;
+  }
+
+  @Override
+  public long boot() {
+    return boot;
+  }
+
+  @Override
+  public void poll(LogListener listener, int waitMillis) {
+    long deadlineNanos = System.nanoTime() + waitMillis * 1_000_000L;
+    boolean delivered = false;
+    for (long bytes = 0; bytes < POLL_BYTES; ) {
+      if (!wire.hasBuffered() && (delivered || !await(deadlineNanos))) {
+        return;
+      }
+      int type = wire.next();
+      bytes += wire.bodyBytesLeft();
+      switch (type) {
+        case 'd' -> delivered |= receive(listener);
+        case 'E' -> throw passOverIfLasting(wire.readError());
+        case 'c', 'C' -> throw new SourceException("PostgreSQL is shutting down");
+        default -> {}
+      }
+    }
+  }
+
+  @Override
+  public void confirm(long pos) {
+    if (pos > confirmed) {
+      confirmed = pos;
+      report(pos, false);
+      // The slot keeps the position. A client that claims none is never a synchronous standby,
+      // whatever synchronous_standby_names becomes while it is connected.
+      report(0, false);
+    }
+  }
+
+  @Override
+  public void close() {
+    pinger.interrupt();
+    database.close();
+    decoder.close();
+  }
+
+  /** Returns the position to start from. */
+  private long takeSlot(String guard) {
+    ReplicationSlot slot = new ReplicationSlot(database, names);
+    slot.evict();
+    boolean guarded =
+        database.test(names.sql("SELECT guard = ? FROM @name@.tidemark_state"), guard);
+    OptionalLong position = slot.position();
+    if (position.isPresent() && guarded) {
+      return position.getAsLong();
+    }
+    if (position.isPresent()) {
+      LOG.warn(
+          "Tidemark's event triggers or publication were tampered with, so the log may hide a"
+              + " change; passing over it and repairing every table");
+    }
+    // In this order, no crash can leave the old slot with the new guard.
+    slot.drop();
+    database.find(names.sql("SELECT @name@.accept_guard(?)"), guard);
+    return slot.create();
+  }
+
+  private boolean await(long deadlineNanos) {
+    int millis = (int) Math.max(1, (deadlineNanos - System.nanoTime()) / 1_000_000);
+    if (wire.await(millis)) {
+      silentMillis = 0;
+      return true;
+    }
+    silentMillis += millis;
+    if (silentMillis > Database.SILENCE_MILLIS) {
+      throw new SourceException("PostgreSQL has stopped answering the relay");
+    }
+    return false;
+  }
+
+  private boolean receive(LogListener listener) {
+    if (wire.readByte() == 'w') {
+      wire.skip(2 * Long.BYTES);
+      wire.pause().sent(wire.readLong() + LogDecoder.EPOCH_MICROS, decoder.commitMicros());
+      return decoder.decode(listener);
+    }
+    received = wire.readLong();
+    wire.skip(Long.BYTES);
+    if (wire.readByte() != 0) {
+      report(0, false);
+    }
+    return false;
+  }
+
+  /**
+   * The server would fail at the same change after every restart, and no table would move again.
+   */
+  private SourceException passOverIfLasting(SourceException error) {
+    if (!Wire.isBadText(error) && !Wire.isTooLarge(error)) {
+      return error;
+    }
+    wire.awaitReady();
+    wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
+    return new SourceException(
+        "PostgreSQL cannot send a change (%s), so the log is passed over and every table repaired"
+            .formatted(
+                Wire.isBadText(error)
+                    ? "its text has no UTF-8 equivalent"
+                    : "it is over 1 GB as text"),
+        error);
+  }
+
+  /** Runs beside the listener, which may block for longer than the server would wait. */
+  private void ping() {
+    try {
+      while (true) {
+        Thread.sleep(PING);
+        report(0, true);
+      }
+    } catch (InterruptedException | SourceException closed) {
+      // The polling thread meets the same failure, and reports it.
+    }
+  }
+
+  /**
+   * A {@code flushed} of zero confirms nothing. It also lets a server that is shutting down go by
+   * what was received, where it would otherwise wait for a confirmation that never comes.
+   */
+  private void report(long flushed, boolean wantReply) {
+    ByteBuffer status = ByteBuffer.allocate(2 + 4 * Long.BYTES).put((byte) 'r');
+    status.putLong(Math.max(received, flushed)).putLong(flushed).putLong(flushed);
+    status.putLong(System.currentTimeMillis() * 1000 - LogDecoder.EPOCH_MICROS);
+    wire.send('d', status.put((byte) (wantReply ? 1 : 0)).array());
+  }
+}

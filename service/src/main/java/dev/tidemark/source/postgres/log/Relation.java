@@ -1,0 +1,41 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Layout;
+import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.table.TableName;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A table as the log last described it, and which of its columns are captured.
+ *
+ * @param obstacle present if its rows may hold an excluded column under another name
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Relation(
+    TableName name,
+    List<Field> fields,
+    int layout,
+    boolean[] captured,
+    Optional<Problem> obstacle) {
+  record Field(String name, int typeId, int modifier) {}
+
+  static Relation of(int id, TableName name, List<Field> fields, SourceOptions options) {
+    Set<String> excluded = options.excluded(Integer.toUnsignedLong(id), name);
+    boolean[] captured = new boolean[fields.size()];
+    Layout layout = new Layout();
+    for (int column = 0; column < captured.length; column++) {
+      Field field = fields.get(column);
+      captured[column] = !excluded.contains(field.name());
+      if (captured[column]) {
+        layout.add(field.name(), field.typeId(), field.modifier());
+      }
+    }
+    List<String> names = fields.stream().map(Field::name).toList();
+    return new Relation(
+        name, fields, layout.value(), captured, Obstacles.lostExclusion(name, names, excluded));
+  }
+}

@@ -1,0 +1,158 @@
+package dev.tidemark.source.postgres.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Definition;
+import dev.tidemark.table.TableName;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one transaction until its commit: in memory up to a limit, and then on disk. Each event
+ * names its <em>part</em>, which is its subtransaction's id less the transaction's, so that a
+ * rollback to a savepoint costs one bit.
+ *
+ * <pre>
+ * event = kind: 1 byte | part: 4 | relation: 4 | layout: 4 | sized first | sized second
+ * </pre>
+ */
+final class TransactionBuffer implements AutoCloseable {
+  private static final int MEMORY_BYTES = 2 << 20;
+  private static final int CHANGE = 0;
+  private static final int TRUNCATE = 1;
+  private static final int MARK = 2;
+  private static final int ALTERATION = 3;
+  private static final int REFUSAL = 4;
+
+  private final SourceOptions options;
+  private final Consumer<Definition> onDefinition;
+  private final SpilledEvents spill;
+  private final BitSet standing = new BitSet();
+  private ByteWriter events = new ByteWriter(0);
+  private boolean begun;
+
+  private record Refusal(TableName name, String reason) {}
+
+  /** {@code onDefinition} hears of each new definition once it has committed. */
+  TransactionBuffer(SourceOptions options, Consumer<Definition> onDefinition) {
+    this.onDefinition = onDefinition;
+    this.options = options;
+    spill = new SpilledEvents(options.spillDirectory());
+  }
+
+  void addChange(
+      int part, int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+    add(CHANGE, part, relation, layout, before, after);
+  }
+
+  void addTruncate(int part, int relation) {
+    add(TRUNCATE, part, relation, 0, null, null);
+  }
+
+  void addMark(Slice mark) {
+    add(MARK, 0, 0, 0, mark, null);
+  }
+
+  void addAlteration(int part, Slice json) {
+    add(ALTERATION, part, 0, 0, json, null);
+  }
+
+  void addRefusal(int part, int relation, TableName name, String reason) {
+    byte[] json = Definition.JSON.writeValueAsBytes(new Refusal(name, reason));
+    add(REFUSAL, part, relation, 0, Slice.of(json), null);
+  }
+
+  void abort(int part) {
+    standing.clear(part);
+  }
+
+  /** The subtransactions that have events and are not known to have been rolled back. */
+  int[] standingParts() {
+    return standing.stream().filter(part -> part > 0).toArray();
+  }
+
+  /** Gives up its memory, since any number of large transactions may be open at once. */
+  void setAside() {
+    spill.append(events.slice());
+    events = new ByteWriter(0);
+  }
+
+  /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
+  boolean deliver(LogListener listener, long pos, long txid, long commitMicros) {
+    begun = false;
+    spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
+    replay(events.slice(), listener, pos, txid, commitMicros);
+    events.setLength(0);
+    standing.clear();
+    if (begun) {
+      listener.commit();
+    }
+    return begun;
+  }
+
+  @Override
+  public void close() {
+    spill.close();
+  }
+
+  private void add(
+      int kind, int part, int relation, int layout, @Nullable Slice first, @Nullable Slice second) {
+    events.reserve(
+        32 + (first == null ? 0 : first.length()) + (second == null ? 0 : second.length()));
+    standing.set(part);
+    events.writeByte(kind);
+    events.writeInt(part);
+    events.writeInt(relation);
+    events.writeInt(layout);
+    events.writeSized(first);
+    events.writeSized(second);
+    if (events.length() > 2 * MEMORY_BYTES) {
+      setAside();
+    } else if (events.length() > MEMORY_BYTES) {
+      spill.append(events.slice());
+      events.setLength(0);
+    }
+  }
+
+  private void replay(Slice block, LogListener listener, long pos, long txid, long commitMicros) {
+    ByteReader in = new ByteReader(block);
+    while (in.hasMore()) {
+      int kind = in.readByte();
+      int part = in.readInt();
+      long relation = Integer.toUnsignedLong(in.readInt());
+      int layout = in.readInt();
+      Slice first = in.readSized();
+      Slice second = in.readSized();
+      if (!standing.get(part)) {
+        continue;
+      }
+      if (!begun) {
+        begun = true;
+        listener.begin(pos, txid, commitMicros);
+      }
+      switch (kind) {
+        case CHANGE -> listener.change(relation, layout, first, second);
+        case TRUNCATE -> listener.truncate(relation);
+        case MARK -> listener.mark(requireNonNull(first));
+        case ALTERATION -> {
+          Alteration alteration = Alteration.parse(requireNonNull(first));
+          Optional.ofNullable(alteration.definition()).ifPresent(onDefinition);
+          alteration.deliver(listener, options);
+        }
+        default -> {
+          Refusal refusal = Definition.JSON.readValue(requireNonNull(first).text(), Refusal.class);
+          listener.altered(
+              relation, new Description.Refused(refusal.name(), refusal.reason()), true);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tidemark.source.postgres.read;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Image;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.TableException;
+import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Wire;
+import dev.tidemark.table.TableName;
+import java.util.function.Consumer;
+
+/** Runs a query through COPY and gives its rows as images. */
+public final class Copier {
+  /** Escapes can double a row's text. */
+  private static final int MAX_LINE_BYTES = 2 * Image.MAX_BYTES + (64 << 10);
+
+  private final Database database;
+  private final Wire wire;
+
+  public Copier(Database database) {
+    this.database = database;
+    wire = database.wire();
+  }
+
+  void copy(String query, TableName table, int columns, Consumer<Slice> images) {
+    CopyText text = new CopyText(columns);
+    wire.sendQuery("COPY (" + query + ") TO STDOUT");
+    try {
+      for (int type = wire.next(); type != 'Z'; type = wire.next()) {
+        if (type == 'd') {
+          int length = wire.bodyBytesLeft();
+          Slice image = length > MAX_LINE_BYTES ? null : text.image(wire.read(length));
+          if (image == null || image.length() > Image.MAX_BYTES) {
+            throw new TableException(Obstacles.reason(Obstacles.rowTooLarge(table)));
+          }
+          images.accept(image);
+        } else if (type == 'E') {
+          throw blame(wire.readError(), table);
+        }
+      }
+      wire.skip(wire.bodyBytesLeft());
+    } catch (SourceException e) {
+      database.close();
+      throw e;
+    } catch (RuntimeException e) {
+      abandon();
+      throw e;
+    }
+  }
+
+  private static RuntimeException blame(SourceException error, TableName table) {
+    if (Wire.isBadText(error)) {
+      return new TableException(Obstacles.reason(Obstacles.badText(table)));
+    }
+    return Wire.isTooLarge(error)
+        ? new TableException(Obstacles.reason(Obstacles.rowTooLarge(table)))
+        : error;
+  }
+
+  /** Leaves the connection fit for the mark that reports why the read stopped. */
+  private void abandon() {
+    try {
+      wire.interrupt();
+    } catch (SourceException broken) {
+      database.close();
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package dev.tidemark.source.postgres.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.row.Image;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableException;
+import dev.tidemark.source.Token;
+import dev.tidemark.source.postgres.catalog.Attribute;
+import dev.tidemark.source.postgres.catalog.Definition;
+import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A {@code REPEATABLE READ} transaction that holds the ordinary read lock on one table. */
+public final class PostgresSnapshot implements Snapshot {
+  /** Enough for bounds that are good to a fraction of a part. */
+  private static final int SAMPLE_PAGES_PER_PART = 16;
+
+  private final Database database;
+  private final Copier copier;
+  private final TableName name;
+  private final long relation;
+  private final List<Attribute> attributes;
+  private final Token token;
+  private final Predicate<List<Integer>> lostIndex;
+  private boolean preferIndexes;
+  private boolean closed;
+
+  private PostgresSnapshot(
+      Database database,
+      Copier copier,
+      Shape shape,
+      Shape now,
+      List<Attribute> attributes,
+      Token token) {
+    lostIndex = columns -> isIndexed(shape, columns) && !isIndexed(now, columns);
+    this.database = database;
+    this.copier = copier;
+    this.name = shape.name();
+    this.relation = shape.relation();
+    this.attributes = attributes;
+    this.token = token;
+  }
+
+  /** {@code adopt} is a statement that imports another snapshot, or empty. */
+  public static Snapshot begin(
+      Database database,
+      Copier copier,
+      Names names,
+      SourceOptions options,
+      Shape shape,
+      String adopt) {
+    try {
+      // LOCK takes no snapshot. One taken before the lock could see a rewritten table as empty.
+      database.execute(
+          "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK TABLE ONLY %s IN ACCESS SHARE MODE; %s"
+              .formatted(Names.quote(shape.name()), adopt));
+      record Found(Token token, @Nullable String definition, boolean rowSecurity) {}
+      Found found =
+          database
+              .query(
+                  names.sql(
+                      "SELECT pg_current_snapshot()::text, @name@.describe(oid),"
+                          + " row_security_active(oid) FROM (SELECT ?::oid) t (oid)"),
+                  row ->
+                      new Found(parseToken(row.getString(1)), row.getString(2), row.getBoolean(3)),
+                  shape.relation())
+              .getFirst();
+      Definition definition =
+          found.definition() == null ? null : Definition.parse(found.definition());
+      if (definition == null || !readsAlike(definition.shape(options), shape)) {
+        throw new ShapeChangedException(shape.name());
+      }
+      if (found.rowSecurity()) {
+        throw refusal(database, shape, true);
+      }
+      if (definition.describe(options) instanceof Description.Refused refused) {
+        throw new TableException(refused.reason());
+      }
+      return new PostgresSnapshot(
+          database,
+          copier,
+          shape,
+          definition.shape(options),
+          definition.captured(options),
+          found.token());
+    } catch (SourceException e) {
+      rollBack(database);
+      throw switch (Database.state(e)) {
+        case "42P01", "3F000", "42809" -> new ShapeChangedException(shape.name());
+        case "42501" -> refusal(database, shape, false);
+        default -> e;
+      };
+    } catch (ShapeChangedException | TableException e) {
+      rollBack(database);
+      throw e;
+    }
+  }
+
+  /** Parses {@code xmin:xmax:running,running}. */
+  public static Token parseToken(String text) {
+    String[] parts = text.split(":", -1);
+    List<Long> running =
+        parts[2].isEmpty()
+            ? List.of()
+            : Arrays.stream(parts[2].split(",")).map(Long::valueOf).sorted().toList();
+    return new Token(Long.parseLong(parts[1]), running);
+  }
+
+  @Override
+  public Token token() {
+    return token;
+  }
+
+  @Override
+  public List<List<String>> sample(List<Integer> columns, int parts) {
+    double percent = Math.min(100, 100.0 * SAMPLE_PAGES_PER_PART * parts / Math.max(1, extent()));
+    preferIndexes(true);
+    return bounds(over(columns).sample(percent, parts), columns);
+  }
+
+  @Override
+  public Optional<List<String>> boundAfter(List<Integer> columns, Range range, long rows) {
+    if (lostIndex.test(columns)) {
+      // Every chunk would now cost a scan, so the rest of the range is best read in one.
+      return Optional.empty();
+    }
+    RangeSql sql = over(columns);
+    preferIndexes(true);
+    long nulls =
+        range.from().isEmpty() && attributes.get(columns.getFirst()).nullable()
+            ? Long.parseLong(bounds(sql.countNulls(rows), List.of(0)).getFirst().getFirst())
+            : 0;
+    // A bound must leave something below it: the NULLs, or else at least the first value.
+    String query = sql.boundAfter(range, rows - nulls, nulls == 0);
+    return bounds(query, columns).stream().findFirst();
+  }
+
+  @Override
+  public void read(List<Integer> columns, Range range, Consumer<Slice> images) {
+    boolean whole = range.equals(Range.ALL);
+    preferIndexes(!whole);
+    copier.copy(
+        whole ? select() : over(columns).rows(select(), range), name, attributes.size(), images);
+  }
+
+  @Override
+  public String share() {
+    return database.text("SELECT pg_export_snapshot()");
+  }
+
+  @Override
+  public void readPiece(long extent, int piece, int pieces, Consumer<Slice> images) {
+    String query = select() + " WHERE ctid >= '(" + extent * piece / pieces + ",0)'";
+    if (piece + 1 < pieces) {
+      query += " AND ctid < '(" + extent * (piece + 1) / pieces + ",0)'";
+    }
+    preferIndexes(true);
+    copier.copy(query, name, attributes.size(), images);
+  }
+
+  /** In pages. */
+  @Override
+  public long extent() {
+    return database.number(
+        "SELECT pg_relation_size(?::oid) / current_setting('block_size')::int", relation);
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      rollBack(database);
+    }
+  }
+
+  private String select() {
+    List<String> names = attributes.stream().map(each -> Names.quote(each.name())).toList();
+    return "SELECT " + String.join(", ", names) + " FROM ONLY " + Names.quote(name);
+  }
+
+  private RangeSql over(List<Integer> columns) {
+    List<Attribute> chosen = columns.stream().map(attributes::get).toList();
+    if (chosen.size() > 1 && chosen.stream().anyMatch(Attribute::nullable)) {
+      throw new TableException(
+          "a chunk column of " + name + " now allows NULL; the copy restarts with other columns");
+    }
+    return new RangeSql(name, chosen);
+  }
+
+  private List<List<String>> bounds(String query, List<Integer> columns) {
+    List<List<String>> bounds = new ArrayList<>();
+    copier.copy(
+        query,
+        name,
+        columns.size(),
+        image ->
+            bounds.add(
+                Image.values(image, columns.size()).stream()
+                    .map(value -> requireNonNull(value))
+                    .toList()));
+    return bounds;
+  }
+
+  /** With stale statistics, the planner might scan or sort the whole table for every chunk. */
+  private void preferIndexes(boolean prefer) {
+    if (prefer != preferIndexes) {
+      database.execute(
+          "SET LOCAL enable_seqscan = %s; SET LOCAL enable_sort = %1$s".formatted(!prefer));
+      preferIndexes = prefer;
+    }
+  }
+
+  private static boolean isIndexed(Shape shape, List<Integer> columns) {
+    return shape.indexes().stream()
+        .anyMatch(index -> Collections.indexOfSubList(index, columns) == 0);
+  }
+
+  private static boolean readsAlike(Shape now, Shape wanted) {
+    return now.name().equals(wanted.name())
+        && now.relation() == wanted.relation()
+        && now.layout() == wanted.layout()
+        && labels(now).equals(labels(wanted));
+  }
+
+  private static List<List<String>> labels(Shape shape) {
+    return shape.columns().stream().map(Column::labels).toList();
+  }
+
+  private static TableException refusal(Database database, Shape shape, boolean readable) {
+    String role = database.text("SELECT current_user");
+    return new TableException(
+        Obstacles.reason(Obstacles.forRole(shape.name(), role, readable, true).orElseThrow()));
+  }
+
+  private static void rollBack(Database database) {
+    try {
+      database.execute("ROLLBACK");
+    } catch (SourceException broken) {
+      // Closing ends the transaction too, and the session's next call reports the failure.
+      database.close();
+    }
+  }
+}

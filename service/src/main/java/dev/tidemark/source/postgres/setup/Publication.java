@@ -1,0 +1,87 @@
+package dev.tidemark.source.postgres.setup;
+
+import dev.tidemark.source.Description;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Definition;
+import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Adds tables to the pipeline's publication and removes them, in bulk. */
+public record Publication(Database database, Installation installation, SourceOptions options) {
+  /**
+   * A batch holds its locks until it commits, and DDL may queue behind them. It also stays under
+   * the 64 subtransactions that PostgreSQL tracks cheaply.
+   */
+  private static final int BATCH_TABLES = 50;
+
+  /** How many locked tables one call waits for, a quarter of a second each. */
+  private static final int PATIENT_TABLES = 8;
+
+  public List<Description> capture(List<TableName> tables) {
+    List<Long> relations = relations(tables);
+    publish(relations, true);
+    String sql =
+        """
+        SELECT definition, %s, row_security_active(c.oid)
+        FROM unnest(?::bigint[]) WITH ORDINALITY wanted (oid, place)
+        JOIN pg_class c ON c.oid = wanted.oid::oid, @name@.describe(c.oid) definition
+        WHERE definition IS NOT NULL ORDER BY place
+        """;
+    return database.query(
+        installation.names().sql(sql).formatted(Inventory.READABLE),
+        row -> describe(Definition.parse(row.getString(1)), row.getBoolean(2), row.getBoolean(3)),
+        array(relations));
+  }
+
+  public void release(List<TableName> tables) {
+    publish(relations(tables), false);
+  }
+
+  private Description describe(Definition table, boolean readable, boolean rowSecurity) {
+    return Obstacles.forRole(table.name(), installation.role(), readable, rowSecurity)
+        .<Description>map(found -> new Description.Refused(table.name(), Obstacles.reason(found)))
+        .orElseGet(() -> table.describe(options));
+  }
+
+  private List<Long> relations(List<TableName> tables) {
+    return database.query(
+        """
+        SELECT c.oid FROM unnest(?::text[], ?::text[]) WITH ORDINALITY t (schema, name, place)
+        JOIN pg_namespace n ON n.nspname = t.schema::name
+        JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.name::name
+        WHERE c.relkind = 'r' ORDER BY place
+        """,
+        row -> row.getLong(1),
+        tables.stream().map(TableName::schema).toArray(String[]::new),
+        tables.stream().map(TableName::table).toArray(String[]::new));
+  }
+
+  private void publish(List<Long> relations, boolean wanted) {
+    List<Long> locked = new ArrayList<>();
+    for (int from = 0; from < relations.size(); from += BATCH_TABLES) {
+      List<Long> batch = relations.subList(from, Math.min(relations.size(), from + BATCH_TABLES));
+      locked.addAll(attempt(batch, wanted, false));
+    }
+    // In a random order, so that tables which stay locked cannot starve the others.
+    Collections.shuffle(locked);
+    for (long relation : locked.subList(0, Math.min(locked.size(), PATIENT_TABLES))) {
+      attempt(List.of(relation), wanted, true);
+    }
+  }
+
+  /** Returns the tables that were locked. */
+  private List<Long> attempt(List<Long> relations, boolean wanted, boolean patient) {
+    String sql = "SELECT id FROM unnest(?::bigint[]) id WHERE NOT @name@.publish(id::oid, ?, ?)";
+    return database.query(
+        installation.names().sql(sql), row -> row.getLong(1), array(relations), wanted, patient);
+  }
+
+  private static long[] array(List<Long> relations) {
+    return relations.stream().mapToLong(Long::longValue).toArray();
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tidemark.source.postgres.setup;
+
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The pipeline's replication slot. */
+public record ReplicationSlot(Database database, Names names) {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicationSlot.class);
+
+  private static final String ROW =
+      " FROM pg_replication_slots WHERE slot_name = ? AND database = current_database()";
+
+  /** A frozen holder would otherwise keep the slot until {@code wal_sender_timeout}. */
+  public void evict() {
+    for (int attempt = 0; attempt < 500; attempt++) {
+      String sql = "SELECT pg_terminate_backend(active_pid), pg_sleep(0.01)" + ROW + " AND active";
+      if (database.find(sql, names.object()).isEmpty()) {
+        return;
+      }
+    }
+    throw new SourceException("another connection keeps the replication slot " + names.object());
+  }
+
+  /** The last confirmed position; empty if there is no slot or its log is gone. */
+  public OptionalLong position() {
+    return number(
+        """
+        SELECT CASE WHEN wal_status <> 'lost' AND to_jsonb(s) ->> 'invalidation_reason' IS NULL
+          THEN confirmed_flush_lsn - '0/0' END
+        FROM pg_replication_slots s WHERE slot_name = ? AND database = current_database()
+        """);
+  }
+
+  public boolean isLost() {
+    return database.test("SELECT confirmed_flush_lsn IS NOT NULL" + ROW, names.object())
+        && position().isEmpty();
+  }
+
+  public OptionalLong headroomBytes() {
+    return number(
+        "SELECT CASE WHEN wal_status = 'lost' OR safe_wal_size < 0 THEN 0 ELSE safe_wal_size END"
+            + ROW);
+  }
+
+  public void drop() {
+    evict();
+    database.find("SELECT pg_drop_replication_slot(slot_name)" + ROW, names.object());
+  }
+
+  /** Returns the first position. PostgreSQL waits here for every open writing transaction. */
+  public long create() {
+    LOG.info("Creating the replication slot {}, once open transactions end", names.object());
+    database.setSilenceMillis(0);
+    database.execute("SET lock_timeout = 0");
+    long start =
+        database.number(
+            "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot(?, 'pgoutput')",
+            names.object());
+    database.setSilenceMillis(Database.SILENCE_MILLIS);
+    return start;
+  }
+
+  private OptionalLong number(String sql) {
+    return database.find(sql, names.object()).stream().mapToLong(Long::parseLong).findFirst();
+  }
+}

@@ -1,0 +1,199 @@
+package dev.tidemark.source.postgres.setup;
+
+import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.LogText;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** Looks for server settings and missing rights that make capture impossible or unsafe. */
+public record ServerChecks(Database database, Names names, SourceOptions options, String role) {
+  /** Before these releases, adding a table to a publication could lose its changes. */
+  private static final Map<Long, Long> FIRST_SAFE_MINOR =
+      Map.of(14L, 18L, 15L, 13L, 16L, 9L, 17L, 5L);
+
+  /** Throws if any problem is fatal. */
+  public void enforce() {
+    List<String> reasons =
+        problems().stream().filter(Problem::fatal).map(Obstacles::reason).toList();
+    if (!reasons.isEmpty()) {
+      throw new SourceException(String.join(". Also, ", reasons));
+    }
+  }
+
+  public List<Problem> problems() {
+    List<Problem> problems = new ArrayList<>();
+    version(setting("server_version_num")).ifPresent(problems::add);
+    if (!setting("wal_level").equals("logical")) {
+      problems.add(
+          new Problem(
+              "wal_level is " + setting("wal_level"),
+              "run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL",
+              true));
+    }
+    if (!mayReplicate()) {
+      problems.add(
+          new Problem(
+              role + " may not read the log",
+              "run ALTER ROLE " + Names.quote(role) + " REPLICATION",
+              true));
+    }
+    if (database.test("SELECT current_setting('event_triggers', true) = 'off'")) {
+      problems.add(
+          new Problem("event_triggers is off", "run ALTER SYSTEM RESET event_triggers", true));
+    }
+    // Only some roles may see this setting. The others learn of it when the slot is created.
+    if (database.test(
+        "SELECT setting !~ 'pgoutput' FROM pg_settings WHERE name = 'output_plugin_libraries'")) {
+      problems.add(
+          new Problem("output_plugin_libraries does not allow pgoutput", "add it there", true));
+    }
+    roleLimit().problem().ifPresent(problems::add);
+    slots(problems);
+    encoding(problems);
+    risks(problems);
+    return problems;
+  }
+
+  boolean mayReplicate() {
+    return database.test(
+        """
+        SELECT rolsuper OR rolreplication FROM pg_roles WHERE rolname = current_user
+        UNION ALL
+        SELECT pg_has_role(oid, 'USAGE') FROM pg_roles WHERE rolname = 'rds_replication'
+        """);
+  }
+
+  RoleLimit roleLimit() {
+    return RoleLimit.find(database, names, role, options.maxConnections());
+  }
+
+  String setting(String name) {
+    return database.text("SELECT current_setting(?)", name);
+  }
+
+  public static Optional<Problem> version(String number) {
+    long major = Long.parseLong(number) / 10_000;
+    long minor = Long.parseLong(number) % 10_000;
+    long safe = FIRST_SAFE_MINOR.getOrDefault(major, 0L);
+    if (minor == safe && safe > 0) {
+      return Optional.of(
+          new Problem(
+              "PostgreSQL %d.%d can run out of memory when it decodes DDL beside open transactions"
+                  .formatted(major, minor),
+              "update it to %d.%d or later".formatted(major, safe + 1),
+              false));
+    }
+    return minor >= safe
+        ? Optional.empty()
+        : Optional.of(
+            new Problem(
+                "PostgreSQL %d.%d can lose the changes of a table that is added to a publication"
+                    .formatted(major, minor),
+                "update it to %d.%d or later".formatted(major, safe + 1),
+                true));
+  }
+
+  private void slots(List<Problem> problems) {
+    if (database.test(
+        """
+        SELECT database IS DISTINCT FROM current_database() OR plugin <> 'pgoutput'
+        FROM pg_replication_slots WHERE slot_name = ?
+        """,
+        names.object())) {
+      problems.add(
+          new Problem(
+              "the replication slot " + names.object() + " serves another database or program",
+              "give this pipeline another name",
+              true));
+    }
+    if (database.test(
+        """
+        SELECT count(*) >= current_setting('max_replication_slots')::int
+          AND count(*) FILTER (WHERE slot_name = ?) = 0 FROM pg_replication_slots
+        """,
+        names.object())) {
+      problems.add(
+          new Problem(
+              "no replication slot is free",
+              "drop an unused one, or raise max_replication_slots and restart PostgreSQL",
+              true));
+    }
+    if (database.test(
+        """
+        SELECT count(*) >= current_setting('max_wal_senders')::int FROM pg_stat_replication
+        WHERE NOT starts_with(application_name, ?)
+        """,
+        names.applicationPrefix())) {
+      problems.add(
+          new Problem(
+              "no WAL sender is free", "raise max_wal_senders and restart PostgreSQL", true));
+    }
+  }
+
+  private void encoding(List<Problem> problems) {
+    String encoding = setting("server_encoding");
+    if (encoding.equals("UTF8")) {
+      return;
+    }
+    if (LogText.isMultibyte(database)) {
+      problems.add(
+          risk(
+              "unconvertible_text",
+              "the database's encoding is %s, and one character that UTF-8 lacks would cost every table a gap"
+                  .formatted(encoding),
+              "convert the database to UTF8"));
+    }
+    try {
+      database.execute(
+          """
+          SELECT count(convert_to(name, 'UTF8')) FROM (
+            SELECT nspname FROM pg_namespace UNION ALL SELECT relname FROM pg_class
+            UNION ALL SELECT attname FROM pg_attribute UNION ALL SELECT typname FROM pg_type
+            UNION ALL SELECT enumlabel FROM pg_enum) names (name)
+          """);
+    } catch (SourceException e) {
+      if (!Wire.isBadText(e)) {
+        throw e;
+      }
+      problems.add(
+          new Problem(
+              "the name of a schema, table, column, type or enum label cannot be converted to UTF-8",
+              "rename it",
+              true));
+    }
+  }
+
+  private void risks(List<Problem> problems) {
+    if (setting("max_slot_wal_keep_size").equals("-1")) {
+      problems.add(
+          risk(
+              "uncapped_slot",
+              "max_slot_wal_keep_size has no limit, so a stopped Tidemark could fill the disk",
+              "run ALTER SYSTEM SET max_slot_wal_keep_size = '50GB' (or what the disk can spare)"
+                  + " and SELECT pg_reload_conf()"));
+    }
+    String standbys = setting("synchronous_standby_names").toLowerCase(Locale.ROOT);
+    if (standbys.contains("*") || standbys.contains(names.applicationPrefix())) {
+      problems.add(
+          risk(
+              "synchronous_relay",
+              "synchronous_standby_names matches Tidemark's relay, so commits could wait for it",
+              "list the real standbys there by name"));
+    }
+  }
+
+  private Problem risk(String name, String cause, String remedy) {
+    return options.acceptedRisks().contains(name)
+        ? new Problem(cause + " (accepted)", remedy, false)
+        : new Problem(cause, remedy + ", or add \"" + name + "\" to source.accept_risks", true);
+  }
+}

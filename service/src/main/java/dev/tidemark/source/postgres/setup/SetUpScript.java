@@ -1,0 +1,82 @@
+package dev.tidemark.source.postgres.setup;
+
+import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.connection.Names;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes the DBA's script. Its undo is commented out, so the whole can be piped to psql. */
+public final class SetUpScript {
+  private final List<String> steps = new ArrayList<>();
+  private final List<String> undo = new ArrayList<>();
+
+  private SetUpScript() {}
+
+  public static String write(ServerChecks server, Installation installation, Inventory inventory) {
+    SetUpScript script = new SetUpScript();
+    script.steps.add("-- Sets this database up for Tidemark. Run it with psql, as a superuser.");
+    script.undo.add(
+        installation
+            .names()
+            .sql(
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+                    + " WHERE slot_name = '@name@' AND database = current_database();"));
+    script.undo.addAll(installation.undo());
+    script.server(server);
+    script.steps.add(installation.script());
+    script.tables(inventory);
+    script.steps.add("\n-- To undo it, stop Tidemark and run these lines without their dashes.");
+    script.undo.forEach(line -> script.steps.add("-- " + line));
+    return String.join("\n", script.steps) + "\n";
+  }
+
+  private void server(ServerChecks server) {
+    String level = server.setting("wal_level");
+    if (!level.equals("logical")) {
+      add(
+          "ALTER SYSTEM SET wal_level = logical; -- takes effect at a restart",
+          "ALTER SYSTEM SET wal_level = " + level + ";");
+    }
+    if (server.setting("max_slot_wal_keep_size").equals("-1")
+        && !server.options().acceptedRisks().contains("uncapped_slot")) {
+      add(
+          "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; -- choose what the disk can spare",
+          "ALTER SYSTEM RESET max_slot_wal_keep_size;");
+      add("SELECT pg_reload_conf();", "SELECT pg_reload_conf();");
+    }
+    RoleLimit limit = server.roleLimit();
+    if (limit.present() != limit.wanted()) {
+      add(
+          limit.statement(limit.wanted())
+              + "; -- leave this out if anything else logs in as this role",
+          limit.statement(limit.present()) + ";");
+    }
+    if (!server.mayReplicate()) {
+      String alter = "ALTER ROLE " + Names.quote(server.role());
+      add(alter + " REPLICATION;", alter + " NOREPLICATION;");
+    }
+  }
+
+  private void tables(Inventory inventory) {
+    steps.add("-- ALTER TABLE needs a moment of exclusive lock. If one times out, run it again.");
+    add("SET lock_timeout = '500ms';", "SET lock_timeout = '500ms';");
+    for (Inventory.Table table : inventory.tables()) {
+      String name = Names.quote(table.name());
+      if (table.ordinary() && !table.readable()) {
+        add(
+            Obstacles.grant(table.name(), inventory.role()) + ";",
+            "REVOKE SELECT ON %s FROM %s;".formatted(name, Names.quote(inventory.role())));
+      }
+      if (table.ordinary() && table.logged() && !table.fullIdentity()) {
+        String alter = "ALTER TABLE ONLY " + name + " REPLICA IDENTITY ";
+        add(alter + "FULL;", alter + table.restoreIdentity() + ";");
+      }
+    }
+  }
+
+  private void add(String step, String reverse) {
+    steps.add(step);
+    undo.add(reverse);
+  }
+}
