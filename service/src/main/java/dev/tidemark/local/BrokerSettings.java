@@ -81,6 +81,8 @@ public record BrokerSettings(
     properties.put("num.io.threads", "24");
     properties.put("socket.send.buffer.bytes", "-1");
     properties.put("socket.receive.buffer.bytes", "-1");
+    // Kafka's fixed 64 KB hold one packet of loopback, and TCP then stalls for 200 ms at a time.
+    properties.put("replica.socket.receive.buffer.bytes", "-1");
     properties.put("socket.listen.backlog.size", "1024");
     // Each partition maps two index files; at Kafka's 10 MiB, 4,000 tables fill the page cache.
     properties.put("log.index.size.max.bytes", "131072");
