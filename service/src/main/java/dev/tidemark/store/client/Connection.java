@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A logged-in socket to one server. A failure of the socket or of a frame closes it for good. */
 public final class Connection implements AutoCloseable {
@@ -57,6 +58,29 @@ public final class Connection implements AutoCloseable {
   public Slice fetch(Request request) {
     send(request);
     return receive().body();
+  }
+
+  /**
+   * Gives the log piece by piece, from {@code from} up to {@code end}. The next
+   * piece travels while the caller applies the last, so no other call may come between them.
+   */
+  public Supplier<Slice> replicate(long from, long end) {
+    return new Supplier<>() {
+      private long pos = from;
+
+      @Override
+      public Slice get() {
+        if (pos == from) {
+          send(new Request.Replicate(pos));
+        }
+        Slice piece = receive().body();
+        pos += piece.length();
+        if (pos > from && pos < end) {
+          send(new Request.Replicate(pos));
+        }
+        return piece;
+      }
+    };
   }
 
   /** Gives each frame of a run to the consumer, and returns the JSON that ends the run. */

@@ -28,6 +28,11 @@ public final class Replay {
     splitter = new LogSplitter(checkpoint.replayPos());
   }
 
+  /** The position of the next byte of the log that it needs. */
+  public long pos() {
+    return splitter.fedPos();
+  }
+
   /**
    * Applies what the target sees, all of which lies at or below {@code logEnd}. If {@code log},
    * which gives the bytes after a position, throws, this can be called again with a later target.

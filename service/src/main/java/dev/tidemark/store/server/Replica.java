@@ -1,5 +1,6 @@
 package dev.tidemark.store.server;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.store.client.Connection;
 import dev.tidemark.store.client.StoreUrl;
 import dev.tidemark.store.protocol.Reply;
@@ -13,6 +14,7 @@ import dev.tidemark.store.rows.Sighting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,9 +121,8 @@ final class Replica implements Role {
       copy = new Copy(target.run(), applier, new Replay(applier, checkpoint));
       target = open.call(new Request.Look(0), Reply.Sight.class);
     }
-    copy.replay()
-        .advance(
-            target.visibility(), target.logEnd(), pos -> open.fetch(new Request.Replicate(pos)));
+    Supplier<Slice> pieces = open.replicate(copy.replay().pos(), target.logEnd());
+    copy.replay().advance(target.visibility(), target.logEnd(), _ -> pieces.get());
     show(target.run(), new Sighting(copy.applier().view(0), target.visibility()));
   }
 
