@@ -69,7 +69,7 @@ public record Config(
       boolean tombstones,
       boolean decimalStrings) {}
 
-  public record Copy(long chunkBytes) {}
+  public record Copy(long chunkBytes, int addedLagMillis) {}
 
   /**
    * What may differ from node to node.

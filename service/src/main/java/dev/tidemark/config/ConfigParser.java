@@ -43,14 +43,16 @@ final class ConfigParser {
       }
       tables.put(table, table(sections.section(table), source, output, shards));
     }
-    Section copy = root.section("copy").allowing("chunk_mb");
+    Section copy = root.section("copy").allowing("chunk_mb", "added_lag_ms");
     return new Config(
         name,
         shards,
         source,
         kafka(root.section("kafka")),
         output,
-        new Config.Copy(copy.mebibytes("chunk_mb", "4", "0.001", "32")),
+        new Config.Copy(
+            copy.mebibytes("chunk_mb", "4", "0.001", "32"),
+            copy.integer("added_lag_ms", 400, 50, 60_000)),
         node(root.section("node"), folder),
         Collections.unmodifiableMap(tables),
         new TablePatterns(List.copyOf(tables.keySet())));

@@ -85,7 +85,8 @@ final class Duties {
                 pipeline.emitted(config.node().spillDirectory()),
                 new SecureRandom()),
             new Limits(
-                config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()));
+                config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()),
+            config.copy().addedLagMillis());
   }
 
   Reading reading() {

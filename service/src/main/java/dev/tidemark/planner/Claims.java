@@ -31,8 +31,8 @@ final class Claims {
   private long backOffMillis;
   private long failedMillis;
 
-  Claims(Dispatcher dispatcher, int lanes) {
-    pace = new Pace(lanes);
+  Claims(Dispatcher dispatcher, Pace pace) {
+    this.pace = pace;
     this.dispatcher = dispatcher;
   }
 

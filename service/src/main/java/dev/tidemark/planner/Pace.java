@@ -1,32 +1,24 @@
 package dev.tidemark.planner;
 
 /**
- * How many of a table's chunks may be on their way at once. Live changes queue behind chunks that
- * wait for a merger, so that wait is the lag that the copy causes. As in delay-based congestion
- * control, the allowance doubles with each round of short waits and halves with each round of long
- * ones. A slow source makes no chunk wait, and so is not held back.
+ * How many of a table's chunks may be on their way at once. A high mark takes the same path as a
+ * live change, so the time until every lane has committed it is the lag of the table's neighbours.
+ * As in delay-based congestion control, the allowance is steered to keep that time a little above
+ * what it is with nothing queued. A slow source makes no chunk wait, and so is not held back.
  */
 final class Pace {
-  private static final int FEWEST = 4;
+  private static final int FEWEST = 3;
   private static final int AT_FIRST = 8;
 
-  /** Above the time that a chunk takes through idle mergers and their progress reports. */
-  private static final long SHORT_MILLIS = 600;
-
-  private static final long LONG_MILLIS = 1_000;
-
-  /**
-   * With lanes, a wait lasts until the slowest has committed and its report has come, which can
-   * take a second with nothing queued.
-   */
-  private static final long LANES_MILLIS = 600;
-
-  private final long unavoidableMillis;
+  private final int addedLagMillis;
   private double chunks = AT_FIRST;
+  private long merged;
+  private double recentMillis;
+  private double unqueuedMillis = Double.MAX_VALUE;
   private boolean met;
 
-  Pace(int lanes) {
-    unavoidableMillis = lanes > 1 ? LANES_MILLIS : 0;
+  Pace(int addedLagMillis) {
+    this.addedLagMillis = addedLagMillis;
   }
 
   int chunks(int most) {
@@ -34,14 +26,15 @@ final class Pace {
     return Math.min((int) chunks, most);
   }
 
-  /** A chunk was merged in every lane this long after its read had finished. */
+  /** A chunk was committed in every lane this long after its read had finished. */
   void merged(long waitedMillis) {
-    if (waitedMillis > unavoidableMillis + LONG_MILLIS) {
-      met = true;
-      chunks -= 0.5;
-    } else if (waitedMillis < unavoidableMillis + SHORT_MILLIS) {
-      // Once the limit has been met, it is approached gently.
-      chunks += met ? 0.25 : 1;
-    }
+    merged++;
+    recentMillis += (waitedMillis - recentMillis) / Math.min(merged, AT_FIRST);
+    // The fewest chunks make no queue. What they wait for is not the copy, which must not starve.
+    unqueuedMillis = chunks <= FEWEST ? recentMillis : Math.min(unqueuedMillis, recentMillis);
+    double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / addedLagMillis, -1, 1);
+    met |= room < 0;
+    // The allowance can double in a round until the limit has been met, and is then eased.
+    chunks += met ? room / 3 : room;
   }
 }

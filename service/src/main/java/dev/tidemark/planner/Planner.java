@@ -40,6 +40,7 @@ public final class Planner implements Planning {
   private final ProgressView progress;
   private final Runs runs;
   private final long chunkBytes;
+  private final int addedLagMillis;
   private final Dispatcher dispatcher;
   private final NavigableMap<String, Message.Report> inbox = new ConcurrentSkipListMap<>();
   private final Map<String, Long> sequences = new HashMap<>();
@@ -54,7 +55,9 @@ public final class Planner implements Planning {
       ProgressView progress,
       Runs runs,
       RandomGenerator random,
-      long chunkBytes) {
+      long chunkBytes,
+      int addedLagMillis) {
+    this.addedLagMillis = addedLagMillis;
     this.shard = shard;
     this.progress = progress;
     this.runs = runs;
@@ -111,7 +114,7 @@ public final class Planner implements Planning {
         gone.remove(name);
         table.see(view);
       } else {
-        table = new TablePlan(view, dispatcher, progress, chunkBytes);
+        table = new TablePlan(view, dispatcher, progress, chunkBytes, new Pace(addedLagMillis));
       }
       tables.put(name, table);
     }
@@ -163,7 +166,7 @@ public final class Planner implements Planning {
       }
     }
     for (TablePlan table : bySize) {
-      int room = limit(table) - issued;
+      int room = Math.min(unmergedLimit(table), limit(table)) - issued;
       boolean mayScan = scanner.equals(Optional.of(table));
       if (room > 0 || mayScan) {
         issued +=
@@ -173,9 +176,14 @@ public final class Planner implements Planning {
   }
 
   /** Each slot has a task in hand, and one that is queued or waits for the merger. */
-  private int limit(TablePlan table) {
+  private int unmergedLimit(TablePlan table) {
     int lanes = table.table().capture().placement().lanes();
-    return table.allowance(Math.clamp(2L * dispatcher.slots(), 4, MAX_TASKS_PER_LANE * lanes));
+    return Math.clamp(2L * dispatcher.slots(), 4, MAX_TASKS_PER_LANE * lanes);
+  }
+
+  /** As many again may be merged here, and wait for a commit or for another lane. */
+  private int limit(TablePlan table) {
+    return table.allowance(2 * unmergedLimit(table));
   }
 
   private static long size(TablePlan table) {

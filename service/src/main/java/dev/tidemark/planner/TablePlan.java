@@ -44,13 +44,14 @@ final class TablePlan {
   private CopyView table;
   private long mergedPos;
 
-  TablePlan(CopyView table, Dispatcher dispatcher, ProgressView progress, long chunkBytes) {
+  TablePlan(
+      CopyView table, Dispatcher dispatcher, ProgressView progress, long chunkBytes, Pace pace) {
     this.table = table;
     this.dispatcher = dispatcher;
     this.progress = progress;
     this.chunkBytes = chunkBytes;
     generation = table.generation();
-    claims = new Claims(dispatcher, table.capture().placement().lanes());
+    claims = new Claims(dispatcher, pace);
     ranges = new RangePlan(claims, chunkBytes);
     scans = new ScanPlan(claims, dispatcher, chunkBytes);
     readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);
@@ -88,7 +89,9 @@ final class TablePlan {
   int review(long pos, long unwatchedMillis) {
     List<Integer> shards = table.capture().placement().shards();
     mergedPos = pos;
-    for (int shard : table.retracting() ? List.<Integer>of() : shards.subList(1, shards.size())) {
+    // Reports also tell how far this shard's commits trail its merger. A small table adds little.
+    List<Integer> watched = shards.subList(small() ? 1 : 0, shards.size());
+    for (int shard : table.retracting() ? List.<Integer>of() : watched) {
       mergedPos = Math.min(mergedPos, progress.pos(shard));
     }
     Set<Long> windows = table.windows().keySet();

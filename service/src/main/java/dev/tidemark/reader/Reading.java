@@ -17,12 +17,14 @@ public final class Reading implements AutoCloseable {
 
   private final ReadingPorts ports;
   private final Limits limits;
+  private final int addedLagMillis;
   private final TaskQueue taskQueue;
   private final ReaderPool pool;
   private final Map<Integer, Planner> planners = new ConcurrentHashMap<>();
 
   /** {@code limits} are for all of this node's slots together. */
-  public Reading(ReadingPorts ports, Limits limits) {
+  public Reading(ReadingPorts ports, Limits limits, int addedLagMillis) {
+    this.addedLagMillis = addedLagMillis;
     this.ports = ports;
     this.limits = limits;
     taskQueue = new TaskQueue(ports.mailbox());
@@ -38,7 +40,8 @@ public final class Reading implements AutoCloseable {
             ports.progress(),
             ports.runs(),
             ports.random(),
-            limits.chunkBytes());
+            limits.chunkBytes(),
+            addedLagMillis);
     planners.put(shard, planner);
     return planner;
   }

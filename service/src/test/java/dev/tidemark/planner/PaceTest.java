@@ -9,35 +9,43 @@ class PaceTest {
 
   @Test
   void growsToTheCapWhileNothingWaits() {
-    assertThat(settle(new Pace(1), 10_000)).isEqualTo(MOST);
+    assertThat(settle(new Pace(300), 10_000, 50)).isEqualTo(MOST);
   }
 
   @Test
-  void keepsAboutASecondOfWorkInFrontOfSlowMergers() {
-    Pace pace = new Pace(1);
-    assertThat(settle(pace, 40)).isBetween(20, 45);
-    assertThat(settle(pace, 10)).isBetween(4, 12);
-    assertThat(settle(pace, 10_000)).isEqualTo(MOST);
+  void keepsUnderHalfASecondOfWorkInFrontOfSlowMergers() {
+    Pace pace = new Pace(300);
+    assertThat(settle(pace, 40, 50)).isBetween(12, 20);
+    assertThat(settle(pace, 10, 50)).isBetween(3, 5);
+    assertThat(settle(pace, 10_000, 50)).isEqualTo(MOST);
   }
 
   @Test
   void neverStopsTheCopy() {
-    assertThat(settle(new Pace(1), 1)).isPositive();
+    assertThat(settle(new Pace(300), 1, 50)).isPositive();
   }
 
   @Test
-  void allowsForTheReportsOfLanes() {
-    Pace pace = new Pace(8);
-    for (int chunk = 0; chunk < MOST; chunk++) {
-      pace.merged(1_100);
-    }
-    assertThat(pace.chunks(MOST)).isEqualTo(MOST);
+  void allowsForALongWayWithNothingQueued() {
+    assertThat(settle(new Pace(300), 10_000, 1_100)).isEqualTo(MOST);
+  }
+
+  @Test
+  void recoversFromLagThatTheCopyDoesNotCause() {
+    Pace pace = new Pace(300);
+    settle(pace, 10_000, 50);
+    assertThat(settle(pace, 10_000, 3_000)).isGreaterThan(MOST / 2);
+  }
+
+  @Test
+  void aLargerAllowanceOfLagKeepsMoreInFlight() {
+    assertThat(settle(new Pace(2_000), 40, 50)).isBetween(80, 90);
   }
 
   /** Each chunk waits for all the others that are allowed. */
-  private static int settle(Pace pace, int mergedPerSecond) {
-    for (int chunk = 0; chunk < 2_000; chunk++) {
-      pace.merged(1000L * pace.chunks(MOST) / mergedPerSecond);
+  private static int settle(Pace pace, int mergedPerSecond, long unqueuedMillis) {
+    for (int chunk = 0; chunk < 20_000; chunk++) {
+      pace.merged(unqueuedMillis + 1000L * pace.chunks(MOST) / mergedPerSecond);
     }
     return pace.chunks(MOST);
   }

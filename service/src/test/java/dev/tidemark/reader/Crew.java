@@ -52,7 +52,7 @@ final class Crew implements Runs {
   }
 
   void replacePlanner() {
-    planner = new Planner(0, new Node("planner"), copy, this, random, CHUNK_BYTES);
+    planner = new Planner(0, new Node("planner"), copy, this, random, CHUNK_BYTES, 400);
   }
 
   void kill(String node) {

@@ -51,7 +51,7 @@ class GiantTableTest implements Mailbox {
   private void plan(long chunks) {
     copy.estimatedBytes = chunks * CHUNK_BYTES;
     Planner planner =
-        new Planner(0, this, copy, new Crew(List.of(), Path.of("")), random, CHUNK_BYTES);
+        new Planner(0, this, copy, new Crew(List.of(), Path.of("")), random, CHUNK_BYTES, 400);
     long planNanos = 0;
     long reads = 0;
     int largestState = 0;

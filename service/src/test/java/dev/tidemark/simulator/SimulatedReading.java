@@ -47,7 +47,8 @@ final class SimulatedReading {
             ports.progress(),
             ports.runs(),
             world.random,
-            limits.chunkBytes());
+            limits.chunkBytes(),
+            400);
     planners.put(shard, planner);
     return planner;
   }

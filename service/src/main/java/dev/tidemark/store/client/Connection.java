@@ -61,8 +61,8 @@ public final class Connection implements AutoCloseable {
   }
 
   /**
-   * Gives the log piece by piece, from {@code from} up to {@code end}. The next
-   * piece travels while the caller applies the last, so no other call may come between them.
+   * Gives the log piece by piece, from {@code from} up to {@code end}. The next piece travels while
+   * the caller applies the last, so no other call may come between them.
    */
   public Supplier<Slice> replicate(long from, long end) {
     return new Supplier<>() {
