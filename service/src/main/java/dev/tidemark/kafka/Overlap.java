@@ -20,14 +20,16 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  * a connection, so a second connection lets the next batch travel while the last is being stored.
  *
  * <p>The batches are numbered, and the partition must already hold one of the open transaction. The
- * broker then refuses a batch that overtakes another, so the order is safe whatever the timing.
- * After a refusal the rest of the run goes one at a time.
+ * broker then refuses a batch that overtakes another, so the order is safe whatever the timing. A
+ * refused batch is sent again once nothing else is in flight.
  */
 final class Overlap implements AutoCloseable {
   /** {@code stored} is given the batch's offset, on the caller's thread and in order. */
   record Batch(MemoryRecords records, LongConsumer stored) {}
 
   private record Flight(Batch batch, Future<Long> offset) {}
+
+  private static final int WIDTH = 2;
 
   private final Links links;
   private final Supplier<String> transactionalId;
@@ -41,29 +43,35 @@ final class Overlap implements AutoCloseable {
     this.recreateTopics = recreateTopics;
   }
 
-  /** Returns once all are stored. The first batch's head start keeps the second from passing it. */
+  /** Returns once all are stored. Each batch's head start keeps the next from passing it. */
   void send(TopicPartition partition, Iterator<Batch> batches, long headStartNanos) {
     Deque<Flight> flights = new ArrayDeque<>();
-    int width = 2;
-    for (int sent = 0; batches.hasNext() || !flights.isEmpty(); ) {
-      for (; flights.size() < width && batches.hasNext(); sent++) {
-        LockSupport.parkNanos(sent == 1 ? headStartNanos : 0);
-        Batch batch = batches.next();
-        flights.add(new Flight(batch, threads.submit(() -> append(partition, batch))));
+    long dueNanos = System.nanoTime();
+    while (batches.hasNext()) {
+      Batch batch = batches.next();
+      LockSupport.parkNanos(dueNanos - System.nanoTime());
+      dueNanos = System.nanoTime() + headStartNanos;
+      flights.add(new Flight(batch, threads.submit(() -> append(partition, batch))));
+      if (flights.size() == WIDTH && land(partition, flights.remove())) {
+        // The one behind it is likely to have been refused too.
+        land(partition, flights.remove());
       }
-      Flight oldest = flights.remove();
-      long offset;
-      try {
-        offset = oldest.offset().get();
-      } catch (ExecutionException | InterruptedException e) {
-        if (e.getCause() == null
-            || !(e.getCause().getCause() instanceof OutOfOrderSequenceException)) {
-          throw PipelineException.of("write to " + partition, e);
-        }
-        width = 1;
-        offset = append(partition, oldest.batch());
+    }
+    flights.forEach(flight -> land(partition, flight));
+  }
+
+  /** Waits until the batch is stored, and returns whether it had to be sent again. */
+  private boolean land(TopicPartition partition, Flight flight) {
+    try {
+      flight.batch().stored().accept(flight.offset().get());
+      return false;
+    } catch (ExecutionException | InterruptedException e) {
+      if (e.getCause() == null
+          || !(e.getCause().getCause() instanceof OutOfOrderSequenceException)) {
+        throw PipelineException.of("write to " + partition, e);
       }
-      oldest.batch().stored().accept(offset);
+      flight.batch().stored().accept(append(partition, flight.batch()));
+      return true;
     }
   }
 

@@ -7,24 +7,25 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sockets for the tail, which are left to fill between reads. The server sends each message on its
- * own. If this side is always waiting, each send must wake it, and that slows the server's one
- * decoding process. The pause sits below TLS, which would hand over one message at a time.
+ * Sockets that can be left to fill between reads. The server sends each change, and each 8 kB of a
+ * COPY, on its own. If this side is always waiting, each send must wake it, which costs both sides.
+ * The pause sits below TLS, which would hand over one message at a time.
  *
  * <p>Public only so that the driver can load it.
  */
 public final class BatchingSockets extends SocketFactory {
   private static final int SIP_BYTES = 64 << 10;
 
-  private final ReadPause pause = new ReadPause();
+  private LongSupplier pauseMicros = () -> 0;
 
   /** The driver makes a factory for each connection. */
-  ReadPause pause() {
-    return pause;
+  void pauseBy(LongSupplier micros) {
+    pauseMicros = micros;
   }
 
   @Override
@@ -76,7 +77,7 @@ public final class BatchingSockets extends SocketFactory {
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
       if (lastBytes < SIP_BYTES) {
-        LockSupport.parkNanos(pause.nextMicros() * 1000);
+        LockSupport.parkNanos(pauseMicros.getAsLong() * 1000);
       }
       lastBytes = in.read(target, offset, length);
       return lastBytes;

@@ -56,6 +56,7 @@ public final class Database implements AutoCloseable {
     Properties properties = url.properties();
     properties.putIfAbsent("connectTimeout", "5");
     properties.putIfAbsent("socketTimeout", "10");
+    properties.putIfAbsent("socketFactory", BatchingSockets.class.getName());
     properties.setProperty("ApplicationName", application);
     properties.setProperty("assumeMinServerVersion", "14");
     properties.setProperty("tcpKeepAlive", "true");
@@ -65,7 +66,6 @@ public final class Database implements AutoCloseable {
     properties.setProperty("preferQueryMode", replication ? "simple" : "extendedForPrepared");
     if (replication) {
       properties.setProperty("replication", "database");
-      properties.putIfAbsent("socketFactory", BatchingSockets.class.getName());
     }
     Database database;
     try {

@@ -16,6 +16,8 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import javax.net.SocketFactory;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
@@ -37,7 +39,7 @@ public final class Wire {
   private static final long CANCEL_NANOS = 2_000_000_000;
 
   private final Socket socket;
-  private final ReadPause pause;
+  private final SocketFactory sockets;
   private final Database database;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private final ByteBuffer numbers = ByteBuffer.wrap(buffer);
@@ -53,8 +55,7 @@ public final class Wire {
       var opened =
           (PGStream) stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
       socket = opened.getSocket();
-      pause =
-          opened.getSocketFactory() instanceof BatchingSockets own ? own.pause() : new ReadPause();
+      sockets = opened.getSocketFactory();
     } catch (SQLException e) {
       throw database.failure(e);
     } catch (ReflectiveOperationException e) {
@@ -62,9 +63,14 @@ public final class Wire {
     }
   }
 
-  /** Has no effect on a socket that is not from {@link BatchingSockets}. */
-  public ReadPause pause() {
-    return pause;
+  /**
+   * Says how long to leave the socket alone after a small read, if it is from {@link
+   * BatchingSockets}.
+   */
+  public void pauseBy(LongSupplier micros) {
+    if (sockets instanceof BatchingSockets own) {
+      own.pauseBy(micros);
+    }
   }
 
   public void sendQuery(String sql) {

@@ -31,6 +31,7 @@ public final class PostgresTail implements LogTail {
   private final long end;
   private final long boot;
   private final Wire wire;
+  private final ReadPause pause = new ReadPause();
   private final LogDecoder decoder;
   private final Thread pinger;
   private volatile long received;
@@ -60,6 +61,7 @@ public final class PostgresTail implements LogTail {
     database.execute("SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = '60s'");
     LogText text = LogText.of(database);
     wire = database.wire();
+    wire.pauseBy(pause::nextMicros);
     if (!(text instanceof LogText.Converted)) {
       wire.execute("SET client_encoding = SQL_ASCII");
     }
@@ -170,7 +172,7 @@ public final class PostgresTail implements LogTail {
   private boolean receive(LogListener listener) {
     if (wire.readByte() == 'w') {
       wire.skip(2 * Long.BYTES);
-      wire.pause().sent(wire.readLong() + LogDecoder.EPOCH_MICROS, decoder.commitMicros());
+      pause.sent(wire.readLong() + LogDecoder.EPOCH_MICROS, decoder.commitMicros());
       return decoder.decode(listener);
     }
     received = wire.readLong();

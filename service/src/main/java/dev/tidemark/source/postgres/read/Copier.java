@@ -15,12 +15,19 @@ public final class Copier {
   /** Escapes can double a row's text. */
   private static final int MAX_LINE_BYTES = 2 * Image.MAX_BYTES + (64 << 10);
 
+  /** An answer of this size is likely to go on, and is then fetched in bulk. */
+  private static final int STREAM_BYTES = 64 << 10;
+
+  private static final long PAUSE_MICROS = 1_000;
+
   private final Database database;
   private final Wire wire;
+  private long copiedBytes;
 
   public Copier(Database database) {
     this.database = database;
     wire = database.wire();
+    wire.pauseBy(() -> copiedBytes > STREAM_BYTES ? PAUSE_MICROS : 0);
   }
 
   void copy(String query, TableName table, int columns, Consumer<Slice> images) {
@@ -35,6 +42,7 @@ public final class Copier {
             throw new TableException(Obstacles.reason(Obstacles.rowTooLarge(table)));
           }
           images.accept(image);
+          copiedBytes += length;
         } else if (type == 'E') {
           throw blame(wire.readError(), table);
         }
@@ -46,6 +54,8 @@ public final class Copier {
     } catch (RuntimeException e) {
       abandon();
       throw e;
+    } finally {
+      copiedBytes = 0;
     }
   }
 

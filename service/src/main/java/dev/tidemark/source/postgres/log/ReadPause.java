@@ -1,4 +1,4 @@
-package dev.tidemark.source.postgres.connection;
+package dev.tidemark.source.postgres.log;
 
 /**
  * How long the tail leaves its socket alone once it has emptied it. For one thread.
