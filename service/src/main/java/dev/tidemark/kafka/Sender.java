@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Overlap}.
  */
 final class Sender implements AutoCloseable {
-  private static final long HEAD_START_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
   private static final long PUT_OFF_NANOS = Duration.ofMillis(250).toNanos();
 
   private sealed interface Job {}

@@ -31,6 +31,9 @@ final class Arena {
   private static final int FIRST_PAGE_BYTES = 512;
   private static final long PLACE_MASK = (1L << Integer.SIZE) - 1;
   private static final int NONE = -1;
+  private static final int TOUCH_ENTRIES = 32;
+  private static final int TOUCH_BYTES = 256;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /** An entry's key, and the room for the keys to grow. */
   private static final int KEY_BYTES = 12;
@@ -222,10 +225,16 @@ final class Arena {
     private byte[] page = new byte[0];
     private int offset;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+    private int touched;
+
     @Override
     public boolean next() {
       if (next == keyCount) {
         return false;
+      }
+      if (next % TOUCH_ENTRIES == 0) {
+        touchAhead();
       }
       page = page(keys[next]);
       offset = offset(keys[next++]);
@@ -245,6 +254,21 @@ final class Arena {
     @Override
     public long count() {
       return Arena.count(page, offset);
+    }
+
+    /** Entries lie all over the pages. Reading many at once lets their cache misses overlap. */
+    private void touchAhead() {
+      int sum = 0;
+      for (int index = next; index < Math.min(keyCount, next + TOUCH_ENTRIES); index++) {
+        byte[] ahead = page(keys[index]);
+        int start = offset(keys[index]);
+        for (int at = start;
+            at < Math.min(ahead.length, start + TOUCH_BYTES);
+            at += CACHE_LINE_BYTES) {
+          sum += ahead[at];
+        }
+      }
+      touched = sum;
     }
   }
 }
