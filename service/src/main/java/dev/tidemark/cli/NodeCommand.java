@@ -46,6 +46,9 @@ final class NodeCommand implements Runnable {
   }
 
   private static void stop(Node node, CountDownLatch stopped) {
+    if (stopped.getCount() > 0) {
+      LoggerFactory.getLogger(NodeCommand.class).info("a signal asks the node to stop");
+    }
     node.leave();
     try {
       if (!stopped.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

@@ -29,6 +29,7 @@ final class KafkaShardLog implements ShardLog {
   private final Topics topics;
   private final CommittedReads reads;
   private final Links links;
+  private final Transactions transactions;
   private final Sender sender;
   private final Drafts drafts;
   private final KafkaOutput output;
@@ -57,7 +58,7 @@ final class KafkaShardLog implements ShardLog {
     patienceMillis = clients.transactionTimeoutMillis() / 4;
     Link link = clients.link(node);
     try {
-      Transactions transactions =
+      transactions =
           new Transactions(
               link,
               topics.names().transactionalId(shard),
@@ -132,6 +133,13 @@ final class KafkaShardLog implements ShardLog {
     sender.check();
     staging.dropUnclaimed();
     return journal.poll(waitMillis);
+  }
+
+  @Override
+  public void checkOwner() {
+    if (!links.use(transactions::isCurrent)) {
+      throw new PipelineException("another node has taken shard " + shard);
+    }
   }
 
   @Override

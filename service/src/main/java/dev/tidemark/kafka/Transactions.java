@@ -80,6 +80,13 @@ final class Transactions {
     return own.id();
   }
 
+  /** Whether nobody has fenced it. May be called from any thread, with a link of that thread's. */
+  boolean isCurrent(Link other) {
+    ProducerEpoch mine = own;
+    var state = new TransactionCoordinator(other, mine.id()).presentState();
+    return state.producerId() == mine.producerId() && state.producerEpoch() == mine.epoch();
+  }
+
   /** Brings partitions into the open transaction, or opens one. */
   void join(Collection<TopicPartition> partitions, Runnable recreateTopics) {
     settle();

@@ -192,11 +192,13 @@ final class Playback implements AutoCloseable {
   }
 
   private void diverged() {
+    log.checkOwner();
     LOG.warn("Shard {} cannot be replayed as it was merged; its tables are copied again", shard);
     giveUpHistory();
   }
 
   private void lost(RuntimeException cause, long nextOffset) {
+    log.checkOwner();
     LOG.warn("Shard {}: {}; its tables are copied again", shard, cause.getMessage());
     offset = nextOffset;
     log.seek(offset);

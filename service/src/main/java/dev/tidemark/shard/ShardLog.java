@@ -29,6 +29,9 @@ public interface ShardLog extends AutoCloseable {
    */
   List<Stored> poll(int waitMillis);
 
+  /** Throws if another owner has taken over, whose trimming would look like a loss. */
+  void checkOwner();
+
   StagingReader staging();
 
   /** Writes into the open transaction. */

@@ -155,6 +155,8 @@ class PipelineIT {
       await(() -> endOffset(name + ".public.orders") > before + 1);
       try (ShardLog next = pipeline.openShard(0, "b")) {
         assertThat(next.recover().orElseThrow().place().text()).isEqualTo("10");
+        next.checkOwner();
+        assertThatThrownBy(old::checkOwner).hasMessageContaining("another node");
         assertThatThrownBy(() -> commit(pipeline, old, 20))
             .isInstanceOf(PipelineException.class)
             .hasMessageContaining("another node");

@@ -212,6 +212,9 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
+  public void checkOwner() {}
+
+  @Override
   public StagingReader staging() {
     return _ -> Optional.empty();
   }

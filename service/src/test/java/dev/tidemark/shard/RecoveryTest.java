@@ -123,17 +123,18 @@ class RecoveryTest {
   }
 
   @Test
-  void aWindowThatBeganWithTheJournalKnowsWhenItsHeadIsLost() {
+  void aWindowThatBeganAtTheOldestBatchKnowsWhenThatIsLost() {
+    goLive();
+    loseABatch();
     beginRead();
     shard.insert("lost");
     heartbeat();
-    shard.step();
-    shard.step();
-    shard.loseOldestBatches(4);
+    shard.settle();
+    shard.loseOldestBatches(5);
     shard.takeOver();
     finishRead();
 
-    assertThat(values()).containsExactly("truncate");
+    assertThat(values()).containsExactly("truncate", "truncate");
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
   }
 

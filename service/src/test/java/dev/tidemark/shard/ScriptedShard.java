@@ -156,6 +156,9 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
+  public void checkOwner() {}
+
+  @Override
   public StagingReader staging() {
     return _ -> Optional.empty();
   }

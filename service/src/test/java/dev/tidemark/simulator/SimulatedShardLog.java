@@ -105,7 +105,7 @@ final class SimulatedShardLog implements ShardLog, Output {
     broker.call(
         host,
         () -> {
-          checkFence();
+          checkOwner();
           transaction.forEach(broker.oracle::committed);
           transaction.clear();
           topics.place = place;
@@ -176,7 +176,7 @@ final class SimulatedShardLog implements ShardLog, Output {
   public void schema(Lane lane, long seq, long pos) {}
 
   private void send(Lane lane, boolean early, Emission row, Ending ending) {
-    checkFence();
+    checkOwner();
     Capture capture = lane.capture();
     if (row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
       throw new AssertionError("a truncate in a format that has none");
@@ -188,7 +188,8 @@ final class SimulatedShardLog implements ShardLog, Output {
     transaction.add(sent);
   }
 
-  private void checkFence() {
+  @Override
+  public void checkOwner() {
     if (topics.owner != owner) {
       broker.world.count("fenced");
       throw new Broker.Unreachable("fenced");
