@@ -34,6 +34,11 @@ Each of these had passed review, and the tests on real processes that existed th
 | 401254, 233696 | A lost insert | A table left the publication between its description and its start mark. A later coordinator put it back without a word. | Putting a table back is logged, and ends the copy. |
 | 227447 | Rows counted too often | A checkpoint said to refill windows from "the oldest batch", and the journal's head had been lost since. | Name the offset. |
 | 204582 | A negative count | The journal was lost and the source restored. A second relay compared histories against the first one's new batches. | Batches of a relay that found no journal, after a restart of the source, mean a gap. |
+| 4211051 | Rows counted twice | After a restore, a lagging lane's report of the old history had the same generation as the new repair, which then did not subtract that lane's rows. | Compare the epoch too. |
+
+A seed's course changes with the code, so the saved ones soon test something else. `RecoveryTest`,
+`HistoryTest` and `GenerationTest` therefore play each of these faults directly, but for 401254, which
+`SetUpIT` covers.
 
 Our wrong guess was that the merge rule would be where the bugs are. None was. All lay in recovery,
 and most needed two faults at once.
@@ -54,7 +59,8 @@ there with its fix (the fix for 401254 and 233696 adds a log entry, which also c
 The stops (such as 683474, 801263 and 955994 at `02acdaa`) emitted no wrong row. Each was a `debezium`
 table with several partitions, where a gap hid a schema change from only some of them. That format has
 no truncate, and one read cannot delete rows of two shapes. Now each lane's own shard plans the
-deletion of its rows, with marks that go to that shard alone.
+deletion of its rows, with marks that go to that shard alone. With seeds made to draw `debezium`,
+several partitions, gaps and schema changes, 17 of 20,000 failed before, and none of 40,000 after.
 
 ## Shortcuts
 All nine of the model's shortcuts are planted by editing a copy of the source, so production code has

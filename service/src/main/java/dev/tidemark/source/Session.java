@@ -60,7 +60,10 @@ public interface Session extends AutoCloseable {
    */
   Optional<Snapshot> join(Shape shape, String shared);
 
-  /** How much more log the source will keep for the tail; empty if there is no limit. */
+  /**
+   * How much more log the source will keep for the tail; empty if there is no limit. Call it every
+   * second or so, as it also helps the source to let go of what has been confirmed.
+   */
   OptionalLong headroomBytes();
 
   /**

@@ -142,7 +142,9 @@ final class PostgresSession implements Session {
 
   @Override
   public OptionalLong headroomBytes() {
-    return new ReplicationSlot(idle(), names).headroomBytes();
+    ReplicationSlot slot = new ReplicationSlot(idle(), names);
+    slot.logRestartPoint();
+    return slot.headroomBytes();
   }
 
   @Override

@@ -46,6 +46,13 @@ public record ReplicationSlot(Database database, Names names) {
             + ROW);
   }
 
+  /** Shortens a takeover from version 16 on. An installation by 0.1.0 lacks the function. */
+  public void logRestartPoint() {
+    if (database.test(names.sql("SELECT to_regprocedure('@name@.log_restart_point()') IS NOT NULL"))) {
+      database.execute(names.sql("SELECT @name@.log_restart_point()"));
+    }
+  }
+
   public void drop() {
     evict();
     database.find("SELECT pg_drop_replication_slot(slot_name)" + ROW, names.object());

@@ -50,6 +50,15 @@ CREATE OR REPLACE FUNCTION @name@.accept_guard(seen text) RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 AS $$ UPDATE @name@.tidemark_state SET guard = seen $$;
 
+-- A new relay makes the server decode again from such a point. It logs one itself every 15 s.
+CREATE OR REPLACE FUNCTION @name@.log_restart_point() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF has_function_privilege(to_regprocedure('pg_log_standby_snapshot()'), 'EXECUTE') THEN
+    PERFORM pg_log_standby_snapshot();
+  END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION @name@.mark(marks bytea[]) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -351,7 +360,7 @@ END $$;
 GRANT USAGE ON SCHEMA @name@ TO @role@;
 GRANT SELECT ON @name@.tidemark_state TO @role@;
 GRANT EXECUTE ON FUNCTION @name@.guard, @name@.accept_guard, @name@.mark, @name@.describe,
-  @name@.published, @name@.bytewise, @name@.publish TO @role@;
+  @name@.published, @name@.bytewise, @name@.publish, @name@.log_restart_point TO @role@;
 COMMIT;
 
 -- A running relay may hold an older secret.
