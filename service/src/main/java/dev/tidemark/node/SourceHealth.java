@@ -17,7 +17,7 @@ final class SourceHealth {
   /** Three times as long as the relay and the coordinator go without an answer when all is well. */
   static final long PROOF_LASTS_MILLIS = 600;
 
-  private static final long SHORTEST_PROBE_MILLIS = 1000;
+  private static final long SHORTEST_PROBE_MILLIS = 700;
   private static final long LONGEST_PROBE_MILLIS = 2500;
   private static final long NEVER = Long.MIN_VALUE / 2;
 

@@ -79,7 +79,9 @@ final class Drill implements AutoCloseable {
     Verdict verdict = rig.assertExact();
     assertThat(verdict.gaps()).as("tables with a gap").isZero();
     assertThat(verdict.recopies()).as("copies after the first").isZero();
-    assertThat(rig.nodes()).as("nodes that say otherwise").noneMatch(node -> node.log().contains("copied again"));
+    assertThat(rig.nodes())
+        .as("nodes that say otherwise")
+        .noneMatch(node -> node.log().contains("copied again"));
   }
 
   /** The cluster must go on while the fault lasts, and again after it has healed. */
