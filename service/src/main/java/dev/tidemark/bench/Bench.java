@@ -82,7 +82,7 @@ public record Bench(
             new Measurement(
                 scenario,
                 data,
-                cluster,
+                testbed,
                 watch,
                 startNodes,
                 () -> Cpu.used(testbed, server.process()))) {

@@ -9,6 +9,8 @@ import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
+import dev.tidemark.testbed.Testbed;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +31,7 @@ final class Measurement implements AutoCloseable {
   private final Scenario scenario;
   private final Data data;
   private final LocalCluster cluster;
+  private final Path configFile;
   private final Watch watch;
   private final Runnable startNodes;
   private final Supplier<Cpu> cpu;
@@ -60,13 +63,14 @@ final class Measurement implements AutoCloseable {
   Measurement(
       Scenario scenario,
       Data data,
-      LocalCluster cluster,
+      Testbed testbed,
       Watch watch,
       Runnable startNodes,
       Supplier<Cpu> cpu) {
     this.scenario = scenario;
     this.data = data;
-    this.cluster = cluster;
+    cluster = testbed.cluster();
+    configFile = testbed.configFile();
     this.watch = watch;
     this.startNodes = startNodes;
     this.cpu = cpu;
@@ -78,6 +82,7 @@ final class Measurement implements AutoCloseable {
       case START -> start();
       case DRAIN -> drain();
       case LAG -> lag();
+      case COMMAND -> command();
     };
   }
 
@@ -155,6 +160,18 @@ final class Measurement implements AutoCloseable {
     }
     pause(Duration.ofSeconds(scenario.number("seconds")));
     return end(begin, null, 0);
+  }
+
+  private Figures command() {
+    data.reveal();
+    startUp(this::startIdle);
+    awaitAllLive();
+    write();
+    Load main = data.bigTables().isEmpty() ? data.tidewater() : data.big();
+    Table first = (data.bigTables().isEmpty() ? main.tables() : data.bigTables()).getFirst();
+    Moment begin = begin();
+    scenario.command().run(configFile, first.tableName());
+    return end(begin, main, 0);
   }
 
   /** Returns once every shard follows the source, and Tidewater's tables are live. */

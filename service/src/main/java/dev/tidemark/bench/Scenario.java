@@ -33,14 +33,16 @@ public record Scenario(String name, Map<String, String> settings) {
     /** Catching up with {@code changes} changes that were written while no node ran. */
     DRAIN,
     /** From commit to consumer, for {@code seconds}. */
-    LAG
+    LAG,
+    /** One {@code command}, once every table is live. */
+    COMMAND
   }
 
   private static final String DEFAULTS =
       "measure=copy tables=0 rows=5000000 layout=keyed shape=order tidewater_tables=0"
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
           + " partitions=1 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=lz4 brokers=1"
-          + " fetchers=1 shards=8 consumers=4 huge=0";
+          + " fetchers=1 shards=8 consumers=4 huge=0 command=verify";
 
   private static final String TIDEWATER = "tidewater_tables=4000";
   private static final Map<String, String> NAMED = new LinkedHashMap<>();
@@ -67,6 +69,10 @@ public record Scenario(String name, Map<String, String> settings) {
     NAMED.put(
         "lag-huge",
         "measure=lag rate=5000 tidewater_tables=100 tables=1 rows=1000 huge=3000000 seconds=5");
+    NAMED.put("verify", "measure=command tables=1");
+    NAMED.put("repair", "measure=command command=resnapshot tables=1");
+    NAMED.put("tail", "measure=command command=tail tables=1");
+    NAMED.put("status", "measure=command command=status " + TIDEWATER);
     NAMED.put("small-tables", "measure=start " + TIDEWATER);
     NAMED.put(
         "small-heap", "measure=lag rate=60000 topics=shared nodes=1 heap_mb=512 " + TIDEWATER);
@@ -117,6 +123,10 @@ public record Scenario(String name, Map<String, String> settings) {
     return choice("measure", Measure.class);
   }
 
+  TimedCommand command() {
+    return choice("command", TimedCommand.class);
+  }
+
   String text(String key) {
     return requireNonNull(settings.get(key));
   }
@@ -165,6 +175,7 @@ public record Scenario(String name, Map<String, String> settings) {
     List.of("nodes", "brokers", "fetchers", "consumers", "changes", "seconds")
         .forEach(key -> require(number(key) > 0, key + " must be above 0"));
     require(text("flush").matches("on|off"), "flush must be on or off");
+    command();
     int big = bigTables("").size();
     int small = tidewaterTables("").size();
     require(big + small > 0, "tables and tidewater_tables cannot both be 0");

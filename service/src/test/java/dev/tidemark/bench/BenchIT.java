@@ -52,6 +52,13 @@ class BenchIT {
     }
   }
 
+  @Test
+  void timesARepairThatEmitsNothing() {
+    JsonNode result = bench("repair", "rows=20000");
+    assertThat(result.get("seconds").asDouble()).isPositive();
+    assertThat(result.at("/verdict/records").asLong()).isEqualTo(20_000);
+  }
+
   private JsonNode bench(String... words) {
     List<String> arguments =
         new ArrayList<>(List.of("bench", "--dir", work.toString(), "heap_mb=256"));
