@@ -250,15 +250,17 @@ final class Duties {
     relayLoad = workers.worker(RELAY).map(it -> it.sampleLoad(intervalMillis)).orElse(0);
   }
 
-  /** Why this node, as coordinator, has failed again and again to set the source up. */
+  /** Why this node, as coordinator, has failed again and again to reach or set up the source. */
   Optional<RuntimeException> setUpFailure() {
-    return workers
-        .worker(CoordinatorRoles.TABLES)
-        .filter(_ -> coordinatorRoles != null && !coordinatorRoles.opened())
-        .map(Worker::trouble)
+    if (coordinatorRoles == null || coordinatorRoles.opened()) {
+      return Optional.empty();
+    }
+    return coordinatorRoles.duties().stream()
+        .flatMap(duty -> workers.worker(duty.name()).map(Worker::trouble).stream())
         .filter(trouble -> trouble.failures() >= FAILURES_UNTIL_STUCK)
         .map(Trouble::cause)
-        .filter(cause -> !(cause instanceof PipelineException));
+        .filter(cause -> !(cause instanceof PipelineException))
+        .findFirst();
   }
 
   /** Begins to stop every role. */
