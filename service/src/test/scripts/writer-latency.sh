@@ -53,6 +53,7 @@ cat >config.toml <<END
 name = "latency"
 source.url = "postgresql://postgres@127.0.0.1:$PGPORT/postgres"
 source.include = ["public.*"]
+${SETTING:-}
 kafka.bootstrap = "127.0.0.1:$((PGPORT + 1))"
 kafka.embedded = true
 END

@@ -23,6 +23,7 @@ public final class Bulletin {
   private volatile boolean prepared;
   private volatile boolean settled;
   private volatile int borrowedSlots;
+  private volatile long brakeBytesPerSecond;
   private volatile int readerSlots;
   private volatile int readerSessions;
   private volatile @Nullable Long headroomBytes;
@@ -107,6 +108,15 @@ public final class Bulletin {
 
   public void setReaderSlots(int readerSlots) {
     this.readerSlots = readerSlots;
+  }
+
+  /** How fast the source can be read without slowing its writers; zero for no limit. */
+  public long brakeBytesPerSecond() {
+    return brakeBytesPerSecond;
+  }
+
+  public void setBrakeBytesPerSecond(long brakeBytesPerSecond) {
+    this.brakeBytesPerSecond = brakeBytesPerSecond;
   }
 
   /** How many connections all readers hold. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -186,7 +187,11 @@ final class Leader {
     stranded.retainAll(known);
     sourceUsers.add(balancer.relay());
 
-    long cap = quotas.readBytesPerSecond();
+    long cap =
+        LongStream.of(quotas.readBytesPerSecond(), bulletin.brakeBytesPerSecond())
+            .filter(rate -> rate > 0)
+            .min()
+            .orElse(0);
     Map<String, Integer> readers = slots.granted();
     int reads = Math.max(sessions, readers.values().stream().mapToInt(Integer::intValue).sum());
     long capEach = cap == 0 ? 0 : Math.max(1, cap / Math.max(1, reads));

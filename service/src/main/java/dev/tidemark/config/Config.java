@@ -37,6 +37,7 @@ public record Config(
    * The database.
    *
    * @param maxReadBytesPerSecond for the whole cluster; zero for no cap
+   * @param maxSlowdownPercent how much longer a copy may make writes take; zero for no limit
    */
   public record Source(
       String url,
@@ -44,6 +45,7 @@ public record Config(
       TablePatterns exclude,
       int maxConnections,
       long maxReadBytesPerSecond,
+      int maxSlowdownPercent,
       Set<String> acceptRisks,
       boolean stopOnSchemaChange) {
     /** Leaves out the URL, which may hold a password. */

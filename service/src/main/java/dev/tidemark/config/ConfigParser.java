@@ -77,6 +77,7 @@ final class ConfigParser {
         "exclude",
         "max_connections",
         "max_read_mb_s",
+        "max_slowdown_percent",
         "accept_risks",
         "on_schema_change");
     String url = section.required("url");
@@ -89,6 +90,8 @@ final class ConfigParser {
         patterns(section, "exclude", List.of()),
         section.integer("max_connections", 16, 6, 10_000),
         section.mebibytes("max_read_mb_s", "0", "0", "1000000"),
+        section.integer(
+            "max_slowdown_percent", section.keys().contains("max_connections") ? 0 : 10, 0, 10_000),
         sorted(section.texts("accept_risks", List.of())),
         stopsOnSchemaChange(section));
   }

@@ -22,10 +22,12 @@ public final class Guard implements AutoCloseable {
   private final Session session;
   private final Bulletin bulletin;
   private final Throttle throttle;
+  private final Brake brake;
   private long nextYieldMillis = Long.MIN_VALUE;
   private OptionalLong firstMillis = OptionalLong.empty();
 
-  public Guard(Session session, Bulletin bulletin, Throttle throttle) {
+  public Guard(Session session, Bulletin bulletin, Throttle throttle, Brake brake) {
+    this.brake = brake;
     this.session = session;
     this.bulletin = bulletin;
     this.throttle = throttle;
@@ -47,6 +49,7 @@ public final class Guard implements AutoCloseable {
     if (nowMillis >= nextYieldMillis) {
       nextYieldMillis = nowMillis + YIELD_MILLIS;
       throttle.busyWriters(session.yieldToWriters(), nowMillis);
+      brake.add(session.writing(), nowMillis);
     }
   }
 

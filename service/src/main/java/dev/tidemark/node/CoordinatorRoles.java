@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.config.Config;
+import dev.tidemark.coordinator.Brake;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
 import dev.tidemark.coordinator.TableKeeper;
@@ -30,6 +31,7 @@ final class CoordinatorRoles {
   private final Gate gate;
   private final Bulletin bulletin;
   private final Throttle throttle;
+  private final Brake brake;
   private volatile boolean opened;
 
   CoordinatorRoles(String self, Config config, Pipeline pipeline, Gate gate, Bulletin bulletin) {
@@ -38,6 +40,7 @@ final class CoordinatorRoles {
     this.pipeline = pipeline;
     this.gate = gate;
     this.bulletin = bulletin;
+    brake = new Brake(config.source().maxSlowdownPercent(), bulletin);
     throttle = new Throttle(bulletin.readerSlots(), bulletin);
   }
 
@@ -69,7 +72,7 @@ final class CoordinatorRoles {
   }
 
   private Run guard() {
-    Guard guard = new Guard(gate.connect(self), bulletin, throttle);
+    Guard guard = new Guard(gate.connect(self), bulletin, throttle, brake);
     return new Run(guard::step, guard::close);
   }
 

@@ -75,6 +75,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
+  public Writing writing() {
+    return session.writing();
+  }
+
+  @Override
   public Places places() {
     return session.places();
   }

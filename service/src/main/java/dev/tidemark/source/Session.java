@@ -72,6 +72,11 @@ public interface Session extends AutoCloseable {
    */
   int yieldToWriters();
 
+  /** What {@link #yieldToWriters} has seen of the application's writes since the last call. */
+  default Writing writing() {
+    return Writing.NONE;
+  }
+
   /** The cluster's connections, as the source counts them. One that keeps no count has room. */
   default Places places() {
     return new Places(Integer.MAX_VALUE, 0);
@@ -105,4 +110,30 @@ public interface Session extends AutoCloseable {
    * @param borrowed how many of the readers' places commands or other users have taken
    */
   record Places(int free, int borrowed) {}
+
+  /**
+   * The application's writes over some time, from counting the writers that are in a transaction.
+   *
+   * @param writerSeconds the time that all of them together spent in one
+   */
+  record Writing(double seconds, double samples, double writerSeconds, double transactions) {
+    public static final Writing NONE = new Writing(0, 0, 0, 0);
+
+    public Writing plus(Writing more) {
+      return new Writing(
+          seconds + more.seconds,
+          samples + more.samples,
+          writerSeconds + more.writerSeconds,
+          transactions + more.transactions);
+    }
+
+    public Writing times(double weight) {
+      return new Writing(
+          seconds * weight, samples * weight, writerSeconds * weight, transactions * weight);
+    }
+
+    public double secondsEach() {
+      return transactions == 0 ? 0 : writerSeconds / transactions;
+    }
+  }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,18 @@ class ConfigTest {
     assertThat(config.node().listen().getHostString()).isEqualTo("127.0.0.1");
     assertThat(config.includes(SCANS)).isTrue();
     assertThat(config.settings(SCANS)).isEqualTo(new Settings(Format.JSON, false, false, false));
+  }
+
+  @Test
+  void aNamedBudgetOfConnectionsIsUsedInFullUnlessASlowdownIsNamedToo() {
+    assertThat(
+            Stream.of(
+                "", "max_connections = 16", "max_connections = 16\nmax_slowdown_percent = 25"))
+        .map(more ->
+            Config.parse(SMALLEST.replace("[source]", "[source]\n" + more))
+                .source()
+                .maxSlowdownPercent())
+        .containsExactly(10, 0, 25);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.tidemark.cluster.Membership;
 import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.Signal;
 import dev.tidemark.cluster.Vitals;
+import dev.tidemark.coordinator.Brake;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
 import dev.tidemark.coordinator.TableKeeper;
@@ -167,7 +168,8 @@ final class SimulatedNode implements Mailbox, TableTopics {
         2 * Guard.INTERVAL_MILLIS,
         leads,
         () -> {
-          Guard guard = new Guard(source.connect(self()), bulletin, throttle);
+          Guard guard =
+              new Guard(source.connect(self()), bulletin, throttle, new Brake(0, bulletin));
           return new Run(guard::step, guard::close);
         });
     employ(

@@ -161,6 +161,11 @@ final class PostgresSession implements Session {
   }
 
   @Override
+  public Writing writing() {
+    return blockingReads == null ? Writing.NONE : blockingReads.takeWriting();
+  }
+
+  @Override
   public Places places() {
     return backends().places();
   }

@@ -12,6 +12,7 @@ import dev.tidemark.source.postgres.TestDatabase.Client;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -72,6 +73,23 @@ class HarmlessIT {
     database.execute("TRUNCATE t");
 
     assertThatThrownBy(frozen::extent).isInstanceOf(SourceException.class);
+  }
+
+  @Test
+  void countsTheApplicationsWritersAndTransactions() {
+    Session guard = database.session();
+    database.client().execute("BEGIN", "SELECT pg_current_xact_id()");
+    database.client().execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+    List<Session.Writing> rounds = new ArrayList<>();
+
+    TestDatabase.await(() -> {
+      database.execute("SELECT pg_current_xact_id()");
+      guard.yieldToWriters();
+      return rounds.add(guard.writing()) && rounds.getLast().transactions() > 0;
+    });
+
+    Session.Writing seen = rounds.getLast();
+    assertThat(seen.writerSeconds() / seen.seconds()).isBetween(0.99, 1.99);
   }
 
   @Test
