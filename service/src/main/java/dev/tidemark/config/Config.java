@@ -31,7 +31,8 @@ public record Config(
     Copy copy,
     Node node,
     Map<String, Table> tables,
-    TablePatterns sectionPatterns) {
+    TablePatterns sections,
+    TablePatterns excludingSections) {
 
   /**
    * The database.
@@ -115,18 +116,26 @@ public record Config(
     return source.include().matches(table) && !source.exclude().matches(table);
   }
 
-  /** The name of the table's section: its own, or else the longest pattern that matches it. */
-  public Optional<String> section(TableName table) {
-    String name = table.toString();
-    return tables.containsKey(name) ? Optional.of(name) : sectionPatterns.longestMatch(table);
+  /**
+   * The closest section that sets {@code exclude_columns}, so that no other can lift it by chance.
+   */
+  public Optional<String> excludingSection(TableName table) {
+    return excludingSections.closest(table);
   }
 
-  /** The table's section, or the defaults if it has none. */
+  /** The table's closest section, or the defaults if it has none. */
   public Table table(TableName table) {
-    return section(table)
-        .map(tables::get)
-        .orElseGet(() ->
-            new Table(Optional.empty(), Set.of(), output.format(), 1, source.stopOnSchemaChange()));
+    Table own =
+        sections
+            .closest(table)
+            .map(tables::get)
+            .orElseGet(() ->
+                new Table(
+                    Optional.empty(), Set.of(), output.format(), 1, source.stopOnSchemaChange()));
+    Set<String> excluded =
+        excludingSection(table).map(tables::get).map(Table::excludeColumns).orElse(Set.of());
+    return new Table(
+        own.chunkColumn(), excluded, own.format(), own.partitions(), own.stopOnSchemaChange());
   }
 
   public Settings settings(TableName name) {

@@ -55,7 +55,11 @@ final class ConfigParser {
             copy.integer("added_lag_ms", 400, 50, 60_000)),
         node(root.section("node"), folder),
         Collections.unmodifiableMap(tables),
-        new TablePatterns(List.copyOf(tables.keySet())));
+        new TablePatterns(List.copyOf(tables.keySet())),
+        new TablePatterns(
+            tables.keySet().stream()
+                .filter(table -> sections.section(table).keys().contains("exclude_columns"))
+                .toList()));
   }
 
   private static JsonNode tree(String toml) {

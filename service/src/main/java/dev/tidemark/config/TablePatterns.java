@@ -42,13 +42,17 @@ public final class TablePatterns {
   }
 
   public boolean matches(TableName table) {
-    return plain.contains(table.toString()) || longestMatch(table).isPresent();
+    return closest(table).isPresent();
   }
 
-  /** The longest of the patterns with a {@code *} that the table matches. */
-  Optional<String> longestMatch(TableName table) {
+  /** The table's own name if that is listed, or else the longest pattern that it matches. */
+  Optional<String> closest(TableName table) {
+    String name = table.toString();
+    if (plain.contains(name)) {
+      return Optional.of(name);
+    }
     return wild.entrySet().stream()
-        .filter(each -> each.getValue().matcher(table.toString()).matches())
+        .filter(each -> each.getValue().matcher(name).matches())
         .map(Map.Entry::getKey)
         .findFirst();
   }

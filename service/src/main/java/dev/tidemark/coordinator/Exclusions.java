@@ -27,7 +27,7 @@ record Exclusions(Config config, Map<String, Set<String>> all, Map<String, Set<S
     Map<String, Set<String>> stray = new TreeMap<>(all);
     for (Listing table : tables) {
       if (!stray.isEmpty() && !table.hasChildren()) {
-        config.section(table.name()).ifPresent(stray::remove);
+        config.excludingSection(table.name()).ifPresent(stray::remove);
       }
     }
     return new Exclusions(config, all, stray);
@@ -47,7 +47,8 @@ record Exclusions(Config config, Map<String, Set<String>> all, Map<String, Set<S
    * @param routed whether its relation has been let into the journal, under any name
    */
   Optional<String> objection(Case table, Shape shape, boolean routed) {
-    if (config.section(shape.name()).isPresent()) {
+    if (config.tables().containsKey(shape.name().toString())
+        || config.excludingSection(shape.name()).isPresent()) {
       return Optional.empty();
     }
     if (!routed && table.lanes().stream().noneMatch(lane -> lane.layout() == shape.layout())) {
@@ -64,7 +65,7 @@ record Exclusions(Config config, Map<String, Set<String>> all, Map<String, Set<S
           return Optional.of(
               ("%s has the column %s, which [tables.\"%s\"] excludes, and may be a copy or a part"
                       + " of that table, or the one that was meant; give it a section with"
-                      + " exclude_columns, or an empty one to capture the column")
+                      + " exclude_columns, which may be [] to capture the column")
                   .formatted(shape.name(), column.name(), section.getKey()));
         }
       }

@@ -53,6 +53,24 @@ class ConfigTest {
   }
 
   @Test
+  void onlyAnotherListLiftsAPatternsExclusions() {
+    Config config =
+        Config.parse(
+            SMALLEST
+                + """
+                [tables."public.*"]
+                exclude_columns = ["phone"]
+                [tables."public.scan_log"]
+                partitions = 4
+                [tables."public.open_*"]
+                exclude_columns = []
+                """);
+    assertThat(config.table(SCANS).partitions()).isEqualTo(4);
+    assertThat(config.table(SCANS).excludeColumns()).containsExactly("phone");
+    assertThat(config.table(new TableName("public", "open_1")).excludeColumns()).isEmpty();
+  }
+
+  @Test
   void aTableOverridesTheDefaults() {
     Config config =
         Config.parse(

@@ -200,13 +200,15 @@ class TableKeeperTest {
     assertThat(only(Mark.Refuse.class).reason()).contains("public.people_2027 has the column id");
     keeper = keeper(section);
     assertThat(settle()).isEmpty();
+    keeper = keeper(section + "[tables.'public.people_*']\nformat = 'arrow'");
+    assertThat(settle()).as("a pattern that is about something else").isEmpty();
     assertThat(world.routes())
         .noneMatch(route -> route.relation() == world.tables.get(copy).relation());
 
     keeper =
         keeper(
             section
-                + "[tables.'public.*']\nformat = 'debezium'\n[tables.'public.unrelated']\n[tables.'public.people_*']\nformat = 'arrow'");
+                + "[tables.'public.*']\nformat = 'debezium'\n[tables.'public.unrelated']\n[tables.'public.people_*']\nexclude_columns = []\nformat = 'arrow'");
     assertThat(only(Mark.Start.class).capture().settings().format()).isEqualTo(Format.ARROW);
   }
 

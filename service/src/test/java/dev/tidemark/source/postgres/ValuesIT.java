@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
@@ -167,6 +168,23 @@ class ValuesIT {
     Shape shape = database.capture("t");
     database.execute("INSERT INTO t VALUES (repeat('x', 80000000), 1)");
     assertThat(database.replay(shape)).hasSize(1).isEqualTo(database.read(shape));
+  }
+
+  @Test
+  void refusesMoneyThatWouldPrintWithTheWrongScale() {
+    assumeThat(database.query("SELECT 1 FROM pg_collation WHERE collname = 'ja_JP.utf8'"))
+        .isNotNull();
+    database.execute(
+        "ALTER DATABASE " + database.name + " SET lc_monetary = 'ja_JP.utf8'",
+        "CREATE TABLE yen (c money); ALTER TABLE yen REPLICA IDENTITY FULL",
+        "CREATE TABLE other (c numeric)");
+    assertThat(database.describe("yen").toString()).contains("Refused", "money_scale");
+    assertThat(database.capture("other").columns()).hasSize(1);
+
+    database.disconnect();
+    database.acceptedRisks.add("money_scale");
+    database.execute("INSERT INTO yen VALUES (100)");
+    assertThat(database.read(database.capture("yen"))).containsOnlyKeys(Image.of(List.of("$1.00")));
   }
 
   @Test

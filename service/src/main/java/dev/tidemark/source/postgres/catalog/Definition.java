@@ -89,6 +89,13 @@ public record Definition(
     return new Shape(name(), relation, layout.value(), columns, key, List.copyOf(ranged));
   }
 
+  public Optional<String> moneyColumn(SourceOptions options) {
+    return captured(options).stream()
+        .filter(column -> column.base().matches("money(\\[])?"))
+        .map(Attribute::name)
+        .findFirst();
+  }
+
   private Optional<String> obstacle(SourceOptions options) {
     List<String> virtual =
         attributes.stream().filter(a -> a.generated().equals("v")).map(Attribute::name).toList();

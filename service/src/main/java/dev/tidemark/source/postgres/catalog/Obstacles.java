@@ -12,6 +12,8 @@ import java.util.Set;
 public final class Obstacles {
   static final String OBJECT_NAMES = "object_names";
 
+  public static final String MONEY_SCALE = "money_scale";
+
   private Obstacles() {}
 
   static Optional<Problem> inTable(
@@ -83,6 +85,15 @@ public final class Obstacles {
         "column %s of %s prints other objects' names, and renaming one would change its rows unnoticed"
             .formatted(column, name),
         "put it in exclude_columns, or add \"" + OBJECT_NAMES + "\" to source.accept_risks");
+  }
+
+  public static Problem moneyScale(TableName name, String column) {
+    return problem(
+        "column %s of %s is money in a currency without two decimals, and would print as if it had two"
+            .formatted(column, name),
+        "make it numeric, put it in exclude_columns, or add \""
+            + MONEY_SCALE
+            + "\" to source.accept_risks");
   }
 
   static Problem unpublished(TableName name) {

@@ -25,6 +25,7 @@ public record Publication(Database database, Installation installation, SourceOp
   public List<Description> capture(List<TableName> tables) {
     List<Long> relations = relations(tables);
     publish(relations, true);
+    boolean moneyIsWrong = !options.acceptedRisks().contains(Obstacles.MONEY_SCALE) && !hasCents();
     String sql =
         """
         SELECT definition, %s, row_security_active(c.oid)
@@ -34,7 +35,12 @@ public record Publication(Database database, Installation installation, SourceOp
         """;
     return database.query(
         installation.names().sql(sql).formatted(Inventory.READABLE),
-        row -> describe(Definition.parse(row.getString(1)), row.getBoolean(2), row.getBoolean(3)),
+        row ->
+            describe(
+                Definition.parse(row.getString(1)),
+                row.getBoolean(2),
+                row.getBoolean(3),
+                moneyIsWrong),
         array(relations));
   }
 
@@ -42,10 +48,25 @@ public record Publication(Database database, Installation installation, SourceOp
     publish(relations(tables), false);
   }
 
-  private Description describe(Definition table, boolean readable, boolean rowSecurity) {
+  private Description describe(
+      Definition table, boolean readable, boolean rowSecurity, boolean moneyIsWrong) {
     return Obstacles.forRole(table.name(), installation.role(), readable, rowSecurity)
+        .or(() ->
+            table
+                .moneyColumn(options)
+                .filter(_ -> moneyIsWrong)
+                .map(column -> Obstacles.moneyScale(table.name(), column)))
         .<Description>map(found -> new Description.Refused(table.name(), Obstacles.reason(found)))
         .orElseGet(() -> table.describe(options));
+  }
+
+  /** Money is stored as a count of the smallest coin, and Tidemark prints it with two decimals. */
+  private boolean hasCents() {
+    return database.test(
+        """
+        SELECT scale(length(left(set_config(name, reset_val, true), 0))::money::numeric) = 2
+        FROM pg_settings WHERE name = 'lc_monetary'
+        """);
   }
 
   private List<Long> relations(List<TableName> tables) {
