@@ -35,6 +35,14 @@ import org.postgresql.core.QueryExecutorBase;
 public final class Wire {
   public static final int BUFFER_BYTES = 256 << 10;
 
+  /** Half as much would hold only one packet of loopback, on which TCP stalls. */
+  private static final int NARROW_WINDOW_BYTES = 128 << 10;
+
+  /** At this round trip the narrow window still carries 250 MB/s. */
+  private static final long NEAR_NANOS = 500_000;
+
+  private static final int ROUND_TRIP_TRIES = 8;
+
   private static final int NAME_LIMIT_BYTES = 1024;
   private static final long CANCEL_NANOS = 2_000_000_000;
 
@@ -70,6 +78,25 @@ public final class Wire {
   public void pauseBy(LongSupplier micros) {
     if (sockets instanceof BatchingSockets own) {
       own.pauseBy(micros);
+    }
+  }
+
+  /**
+   * Fixes TCP's window at a small size, if the server is near enough for that to cost nothing. In a
+   * pause, the server's messages then soon wait in its own buffer, where they are joined.
+   */
+  public void narrowIfNear() {
+    for (int tries = 0; tries < ROUND_TRIP_TRIES; tries++) {
+      long startNanos = System.nanoTime();
+      execute("");
+      if (System.nanoTime() - startNanos < NEAR_NANOS) {
+        try {
+          socket.setReceiveBufferSize(NARROW_WINDOW_BYTES);
+          return;
+        } catch (IOException e) {
+          throw database.failure(e);
+        }
+      }
     }
   }
 

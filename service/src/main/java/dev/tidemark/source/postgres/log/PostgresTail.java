@@ -61,6 +61,7 @@ public final class PostgresTail implements LogTail {
     database.execute("SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = '60s'");
     LogText text = LogText.of(database);
     wire = database.wire();
+    wire.narrowIfNear();
     wire.pauseBy(pause::nextMicros);
     if (!(text instanceof LogText.Converted)) {
       wire.execute("SET client_encoding = SQL_ASCII");
