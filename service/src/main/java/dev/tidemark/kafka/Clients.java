@@ -232,7 +232,7 @@ final class Clients implements AutoCloseable {
   private Map<String, Object> properties(Map<String, Object> defaults) {
     Map<String, Object> properties = new HashMap<>(defaults);
     properties.putAll(options.properties());
-    properties.keySet().removeIf(name -> name.startsWith(TopicSettings.PREFIX));
+    properties.keySet().removeIf(name -> name.startsWith(KafkaOptions.TOPIC_PREFIX));
     properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, options.bootstrap());
     return properties;
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -15,6 +16,20 @@ public record KafkaOptions(
     Map<String, String> properties,
     int shards,
     boolean sharedTopics) {
+  /** Properties with this prefix are settings for tables' topics and the early topic. */
+  public static final String TOPIC_PREFIX = "topic.";
+
+  /** The properties that have {@link #TOPIC_PREFIX}, without it. */
+  public Map<String, String> topicSettings() {
+    Map<String, String> settings = new HashMap<>();
+    properties.forEach((name, value) -> {
+      if (name.startsWith(TOPIC_PREFIX)) {
+        settings.put(name.substring(TOPIC_PREFIX.length()), value);
+      }
+    });
+    return settings;
+  }
+
   /** Leaves out the properties, which may hold a password. */
   @Override
   public String toString() {

@@ -193,7 +193,7 @@ public final class Pipeline implements AutoCloseable {
   public List<Problem> check() {
     Set<String> kept = tableTopics(topics.list());
     Arrays.stream(Topic.values()).map(names::of).forEach(kept::add);
-    return new SettingsCheck(clients, topics).check(kept, TopicSettings.chosenForOutput(options));
+    return new SettingsCheck(clients, topics).check(kept, options.topicSettings());
   }
 
   @Override

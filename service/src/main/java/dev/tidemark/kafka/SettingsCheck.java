@@ -64,7 +64,7 @@ final class SettingsCheck {
       problems.add(
           new Problem(
               "new tables' topics: " + flaw.effect(),
-              "in [kafka.properties], set " + TopicSettings.PREFIX + flaw.setting()));
+              "in [kafka.properties], set " + KafkaOptions.TOPIC_PREFIX + flaw.setting()));
     }
   }
 

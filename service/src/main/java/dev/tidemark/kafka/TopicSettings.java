@@ -7,9 +7,6 @@ import org.apache.kafka.common.config.TopicConfig;
 
 /** What Tidemark's topics are created with. Nothing is left to the broker's defaults. */
 final class TopicSettings {
-  /** Properties with this prefix are settings for tables' topics and the early topic. */
-  static final String PREFIX = "topic.";
-
   static final int REPLICAS = 3;
 
   /**
@@ -37,18 +34,6 @@ final class TopicSettings {
       // One replica may be all there is, so only the disk can vouch for a write.
       settings.put(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
     }
-    return settings;
-  }
-
-  static Map<String, String> chosenForOutput(KafkaOptions options) {
-    Map<String, String> settings = new HashMap<>();
-    options
-        .properties()
-        .forEach((name, value) -> {
-          if (name.startsWith(PREFIX)) {
-            settings.put(name.substring(PREFIX.length()), value);
-          }
-        });
     return settings;
   }
 

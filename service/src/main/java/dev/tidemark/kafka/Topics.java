@@ -72,7 +72,7 @@ final class Topics {
       int partitions = placement.shared() ? layout.shards() : placement.lanes();
       topics.computeIfAbsent(
           placement.topic(),
-          name -> topic(name, partitions, layout, TopicSettings.chosenForOutput(options)));
+          name -> topic(name, partitions, layout, options.topicSettings()));
     }
     maker().ensure(List.copyOf(topics.values()));
   }
@@ -205,7 +205,7 @@ final class Topics {
     settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(topic.segmentBytes()));
     settings.put(TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
     if (topic == Topic.EARLY) {
-      settings.putAll(TopicSettings.chosenForOutput(options));
+      settings.putAll(options.topicSettings());
     }
     return topic(names.of(topic), topic == Topic.CATALOG ? 1 : layout.shards(), layout, settings);
   }

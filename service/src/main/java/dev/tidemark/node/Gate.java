@@ -1,7 +1,6 @@
 package dev.tidemark.node;
 
 import dev.tidemark.cluster.Membership;
-import dev.tidemark.kafka.Problem;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;

@@ -1,6 +1,5 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.kafka.Problem;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;

@@ -1,6 +1,5 @@
 package dev.tidemark.source.postgres;
 
-import dev.tidemark.kafka.Problem;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;

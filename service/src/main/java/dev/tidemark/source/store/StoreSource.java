@@ -1,6 +1,5 @@
 package dev.tidemark.source.store;
 
-import dev.tidemark.kafka.Problem;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
