@@ -6,41 +6,32 @@ import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals;
-import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
-import dev.tidemark.node.Worker.Trouble;
 import dev.tidemark.reader.Limits;
 import dev.tidemark.reader.Reading;
 import dev.tidemark.reader.ReadingPorts;
 import dev.tidemark.relay.Relay;
 import dev.tidemark.shard.ShardRunner;
 import dev.tidemark.source.Source;
-import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a node do what the decree says, and reports how that goes. For the control thread. */
+/** Makes a node do what the decree says. For the control thread. */
 final class Duties {
   private static final Logger LOG = LoggerFactory.getLogger(Duties.class);
-  private static final String RELAY = "relay";
+  static final String RELAY = "relay";
   private static final int OFFICE_CONNECTIONS = 3;
   private static final long QUIET_READ_MILLIS = 5000;
-  private static final long LOAD_INTERVAL_MILLIS = 1000;
-  private static final int FAILURES_UNTIL_STUCK = 3;
-  private static final long STUCK_MILLIS = 60_000;
 
   private final String self;
   private final Config config;
@@ -52,16 +43,12 @@ final class Duties {
   private final Gate coordinatorGate;
   private final Gate readerGate;
   private final Reading reading;
+  private final Checkup checkup;
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
   private @Nullable Assignment assignment;
   private @Nullable CoordinatorRoles coordinatorRoles;
   private boolean mayProbe;
-  private Map<Integer, Integer> shardLoads = Map.of();
-  private int relayLoad;
-  private long sampledMillis;
-  private long rowsRead;
-  private long stuckUntilMillis;
 
   Duties(
       Config config, Pipeline pipeline, Source source, Mailbox mailbox, Consumer<Throwable> onBug) {
@@ -87,6 +74,7 @@ final class Duties {
             new Limits(
                 config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()),
             config.copy().addedLagMillis());
+    checkup = new Checkup(budgets, workers, sourceHealth, readerGate, reading);
   }
 
   Reading reading() {
@@ -171,7 +159,7 @@ final class Duties {
     return Clock.nowMillis() < leaseEndsMillis;
   }
 
-  private static String shardRole(int shard) {
+  static String shardRole(int shard) {
     return "shard-" + shard;
   }
 
@@ -198,69 +186,18 @@ final class Duties {
   }
 
   Vitals vitals(long nowMillis) {
-    if (nowMillis - sampledMillis >= LOAD_INTERVAL_MILLIS) {
-      sample(nowMillis - sampledMillis);
-      sampledMillis = nowMillis;
-    }
-    String error = null;
-    for (Worker worker : workers.atWork()) {
-      error = error != null ? error : worker.error();
-      Trouble trouble = worker.trouble();
-      if (trouble != null
-          && trouble.failures() >= FAILURES_UNTIL_STUCK
-          && trouble.cause() instanceof UncheckedIOException) {
-        stuckUntilMillis = nowMillis + STUCK_MILLIS;
-      }
-    }
     if (coordinatorRoles != null) {
-      coordinatorRoles.bulletin().setError(coordinatorError(coordinatorRoles));
+      checkup.reportError(coordinatorRoles);
     }
-    if (reading.rowsRead() != rowsRead) {
-      // A long scan is one call, and must not be doubted while its rows arrive.
-      rowsRead = reading.rowsRead();
-      sourceHealth.answered();
-    }
-    int probes = sourceHealth.probes(nowMillis);
-    return new Vitals(
-        sourceHealth.reach(nowMillis),
-        probes,
-        readerGate.connections(),
-        budgets.readerCapacity(),
-        shardLoads,
-        relayLoad,
-        nowMillis < stuckUntilMillis ? Fitness.STUCK : budgets.fitness(),
-        error);
-  }
-
-  private @Nullable String coordinatorError(CoordinatorRoles held) {
-    return held.duties().reversed().stream()
-        .flatMap(duty -> workers.worker(duty.name()).map(Worker::error).stream())
-        .findFirst()
-        .orElse(null);
-  }
-
-  private void sample(long intervalMillis) {
-    Map<Integer, Integer> loads = new TreeMap<>();
-    for (int shard : assignment == null ? List.<Integer>of() : Roles.shards(self, assignment)) {
-      workers
-          .worker(shardRole(shard))
-          .ifPresent(it -> loads.put(shard, it.sampleLoad(intervalMillis)));
-    }
-    shardLoads = loads;
-    relayLoad = workers.worker(RELAY).map(it -> it.sampleLoad(intervalMillis)).orElse(0);
+    return checkup.vitals(
+        assignment == null ? List.of() : Roles.shards(self, assignment), nowMillis);
   }
 
   /** Why this node, as coordinator, has failed again and again to reach or set up the source. */
   Optional<RuntimeException> setUpFailure() {
-    if (coordinatorRoles == null || coordinatorRoles.opened()) {
-      return Optional.empty();
-    }
-    return coordinatorRoles.duties().stream()
-        .flatMap(duty -> workers.worker(duty.name()).map(Worker::trouble).stream())
-        .filter(trouble -> trouble.failures() >= FAILURES_UNTIL_STUCK)
-        .map(Trouble::cause)
-        .filter(cause -> !(cause instanceof PipelineException))
-        .findFirst();
+    return coordinatorRoles == null || coordinatorRoles.opened()
+        ? Optional.empty()
+        : checkup.lastingFailure(coordinatorRoles);
   }
 
   /** Begins to stop every role. */
