@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One shard's lanes, by name and by the relation that they follow. */
 final class Lanes {
@@ -33,6 +34,35 @@ final class Lanes {
   LaneState of(Placement placement) {
     return byName.computeIfAbsent(
         placement.table(), name -> new LaneState(shard, LaneState.Saved.of(placement)));
+  }
+
+  /** A table's first lane plans its copy. After a gap, only a lane itself knows its rows' shape. */
+  List<CopyView> planned() {
+    List<CopyView> copies = new ArrayList<>();
+    for (LaneState lane : all()) {
+      if (lane.copy != null && (lane.index == 0 || lane.copy.retracting())) {
+        copies.add(lane.copy);
+      }
+    }
+    return copies;
+  }
+
+  /** The lowest position that a window needs; the maximum if none does. */
+  long neededPos() {
+    return copies().mapToLong(copy -> copy.windows.neededPos()).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** The position of the oldest open window's low mark; the maximum if none is open. */
+  long oldestLowPos() {
+    return copies()
+        .flatMap(copy -> copy.windows.all().stream())
+        .mapToLong(Windows.Window::lowPos)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private Stream<Copy> copies() {
+    return all().stream().flatMap(lane -> Stream.ofNullable(lane.copy));
   }
 
   /** To be called when a lane may have taken on another relation. */

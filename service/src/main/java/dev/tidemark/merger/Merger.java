@@ -164,37 +164,19 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return shard.spills.spilledBytes();
   }
 
-  /** The copies that this shard plans. After a gap, only a lane itself knows its rows' shape. */
+  /** The copies that this shard plans. */
   public List<CopyView> copies() {
-    List<CopyView> copies = new ArrayList<>();
-    for (LaneState lane : lanes.all()) {
-      if (lane.copy != null && (lane.index == 0 || lane.copy.retracting())) {
-        copies.add(lane.copy);
-      }
-    }
-    return copies;
+    return lanes.planned();
   }
 
   /** The lowest position that a window needs; the maximum if none does. */
   public long neededPos() {
-    long pos = Long.MAX_VALUE;
-    for (LaneState lane : lanes.all()) {
-      pos = lane.copy == null ? pos : Math.min(pos, lane.copy.windows.neededPos());
-    }
-    return pos;
+    return lanes.neededPos();
   }
 
   /** The staging offset below which no chunk can count any more. */
   public long stagingFloor() {
-    long oldestLow = Long.MAX_VALUE;
-    for (LaneState lane : lanes.all()) {
-      if (lane.copy != null) {
-        for (Windows.Window window : lane.copy.windows.all()) {
-          oldestLow = Math.min(oldestLow, window.lowPos());
-        }
-      }
-    }
-    return stagingFloor.floor(oldestLow);
+    return stagingFloor.floor(lanes.oldestLowPos());
   }
 
   @Override

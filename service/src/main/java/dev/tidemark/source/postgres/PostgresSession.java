@@ -14,7 +14,7 @@ import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.log.Messages;
 import dev.tidemark.source.postgres.read.Copier;
-import dev.tidemark.source.postgres.read.PostgresSnapshot;
+import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.Publication;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
@@ -109,7 +109,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Token token() {
-    return PostgresSnapshot.parseToken(idle().text("SELECT pg_current_snapshot()::text"));
+    return Snapshots.parseToken(idle().text("SELECT pg_current_snapshot()::text"));
   }
 
   @Override
@@ -123,14 +123,14 @@ final class PostgresSession implements Session {
 
   @Override
   public Snapshot snapshot(Shape shape) {
-    return PostgresSnapshot.begin(idle(), copier(), names, options, shape, "");
+    return snapshots().begin(shape, "");
   }
 
   @Override
   public Optional<Snapshot> join(Shape shape, String shared) {
     String adopt = "SET TRANSACTION SNAPSHOT " + Names.literal(shared);
     try {
-      return Optional.of(PostgresSnapshot.begin(idle(), copier(), names, options, shape, adopt));
+      return Optional.of(snapshots().begin(shape, adopt));
     } catch (SourceException e) {
       // The ways in which the supported versions say that its transaction has ended.
       if (Set.of("22023", "42704", "55000").contains(Database.state(e))) {
@@ -190,6 +190,10 @@ final class PostgresSession implements Session {
 
   private Backends backends() {
     return new Backends(idle(), names, options.maxConnections());
+  }
+
+  private Snapshots snapshots() {
+    return new Snapshots(idle(), copier(), names, options);
   }
 
   private Copier copier() {

@@ -5,32 +5,24 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.row.Image;
-import dev.tidemark.source.Description;
-import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
-import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.catalog.Attribute;
-import dev.tidemark.source.postgres.catalog.Definition;
-import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** A {@code REPEATABLE READ} transaction that holds the ordinary read lock on one table. */
-public final class PostgresSnapshot implements Snapshot {
+final class PostgresSnapshot implements Snapshot {
   /** Enough for bounds that are good to a fraction of a part. */
   private static final int SAMPLE_PAGES_PER_PART = 16;
 
@@ -44,7 +36,7 @@ public final class PostgresSnapshot implements Snapshot {
   private boolean preferIndexes;
   private boolean closed;
 
-  private PostgresSnapshot(
+  PostgresSnapshot(
       Database database,
       Copier copier,
       Shape shape,
@@ -58,71 +50,6 @@ public final class PostgresSnapshot implements Snapshot {
     this.relation = shape.relation();
     this.attributes = attributes;
     this.token = token;
-  }
-
-  /** {@code adopt} is a statement that imports another snapshot, or empty. */
-  public static Snapshot begin(
-      Database database,
-      Copier copier,
-      Names names,
-      SourceOptions options,
-      Shape shape,
-      String adopt) {
-    try {
-      // LOCK takes no snapshot. One taken before the lock could see a rewritten table as empty.
-      database.execute(
-          "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK TABLE ONLY %s IN ACCESS SHARE MODE; %s"
-              .formatted(Names.quote(shape.name()), adopt));
-      record Found(Token token, @Nullable String definition, boolean rowSecurity) {}
-      Found found =
-          database
-              .query(
-                  names.sql(
-                      "SELECT pg_current_snapshot()::text, @name@.describe(oid),"
-                          + " row_security_active(oid) FROM (SELECT ?::oid) t (oid)"),
-                  row ->
-                      new Found(parseToken(row.getString(1)), row.getString(2), row.getBoolean(3)),
-                  shape.relation())
-              .getFirst();
-      Definition definition =
-          found.definition() == null ? null : Definition.parse(found.definition());
-      if (definition == null || !readsAlike(definition.shape(options), shape)) {
-        throw new ShapeChangedException(shape.name());
-      }
-      if (found.rowSecurity()) {
-        throw refusal(database, shape, true);
-      }
-      if (definition.describe(options) instanceof Description.Refused refused) {
-        throw new TableException(refused.reason());
-      }
-      return new PostgresSnapshot(
-          database,
-          copier,
-          shape,
-          definition.shape(options),
-          definition.captured(options),
-          found.token());
-    } catch (SourceException e) {
-      rollBack(database);
-      throw switch (Database.state(e)) {
-        case "42P01", "3F000", "42809" -> new ShapeChangedException(shape.name());
-        case "42501" -> refusal(database, shape, false);
-        default -> e;
-      };
-    } catch (ShapeChangedException | TableException e) {
-      rollBack(database);
-      throw e;
-    }
-  }
-
-  /** Parses {@code xmin:xmax:running,running}. */
-  public static Token parseToken(String text) {
-    String[] parts = text.split(":", -1);
-    List<Long> running =
-        parts[2].isEmpty()
-            ? List.of()
-            : Arrays.stream(parts[2].split(",")).map(Long::valueOf).sorted().toList();
-    return new Token(Long.parseLong(parts[1]), running);
   }
 
   @Override
@@ -234,24 +161,7 @@ public final class PostgresSnapshot implements Snapshot {
         .anyMatch(index -> Collections.indexOfSubList(index, columns) == 0);
   }
 
-  private static boolean readsAlike(Shape now, Shape wanted) {
-    return now.name().equals(wanted.name())
-        && now.relation() == wanted.relation()
-        && now.layout() == wanted.layout()
-        && labels(now).equals(labels(wanted));
-  }
-
-  private static List<List<String>> labels(Shape shape) {
-    return shape.columns().stream().map(Column::labels).toList();
-  }
-
-  private static TableException refusal(Database database, Shape shape, boolean readable) {
-    String role = database.text("SELECT current_user");
-    return new TableException(
-        Obstacles.reason(Obstacles.forRole(shape.name(), role, readable, true).orElseThrow()));
-  }
-
-  private static void rollBack(Database database) {
+  static void rollBack(Database database) {
     try {
       database.execute("ROLLBACK");
     } catch (SourceException broken) {
