@@ -71,8 +71,7 @@ final class Topics {
     for (Placement placement : placements) {
       int partitions = placement.shared() ? layout.shards() : placement.lanes();
       topics.computeIfAbsent(
-          placement.topic(),
-          name -> topic(name, partitions, layout, options.topicSettings()));
+          placement.topic(), name -> topic(name, partitions, layout, options.topicSettings()));
     }
     maker().ensure(List.copyOf(topics.values()));
   }

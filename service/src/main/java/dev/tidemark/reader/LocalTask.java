@@ -42,10 +42,6 @@ final class LocalTask {
     return task;
   }
 
-  synchronized TaskStatus.Phase phase() {
-    return phase;
-  }
-
   synchronized TaskStatus status() {
     // Time spent under the rate cap must not make the planner race this task.
     beats += paced ? 1 : 0;

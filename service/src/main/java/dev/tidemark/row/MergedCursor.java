@@ -4,7 +4,7 @@ import dev.tidemark.bytes.Slice;
 import java.util.List;
 
 /** The sum of several cursors. It copies no image. */
-public final class MergedCursor implements RowCursor {
+final class MergedCursor implements RowCursor {
   /** A binary heap of the inputs that have a row; the root holds the current one. */
   private final RowCursor[] heap;
 

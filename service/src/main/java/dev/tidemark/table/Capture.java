@@ -13,8 +13,4 @@ public record Capture(
   public TableName name() {
     return placement.table();
   }
-
-  public Capture withShape(Shape newShape) {
-    return new Capture(newShape, placement, settings, chunkColumns);
-  }
 }

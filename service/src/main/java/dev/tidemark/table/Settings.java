@@ -9,9 +9,4 @@ public record Settings(
     boolean stopOnSchemaChange,
     boolean debeziumSchemas,
     boolean tombstones,
-    boolean decimalStrings) {
-  public Settings(
-      Format format, boolean stopOnSchemaChange, boolean debeziumSchemas, boolean tombstones) {
-    this(format, stopOnSchemaChange, debeziumSchemas, tombstones, false);
-  }
-}
+    boolean decimalStrings) {}

@@ -37,7 +37,8 @@ class ConfigTest {
     assertThat(config.copy().chunkBytes()).isEqualTo(4 << 20);
     assertThat(config.node().listen().getHostString()).isEqualTo("127.0.0.1");
     assertThat(config.includes(SCANS)).isTrue();
-    assertThat(config.settings(SCANS)).isEqualTo(new Settings(Format.JSON, false, false, false));
+    assertThat(config.settings(SCANS))
+        .isEqualTo(new Settings(Format.JSON, false, false, false, false));
   }
 
   @Test
@@ -86,12 +87,13 @@ class ConfigTest {
                 chunk_column = "depot_id"
                 exclude_columns = ["phone"]
                 """);
-    assertThat(config.settings(SCANS)).isEqualTo(new Settings(Format.DEBEZIUM, true, false, true));
+    assertThat(config.settings(SCANS))
+        .isEqualTo(new Settings(Format.DEBEZIUM, true, false, true, false));
     assertThat(config.table(SCANS).partitions()).isEqualTo(4);
     assertThat(config.table(SCANS).chunkColumn()).contains("depot_id");
     assertThat(config.sourceOptions().excludedColumns().apply(SCANS)).containsExactly("phone");
     assertThat(config.settings(new TableName("public", "other")))
-        .isEqualTo(new Settings(Format.ARROW, false, false, false));
+        .isEqualTo(new Settings(Format.ARROW, false, false, false, false));
   }
 
   @Test

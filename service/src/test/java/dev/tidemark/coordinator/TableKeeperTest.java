@@ -142,7 +142,9 @@ class TableKeeperTest {
     step();
     step();
     Shape wider = ((Description.Usable) world.capture(List.of(name)).getFirst()).shape();
-    world.lanes.put(name, List.of(FakeWorld.lane(capture.withShape(wider), 0, TableState.LIVE, 3)));
+    Capture widened =
+        new Capture(wider, capture.placement(), capture.settings(), capture.chunkColumns());
+    world.lanes.put(name, List.of(FakeWorld.lane(widened, 0, TableState.LIVE, 3)));
     assertThat(settle()).isEmpty();
   }
 

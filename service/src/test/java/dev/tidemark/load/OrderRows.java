@@ -29,7 +29,7 @@ public final class OrderRows {
             .map(field -> Samples.column(field.name(), type(field.type())))
             .toList();
     return Samples.capture(
-        placement, new Settings(format, false, false, false), columns, List.of(0));
+        placement, new Settings(format, false, false, false, false), columns, List.of(0));
   }
 
   private static String type(Field.Type type) {

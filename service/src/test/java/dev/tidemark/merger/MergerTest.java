@@ -95,7 +95,7 @@ class MergerTest {
     Shape shape =
         new Shape(
             PLACEMENT.table(), RELATION, LAYOUT, List.of(column, column), List.of(), List.of());
-    Settings settings = new Settings(Format.JSON, false, false, false);
+    Settings settings = new Settings(Format.JSON, false, false, false, false);
     mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, 0, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));
@@ -184,7 +184,7 @@ class MergerTest {
     Shape renamed =
         new Shape(
             old.name(), RELATION, LAYOUT + 1, old.columns().subList(0, 1), List.of(), List.of());
-    Settings debezium = new Settings(Format.DEBEZIUM, false, false, false);
+    Settings debezium = new Settings(Format.DEBEZIUM, false, false, false, false);
     mark(new Mark.Start(new Capture(old, PLACEMENT, debezium, List.of(0)), 0, txid, false, 0, 0));
     generation = txid;
     mark(new Mark.Heartbeat(seeingAll(), generation));

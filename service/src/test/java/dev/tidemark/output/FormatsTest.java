@@ -93,7 +93,7 @@ class FormatsTest {
   @ParameterizedTest
   @EnumSource
   void olderRecordsAreReadAfterAColumnIsAddedButNotAfterOneIsRenamed(Format format) {
-    Settings settings = new Settings(format, false, true, false);
+    Settings settings = new Settings(format, false, true, false, false);
     Column id = column("id", "bigint");
     Recorder out = new Recorder(Samples.capture(TABLE, settings, List.of(id), List.of()));
     out.framer.change(insert(1, 9, image("4")), Ending.LAST);
@@ -116,7 +116,8 @@ class FormatsTest {
             .map(type -> column(type, type))
             .toList();
     Capture capture =
-        Samples.capture(TABLE, new Settings(format, false, false, false), columns, List.of());
+        Samples.capture(
+            TABLE, new Settings(format, false, false, false, false), columns, List.of());
     Slice row = image("1", "a\"\u0001", "t", "1.5", "2027-01-05 14:02:23.25+00", "\\x00");
     Recorder out = new Recorder(capture);
     out.framer.change(insert(1, 9, row), Ending.LAST);

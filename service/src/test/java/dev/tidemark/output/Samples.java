@@ -36,7 +36,7 @@ public final class Samples {
   public static Capture capture(Placement placement, Format format) {
     return capture(
         placement,
-        new Settings(format, false, false, false),
+        new Settings(format, false, false, false, false),
         List.of(column("id", "bigint"), column("note", "text"), column("paid", "boolean")),
         List.of(0));
   }

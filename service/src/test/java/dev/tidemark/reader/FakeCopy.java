@@ -66,7 +66,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
         new Capture(
             FakeTable.SHAPE,
             placement,
-            new Settings(Format.JSON, false, false, false),
+            new Settings(Format.JSON, false, false, false, false),
             chunkColumns);
     plane = new Plane(FakeTable.SHAPE, chunkColumns);
     coverage = new Coverage(plane, List.of());

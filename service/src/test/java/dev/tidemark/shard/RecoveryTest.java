@@ -326,6 +326,7 @@ class RecoveryTest {
     Column column =
         new Column(columnName, "text", Column.Kind.TEXT, Column.Order.NONE, true, List.of());
     Shape shape = new Shape(placement.table(), 1, 1, List.of(column), List.of(), List.of());
-    return new Capture(shape, placement, new Settings(format, false, false, false), List.of());
+    return new Capture(
+        shape, placement, new Settings(format, false, false, false, false), List.of());
   }
 }

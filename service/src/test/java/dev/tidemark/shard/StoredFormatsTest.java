@@ -49,7 +49,8 @@ class StoredFormatsTest {
   private static final Shape SHAPE =
       new Shape(PLACEMENT.table(), 7, 9, List.of(COLUMN), List.of(), List.of(List.of(0)));
   private static final Capture CAPTURE =
-      new Capture(SHAPE, PLACEMENT, new Settings(Format.JSON, false, false, false), List.of(0));
+      new Capture(
+          SHAPE, PLACEMENT, new Settings(Format.JSON, false, false, false, false), List.of(0));
   private static final Token TOKEN = new Token(50, List.of(48L));
   private static final Range LOWER = new Range(List.of(), List.of("5"));
   private static final Slice ROW = Image.of(List.of("8"));

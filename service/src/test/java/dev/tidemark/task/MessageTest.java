@@ -49,7 +49,8 @@ class MessageTest {
     Placement placement = new Placement(name, "topic", false, List.of(3));
     Shape shape = new Shape(name, 1, 1, List.of(), List.of(), List.of());
     Capture capture =
-        new Capture(shape, placement, new Settings(Format.JSON, false, false, false), List.of());
+        new Capture(
+            shape, placement, new Settings(Format.JSON, false, false, false, false), List.of());
     Repair repair =
         new Repair(List.of(new Repair.Records(0, 1, 8, false)), new Digest(1, 2, 3), false);
     List<Chunk> chunks = List.of(Chunk.of(new Range(List.of("1"), List.of())));

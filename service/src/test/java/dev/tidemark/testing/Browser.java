@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -110,10 +109,6 @@ public final class Browser implements AutoCloseable {
       assertThat(System.nanoTime() - deadline).as("%s in %s", text, texts(selector)).isNegative();
       Thread.sleep(50);
     }
-  }
-
-  public void screenshot(Path png) throws Exception {
-    Files.write(png, Base64.getDecoder().decode(call("GET", "/screenshot", null).asString()));
   }
 
   private String element(String selector) throws Exception {

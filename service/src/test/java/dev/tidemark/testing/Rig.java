@@ -12,7 +12,6 @@ import dev.tidemark.load.Outcome;
 import dev.tidemark.load.Traffic;
 import dev.tidemark.load.Write;
 import dev.tidemark.local.Broker;
-import dev.tidemark.local.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -69,15 +68,10 @@ public final class Rig implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(onExit);
     boolean built = false;
     try {
-      List<Integer> listeners = new ArrayList<>();
-      List<TcpProxy> toKafka = new ArrayList<>();
-      while (plan.brokers == 1 && listeners.size() < plan.nodes) {
-        listeners.add(Ports.free());
-        toKafka.add(own(new TcpProxy(listeners.getLast())));
-      }
+      RigKafka kafka = own(new RigKafka(plan.brokers, plan.nodes));
       CompletableFuture<List<Broker>> starting =
           CompletableFuture.supplyAsync(
-              () -> startBrokers(plan.brokers, listeners, toKafka),
+              () -> kafka.start(directory).stream().map(this::own).toList(),
               task -> Thread.ofPlatform().start(task));
       try {
         source =
@@ -97,7 +91,7 @@ public final class Rig implements AutoCloseable {
                     directory.resolve("node-" + index),
                     plan.heapMegabytes,
                     own(new TcpProxy(source.port())),
-                    toKafka.isEmpty() ? null : toKafka.get(index),
+                    kafka.proxyOf(index),
                     this::configOf)));
       }
       checker = own(Checker.start(config(), directory, Checker.Mode.EVERY_POSITION));
@@ -109,32 +103,6 @@ public final class Rig implements AutoCloseable {
         close();
       }
     }
-  }
-
-  /** Clients go where the broker tells them, so each node's proxy needs a listener of its own. */
-  private List<Broker> startBrokers(int count, List<Integer> listeners, List<TcpProxy> proxies) {
-    if (count > 1) {
-      return Broker.startCluster(directory, count).stream().map(this::own).toList();
-    }
-    String bootstrap = Ports.freeAddress();
-    String controller = Ports.freeAddress();
-    StringBuilder bound =
-        new StringBuilder("CLIENT://" + bootstrap + ",CONTROLLER://" + controller);
-    StringBuilder advertised = new StringBuilder(bound);
-    StringBuilder protocols = new StringBuilder("CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT");
-    for (int index = 0; index < listeners.size(); index++) {
-      String listener = ",NODE" + index + "://127.0.0.1:";
-      bound.append(listener).append(listeners.get(index));
-      advertised.append(listener).append(proxies.get(index).port());
-      protocols.append(",NODE").append(index).append(":PLAINTEXT");
-    }
-    Map<String, String> overrides =
-        Map.of(
-            "controller.quorum.voters", "0@" + controller,
-            "listeners", bound.toString(),
-            "advertised.listeners", advertised.toString(),
-            "listener.security.protocol.map", protocols.toString());
-    return List.of(own(Broker.start(directory.resolve("broker"), bootstrap, overrides)));
   }
 
   private <T extends AutoCloseable> T own(T part) {

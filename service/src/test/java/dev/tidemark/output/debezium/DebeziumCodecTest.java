@@ -71,7 +71,7 @@ class DebeziumCodecTest {
           """)
   void valuesAreEncodedAndComeBackExactly(
       String type, String text, String json, boolean needsNoText) {
-    Settings settings = new Settings(Format.DEBEZIUM, false, true, false);
+    Settings settings = new Settings(Format.DEBEZIUM, false, true, false, false);
     Recorder out =
         new Recorder(Samples.capture(TABLE, settings, List.of(column("v", type)), List.of()));
     out.framer.change(new Change(1, 9, image(text), image(text), 5, 5, null), Ending.LAST);
@@ -105,7 +105,7 @@ class DebeziumCodecTest {
 
   @Test
   void aChangeOfKeyIsADeleteATombstoneAndAnInsert() {
-    Settings settings = new Settings(Format.DEBEZIUM, false, false, true);
+    Settings settings = new Settings(Format.DEBEZIUM, false, false, true, false);
     Recorder out =
         new Recorder(
             Samples.capture(TABLE, settings, List.of(column("id", "integer")), List.of(0)));

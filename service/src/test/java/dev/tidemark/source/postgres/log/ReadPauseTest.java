@@ -1,8 +1,7 @@
-package dev.tidemark.source.postgres;
+package dev.tidemark.source.postgres.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.source.postgres.log.ReadPause;
 import org.junit.jupiter.api.Test;
 
 /** A model server sends a message every 5 µs until its buffer is full. */

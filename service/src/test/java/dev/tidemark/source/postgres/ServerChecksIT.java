@@ -1,0 +1,110 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.source.Source;
+import dev.tidemark.source.Source.Problem;
+import dev.tidemark.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What {@code check} and a node make of the server's settings and the slot. */
+class ServerChecksIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+
+  @ParameterizedTest
+  @CsvSource({
+    "max_slot_wal_keep_size, -1, uncapped_slot",
+    "synchronous_standby_names, *, synchronous_relay"
+  })
+  void refusesAnUnsafeSettingUnlessItIsAccepted(String setting, String value, String risk) {
+    database.execute("ALTER DATABASE " + database.name + " SET synchronous_commit = local");
+    String old = database.query("SHOW " + setting);
+    set(setting, value);
+    try {
+      assertThat(database.source().check()).singleElement().matches(Problem::fatal);
+      assertThatThrownBy(database::session).hasMessageContainingAll(setting, risk);
+      assertThatThrownBy(database::log).hasMessageContaining(risk);
+      Source accepting = database.source(SERVER.url(database.name), database.name, risk);
+      assertThat(accepting.check()).noneMatch(Problem::fatal);
+      accepting.tail("relay").close();
+    } finally {
+      set(setting, old);
+    }
+  }
+
+  @Test
+  void aRunningRelayDoesNotBecomeASynchronousStandby() {
+    database.execute("ALTER DATABASE " + database.name + " SET synchronous_commit = local");
+    byte[] mark = {1};
+    database.session();
+    database.log();
+    String old = database.query("SHOW synchronous_standby_names");
+    set("synchronous_standby_names", "*");
+    try {
+      database.session().mark(List.of(mark));
+      long pos = database.log().through(mark).getLast().pos();
+
+      database.log().tail().confirm(pos);
+      database.await("confirmed_flush_lsn - '0/0' = " + pos + " FROM pg_replication_slots");
+      database.execute("SELECT pg_sleep(0.1)");
+      assertThat(database.query("SELECT sync_state FROM pg_stat_replication")).isEqualTo("async");
+    } finally {
+      set("synchronous_standby_names", old);
+    }
+  }
+
+  @Test
+  void checkSaysThatTheSlotIsLost() {
+    database.events();
+    database.disconnect();
+    assertThat(database.source().check()).isEmpty();
+    String old = database.query("SHOW max_slot_wal_keep_size");
+    set("max_slot_wal_keep_size", "1MB");
+    try {
+      TestDatabase.await(() -> {
+        database.execute(
+            "SELECT pg_logical_emit_message(true, '', '')", "SELECT pg_switch_wal()", "CHECKPOINT");
+        return database.query("SELECT 1 FROM pg_replication_slots WHERE wal_status = 'lost'")
+            != null;
+      });
+    } finally {
+      set("max_slot_wal_keep_size", old);
+    }
+
+    assertThat(database.source().check().toString()).contains("has discarded log", "fatal=false");
+    database.events();
+    assertThat(database.source().check()).isEmpty();
+  }
+
+  @Test
+  void namesWhatIsWrongWithAServer() throws IOException {
+    try (PostgresServer server =
+        PostgresServer.start("wal_level = replica", "max_replication_slots = 0")) {
+      Source source = database.source(server.url(), "orders");
+      assertThat(source.check())
+          .extracting(Problem::cause)
+          .containsExactly("wal_level is replica", "no replication slot is free");
+      server.stop();
+      assertThat(source.check().getFirst().cause()).contains("cannot connect", source.address());
+
+      server.giveToServer(Files.createFile(server.dataDirectory().resolve("standby.signal")));
+      server.resume();
+      assertThatThrownBy(() -> source.connect("node")).hasMessageContaining("is a standby");
+    }
+  }
+
+  private void set(String setting, String value) {
+    database.execute(
+        "ALTER SYSTEM SET " + setting + " = '" + value + "'", "SELECT pg_reload_conf()");
+    TestDatabase.await(() -> SERVER.query("SHOW " + setting).equals(value));
+  }
+}
