@@ -11,6 +11,9 @@ public interface Client extends AutoCloseable {
   /** The names of the tables in schema {@code public}. */
   Set<String> tables();
 
+  /** Throws if one of these tables exists with other columns, as it is then someone else's. */
+  default void requireOwn(List<Table> tables) {}
+
   /** Creates the tables, empty and ready for capture. */
   void create(List<Table> tables);
 

@@ -60,6 +60,7 @@ public final class Load {
   public void fill() {
     Set<String> present;
     try (Client client = database.connect()) {
+      client.requireOwn(tables);
       present = client.tables();
     }
     List<Table> missing =

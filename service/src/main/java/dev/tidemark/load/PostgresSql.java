@@ -7,6 +7,15 @@ import java.util.stream.IntStream;
 
 /** The load's statements in PostgreSQL's dialect. */
 final class PostgresSql {
+  /** Each table's name, and its columns' names with spaces between them. */
+  static final String COLUMNS =
+      """
+      SELECT relname, array_to_string(ARRAY(
+        SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+        ORDER BY attnum), ' ')
+      FROM pg_class c WHERE relnamespace = to_regnamespace('public') AND relkind IN ('r', 'p')
+      """;
+
   private PostgresSql() {}
 
   static String name(Table table) {

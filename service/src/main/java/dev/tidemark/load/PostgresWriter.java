@@ -86,6 +86,31 @@ final class PostgresWriter implements Client {
   }
 
   @Override
+  public void requireOwn(List<Table> tables) {
+    Map<String, String> columns = new HashMap<>();
+    attempt(
+        "list the columns",
+        () -> {
+          try (ResultSet rows = statement.executeQuery(PostgresSql.COLUMNS)) {
+            while (rows.next()) {
+              columns.put(rows.getString(1), rows.getString(2));
+            }
+          }
+        });
+    for (Table table : tables) {
+      String own =
+          table.shape().fields().stream().map(Field::name).collect(Collectors.joining(" "));
+      if (!columns.getOrDefault(table.name(), own).equals(own)) {
+        throw new LoadException(
+            "the load did not make "
+                + table.tableName()
+                + ", and would change and delete its rows; give the load a database of its own",
+            null);
+      }
+    }
+  }
+
+  @Override
   public void create(List<Table> tables) {
     String script = tables.stream().map(PostgresSql::create).collect(Collectors.joining());
     attempt("create tables", () -> statement.execute(script));

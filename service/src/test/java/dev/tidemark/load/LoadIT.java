@@ -1,6 +1,7 @@
 package dev.tidemark.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.Ports;
@@ -27,6 +28,10 @@ class LoadIT {
             server.crash();
             server.resume();
           });
+
+      Table other = new Table("narrow", RowShape.WIDE, Layout.KEYED, 10, 1);
+      assertThatThrownBy(new Load(Database.at(server.url()), List.of(other), 5)::fill)
+          .hasMessageContaining("did not make public.narrow");
     }
   }
 
