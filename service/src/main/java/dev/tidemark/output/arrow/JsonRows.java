@@ -1,46 +1,73 @@
 package dev.tidemark.output.arrow;
 
 import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Decimal;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.json.JsonText;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.StringJoiner;
-import java.util.stream.IntStream;
 
 /** Shows an arrow record's rows as text, for people. */
 final class JsonRows {
+  /** {@code label} is the quoted name and its colon. */
+  private record Member(Slice label, Field.Type type, Vector vector, List<Member> children) {}
+
   private JsonRows() {}
 
   static List<String> of(ByteReader in) {
     List<Field> fields = Messages.readSchema(Messages.next(in));
     Messages.Layout layout = Messages.readBatch(Messages.next(in));
-    List<Vector> vectors = List.of(Vector.readAll(Field.flatten(fields), layout, in));
-    return IntStream.range(0, layout.rows())
-        .mapToObj(row -> object(fields, vectors, row, false))
-        .toList();
+    List<Member> members =
+        members(fields, List.of(Vector.readAll(Field.flatten(fields), layout, in)).iterator());
+    List<String> lines = new ArrayList<>();
+    ByteWriter out = new ByteWriter(512);
+    for (int row = 0; row < layout.rows(); row++) {
+      out.setLength(0);
+      writeObject(out, members, row, false);
+      lines.add(out.slice().text());
+    }
+    return lines;
+  }
+
+  private static List<Member> members(List<Field> fields, Iterator<Vector> vectors) {
+    List<Member> members = new ArrayList<>();
+    for (Field field : fields) {
+      Slice label = Slice.utf8(JsonText.quote(field.name()) + ":");
+      members.add(
+          new Member(label, field.type(), vectors.next(), members(field.children(), vectors)));
+    }
+    return members;
   }
 
   /** The json format shows a null cell or image, and leaves out its other null members. */
-  private static String object(List<Field> fields, List<Vector> vectors, int row, boolean isImage) {
-    StringJoiner members = new StringJoiner(",", "{", "}");
-    int index = 0;
-    for (Field field : fields) {
-      List<Vector> own = vectors.subList(index, index + 1 + field.children().size());
-      index += own.size();
-      boolean present = own.getFirst().isPresent(row);
-      if (present || isImage || field.type() == Field.Type.STRUCT) {
-        members.add(
-            JsonText.quote(field.name()) + ":" + (present ? value(field, own, row) : "null"));
+  private static void writeObject(ByteWriter out, List<Member> members, int row, boolean isImage) {
+    out.writeByte('{');
+    int start = out.length();
+    for (Member member : members) {
+      if (isImage || member.type() == Field.Type.STRUCT || member.vector().isPresent(row)) {
+        if (out.length() > start) {
+          out.writeByte(',');
+        }
+        out.write(member.label());
+        writeValue(out, member, row);
       }
     }
-    return members.toString();
+    out.writeByte('}');
   }
 
-  private static String value(Field field, List<Vector> own, int row) {
-    return switch (field.type()) {
-      case INT64 -> String.valueOf(own.getFirst().longAt(row));
-      case BOOL -> String.valueOf(own.getFirst().boolAt(row));
-      case UTF8 -> JsonText.quote(own.getFirst().textAt(row).text());
-      case STRUCT -> object(field.children(), own.subList(1, own.size()), row, true);
-    };
+  private static void writeValue(ByteWriter out, Member member, int row) {
+    Vector vector = member.vector();
+    if (!vector.isPresent(row)) {
+      out.write(JsonText.NULL);
+      return;
+    }
+    switch (member.type()) {
+      case INT64 -> Decimal.write(out, vector.longAt(row));
+      case BOOL -> out.write(vector.boolAt(row) ? JsonText.TRUE : JsonText.FALSE);
+      case UTF8 -> JsonText.write(out, vector.textAt(row));
+      case STRUCT -> writeObject(out, member.children(), row, true);
+    }
   }
 }

@@ -83,7 +83,9 @@ final class Times {
                   + clock(Math.floorMod(micros, MICROS_PER_DAY));
             });
     String name = digits <= MILLIS_DIGITS ? "Timestamp" : "MicroTimestamp";
-    return Encoding.named("int64", "io.debezium.time." + name, value);
+    int kept = digits <= MILLIS_DIGITS ? MILLIS_DIGITS : MICROS_DIGITS;
+    return Encoding.named(
+        "int64", "io.debezium.time." + name, new UsualTimestamps(value, false, kept));
   }
 
   /** Such as {@code 2027-01-05T14:02:23.250000Z}, with as many digits as the column has. */
@@ -108,7 +110,9 @@ final class Times {
                   + "+00";
         };
     return Encoding.named(
-        "string", "io.debezium.time.ZonedTimestamp", new Converted(ZONED.or(iso), back));
+        "string",
+        "io.debezium.time.ZonedTimestamp",
+        new UsualTimestamps(new Converted(ZONED.or(iso), back), true, digits));
   }
 
   static Encoding zonedTime() {
