@@ -4,10 +4,12 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +28,18 @@ class ArchitectureTest {
   @Test
   void onlyTheAdapterAndTheToolsKnowKafka() {
     onlyUsedBy(own("kafka", "checker", "bench", "demo", "local"), "org.apache.kafka..", "kafka..");
+  }
+
+  @Test
+  void theAdaptersPartsAreItsOwn() {
+    onlyUsedBy(own("kafka"), "dev.tidemark.kafka.*..");
+  }
+
+  @Test
+  void partsOfAPackageFormLayers() {
+    for (String name : List.of("kafka", "checker", "source.postgres")) {
+      slices().matching("dev.tidemark." + name + ".(*)..").should().beFreeOfCycles().check(CODE);
+    }
   }
 
   @Test

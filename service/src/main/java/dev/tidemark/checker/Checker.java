@@ -1,5 +1,22 @@
 package dev.tidemark.checker;
 
+import dev.tidemark.checker.consumer.Consumers;
+import dev.tidemark.checker.consumer.Progress;
+import dev.tidemark.checker.evidence.Acknowledgements;
+import dev.tidemark.checker.evidence.Columns;
+import dev.tidemark.checker.evidence.Deadline;
+import dev.tidemark.checker.evidence.Evidence;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.Hold;
+import dev.tidemark.checker.evidence.Stretch;
+import dev.tidemark.checker.evidence.Timeline;
+import dev.tidemark.checker.rules.DigestEvidence;
+import dev.tidemark.checker.rules.FullEvidence;
+import dev.tidemark.checker.source.PostgresLog;
+import dev.tidemark.checker.source.Recorder;
+import dev.tidemark.checker.source.Scope;
+import dev.tidemark.checker.source.SourceLog;
+import dev.tidemark.checker.source.StoreLog;
 import dev.tidemark.config.Config;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,13 +3,13 @@
  * so one mistake cannot be made on both sides.
  *
  * <pre>
- * source ─► SourceLog ─► Evidence ◄─ Consumers ◄─ Kafka (both isolation levels)
- *                           │
- *          LaneRules, ClaimRules, ResendRules, Replay ─► Verdict
+ * the source's log ─► source ─► evidence ◄─ consumer ◄─ Kafka (both isolation levels)
+ *                                  │
+ *                                rules ─► Verdict
  * </pre>
  *
- * Rows are reduced to 64-bit identities and spooled to disk, and tables are judged one at a time,
- * so memory follows the largest table's distinct rows and not the length of the run.
+ * <p>{@link dev.tidemark.checker.Checker} puts these packages together in one process, and {@code
+ * audit} across several.
  */
 @NullMarked
 package dev.tidemark.checker;

@@ -1,8 +1,8 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.checker.Audit;
-import dev.tidemark.checker.AuditPart;
 import dev.tidemark.checker.Verdict;
+import dev.tidemark.checker.audit.Audit;
+import dev.tidemark.checker.audit.AuditPart;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.status.Units;

@@ -21,7 +21,7 @@ public final class PipelineException extends RuntimeException {
    * Words a failure of Kafka's clients, where {@code what} completes "cannot ...". Anything else,
    * such as a bug in an encoder, keeps its type, so that it is not taken for a passing failure.
    */
-  static RuntimeException of(String what, Throwable failure) {
+  public static RuntimeException of(String what, Throwable failure) {
     Throwable cause = failure;
     while ((cause instanceof ExecutionException || cause instanceof CompletionException)
         && cause.getCause() != null) {

@@ -3,6 +3,9 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.readback.CommittedReads;
+import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.output.arrow.ArrowCodec;
 import dev.tidemark.table.Placement;
 import java.util.ArrayDeque;

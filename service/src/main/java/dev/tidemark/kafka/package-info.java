@@ -1,5 +1,12 @@
 /**
- * The ports, on Kafka. No other part of a node knows Kafka.
+ * The ports, on Kafka. No other part of a node knows Kafka, and none looks into the packages below
+ * this one: {@link dev.tidemark.kafka.Pipeline} hands out their classes as the roles' interfaces.
+ *
+ * <pre>
+ * shard     staging    readback      the ports
+ * send      topics                   ordered writes; names, settings and the catalog
+ * batch     connection               bytes; requests and retries
+ * </pre>
  *
  * <p>Each shard has its own transactional id, and its own partition of the checkpoint, progress,
  * schemas and early topics, so one shard's open transaction never hides another's records. No

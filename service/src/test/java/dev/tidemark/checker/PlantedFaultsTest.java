@@ -2,6 +2,10 @@ package dev.tidemark.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.checker.evidence.Acknowledgements;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.rules.DigestEvidence;
+import dev.tidemark.checker.rules.FullEvidence;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

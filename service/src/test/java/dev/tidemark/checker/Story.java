@@ -2,6 +2,13 @@ package dev.tidemark.checker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.checker.consumer.Deliveries;
+import dev.tidemark.checker.consumer.Progress;
+import dev.tidemark.checker.evidence.Columns;
+import dev.tidemark.checker.evidence.Evidence;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.RowIdentity;
+import dev.tidemark.checker.evidence.SourceChange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.batch.BatchBuilder;
+import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.load.OrderRows;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.Ending;

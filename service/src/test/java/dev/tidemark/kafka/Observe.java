@@ -23,16 +23,16 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** A stock consumer's view of topics, and waits. */
-final class Observe {
+public final class Observe {
   private Observe() {}
 
-  static Pipeline create(String bootstrap, String name, Map<String, String> properties) {
+  public static Pipeline create(String bootstrap, String name, Map<String, String> properties) {
     Pipeline pipeline = Pipeline.open(new KafkaOptions(name, bootstrap, properties, 2, false));
     pipeline.create();
     return pipeline;
   }
 
-  static List<ConsumerRecord<byte[], byte[]>> committed(
+  public static List<ConsumerRecord<byte[], byte[]>> committed(
       Pipeline pipeline, String topic, int index) {
     Map<String, Object> properties = pipeline.clientProperties();
     properties.put("isolation.level", "read_committed");
@@ -85,7 +85,7 @@ final class Observe {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 
-  static void await(BooleanSupplier condition) {
+  public static void await(BooleanSupplier condition) {
     long start = System.nanoTime();
     while (!condition.getAsBoolean()) {
       assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(90));

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
 import dev.tidemark.output.Change;

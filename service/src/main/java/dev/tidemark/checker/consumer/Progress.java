@@ -1,0 +1,111 @@
+package dev.tidemark.checker.consumer;
+
+import dev.tidemark.checker.evidence.Evidence;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.Report;
+import dev.tidemark.checker.evidence.Stretch;
+import dev.tidemark.checker.evidence.Timeline;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What the progress topic has said so far. Safe to share between threads. */
+public final class Progress {
+  private final Evidence evidence;
+  private final Findings findings;
+  private final Map<Integer, Place> shards = new HashMap<>();
+  private final Map<String, Lanes> tables = new TreeMap<>();
+
+  private record Place(int epoch, long pos) {}
+
+  private record Lanes(List<Integer> shards, List<Timeline> timelines) {}
+
+  public Progress(Evidence evidence, Findings findings) {
+    this.evidence = evidence;
+    this.findings = findings;
+  }
+
+  public synchronized void add(byte[] json) {
+    JsonNode report = JsonMapper.shared().readTree(json);
+    int shard = report.required("shard").asInt();
+    if (!shards.containsKey(shard) && !report.required("full").asBoolean()) {
+      // A trimmed topic may begin with reports that mean nothing without the full one before them.
+      return;
+    }
+    Place place = new Place(report.required("epoch").asInt(), report.required("pos").asLong());
+    Place previous = shards.put(shard, place);
+    long previousPos = previous != null && previous.epoch() == place.epoch() ? previous.pos() : 0;
+    if (place.pos() < previousPos) {
+      findings.add("shard " + shard, "progress falls from " + previousPos + " to " + place.pos());
+    }
+    for (JsonNode lane : report.required("lanes")) {
+      String table = lane.required("table").asString();
+      int index = lane.required("lane").asInt();
+      Report said =
+          new Report(
+              place.epoch(),
+              place.pos(),
+              previousPos,
+              lane.required("state").asString(),
+              lane.required("generation").asLong(),
+              lane.required("seq").asLong(),
+              lane.required("early_seq").asLong(),
+              lane.required("rows").asLong(),
+              lane.path("waiting").asBoolean(false),
+              lane.at("/gap/from").asLong(0),
+              lane.at("/gap/to").asLong(0));
+      tables.computeIfAbsent(table, _ -> lanesOf(lane)).timelines().get(index).add(said);
+      evidence.reported(new Evidence.LaneName(table, index), said);
+    }
+  }
+
+  private static Lanes lanesOf(JsonNode lane) {
+    List<Integer> shards = lane.required("shards").valueStream().map(JsonNode::asInt).toList();
+    return new Lanes(shards, shards.stream().map(_ -> new Timeline()).toList());
+  }
+
+  public synchronized int epoch() {
+    return shards.values().stream().mapToInt(Place::epoch).max().orElse(0);
+  }
+
+  /** Why these tables are not all live at or beyond a position yet, if they are not. */
+  public synchronized Optional<String> unfinished(Set<String> names, int leastEpoch, long pos) {
+    for (String name : names) {
+      Lanes lanes = tables.get(name);
+      for (int lane = 0; lane == 0 || (lanes != null && lane < lanes.shards().size()); lane++) {
+        Report latest = lanes == null ? null : lanes.timelines().get(lane).latest();
+        Place place = lanes == null ? null : shards.get(lanes.shards().get(lane));
+        if (latest == null || place == null) {
+          return Optional.of(name + " is not in the progress topic");
+        }
+        if (!latest.live() || place.epoch() < leastEpoch || place.pos() < pos) {
+          return Optional.of(
+              "%s is %s at pos %d of epoch %d, and the source is at %d"
+                  .formatted(name, latest.state(), place.pos(), place.epoch(), pos));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Every table that has been reported. The timelines go on changing with later reports. */
+  public synchronized List<Evidence.Table> tables(Set<String> existing, List<Stretch> unrecorded) {
+    List<Evidence.Table> all = new ArrayList<>();
+    tables.forEach((name, lanes) -> {
+      List<Long> reached =
+          lanes.shards().stream()
+              .map(shard -> shards.getOrDefault(shard, new Place(0, 0)).pos())
+              .toList();
+      all.add(
+          new Evidence.Table(
+              name, lanes.timelines(), reached, existing.contains(name), unrecorded));
+    });
+    return all;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.tidemark.checker.consumer;
+
+import dev.tidemark.checker.evidence.Deadline;
+import dev.tidemark.checker.evidence.Hold;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/** A stock consumer on a thread of its own. It reads each matching topic from its beginning. */
+public final class Subscription implements AutoCloseable {
+  private static final Duration CALL = Duration.ofSeconds(2);
+  private static final long LISTING_NANOS = 1_000_000_000;
+
+  private final Map<String, Object> properties;
+  private final Predicate<String> topics;
+  private volatile Predicate<TopicPartition> share = _ -> true;
+  private final Consumer<List<ConsumerRecord<byte[], byte[]>>> sink;
+  private final Thread thread = Thread.ofPlatform().name("checker-kafka").unstarted(this::run);
+  private final ReentrantLock sinkLock = new ReentrantLock(true);
+  private final Map<TopicPartition, Long> awaited = new ConcurrentHashMap<>();
+  private final ExecutorService sinkThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("checker-sink").daemon().factory());
+
+  /** The sink works on one batch while the next is fetched. */
+  private CompletableFuture<Void> sinking = CompletableFuture.completedFuture(null);
+
+  private volatile boolean closed;
+  private volatile @Nullable RuntimeException failure;
+
+  public Subscription(
+      Map<String, Object> connection,
+      boolean committed,
+      Predicate<String> topics,
+      Consumer<List<ConsumerRecord<byte[], byte[]>>> sink) {
+    properties = new HashMap<>(connection);
+    properties.put("isolation.level", committed ? "read_committed" : "read_uncommitted");
+    properties.put("auto.offset.reset", "earliest");
+    properties.put("allow.auto.create.topics", false);
+    properties.put("max.poll.records", 10_000);
+    properties.put("fetch.max.bytes", 8 << 20);
+    properties.put("fetch.max.wait.ms", 100);
+    this.topics = topics;
+    this.sink = sink;
+    thread.setDaemon(true);
+  }
+
+  /** Leaves the other partitions to other consumers. Call it before {@link #start}. */
+  public Subscription only(Predicate<TopicPartition> partitions) {
+    share = partitions;
+    return this;
+  }
+
+  public void start() {
+    if (thread.getState() == Thread.State.NEW) {
+      thread.start();
+    }
+  }
+
+  boolean matches(String topic) {
+    return topics.test(topic);
+  }
+
+  /** Waits until the sink has had all that lies below these offsets. */
+  public void readTo(Map<TopicPartition, Long> ends, Deadline deadline) throws TimeoutException {
+    ends.keySet().stream().filter(share).forEach(at -> awaited.put(at, ends.get(at)));
+    while (!awaited.isEmpty()) {
+      requireAlive();
+      deadline.pause(
+          () -> "cannot read to the end of " + awaited.keySet().stream().limit(3).toList());
+    }
+  }
+
+  public void requireAlive() {
+    if (failure != null) {
+      throw new IllegalStateException("the checker's consumer failed", failure);
+    }
+  }
+
+  /** Keeps records from the sink until the result is closed. */
+  public Hold hold() {
+    sinkLock.lock();
+    return sinkLock::unlock;
+  }
+
+  private void run() {
+    KafkaConsumer<byte[], byte[]> consumer = null;
+    try {
+      consumer =
+          new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      long listAtNanos = System.nanoTime();
+      while (!closed) {
+        try {
+          if (System.nanoTime() - listAtNanos >= 0) {
+            listAtNanos = System.nanoTime() + LISTING_NANOS;
+            assign(consumer);
+          }
+          poll(consumer);
+        } catch (RetriableException passing) {
+          Deadline.nap();
+        }
+      }
+    } catch (RuntimeException e) {
+      failure = e;
+    } finally {
+      if (consumer != null) {
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
+      }
+    }
+  }
+
+  /** A partition is never given up, as a broker that is starting may not list it. */
+  private void assign(KafkaConsumer<byte[], byte[]> consumer) {
+    Set<TopicPartition> partitions = new HashSet<>(consumer.assignment());
+    consumer
+        .listTopics(CALL)
+        .forEach((topic, infos) -> {
+          if (topics.test(topic)) {
+            infos.forEach(info -> partitions.add(new TopicPartition(topic, info.partition())));
+          }
+        });
+    partitions.removeIf(share.negate());
+    if (!partitions.equals(consumer.assignment())) {
+      consumer.assign(partitions);
+    }
+  }
+
+  private void poll(KafkaConsumer<byte[], byte[]> consumer) {
+    Set<TopicPartition> assigned = consumer.assignment();
+    if (assigned.isEmpty()) {
+      Deadline.nap();
+      return;
+    }
+    List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
+    consumer.poll(Duration.ofMillis(50)).forEach(batch::add);
+    Map<TopicPartition, Long> reached = new HashMap<>(awaited);
+    reached
+        .entrySet()
+        .removeIf(end ->
+            !assigned.contains(end.getKey())
+                || consumer.position(end.getKey(), CALL) < end.getValue());
+    sinking.join();
+    sinking =
+        CompletableFuture.runAsync(
+            () -> {
+              try (Hold _ = hold()) {
+                sink.accept(batch);
+              }
+              reached.forEach(awaited::remove);
+            },
+            sinkThread);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    Deadline.join(thread);
+    sinkThread.close();
+  }
+}

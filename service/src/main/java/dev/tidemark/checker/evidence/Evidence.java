@@ -1,0 +1,62 @@
+package dev.tidemark.checker.evidence;
+
+import java.util.List;
+
+/**
+ * Collects what the source did and what consumers got, and judges it. The source, progress and each
+ * isolation level may each be fed by a thread of its own, but none of them during {@link #judge}.
+ */
+public interface Evidence extends AutoCloseable {
+  /** Which of a lane's two runs of seq a record belongs to. */
+  enum Topic {
+    TABLE,
+    EARLY
+  }
+
+  record LaneName(String table, int lane) {}
+
+  /** What a judgement found, apart from its findings. */
+  record Totals(long rows, long positions, long resends) {
+    public static final Totals NONE = new Totals(0, 0, 0);
+
+    public Totals plus(Totals other) {
+      return new Totals(rows + other.rows, positions + other.positions, resends + other.resends);
+    }
+  }
+
+  /**
+   * A table to judge.
+   *
+   * @param lanes each lane's timeline, by lane
+   * @param reached the position that each lane's progress has reached
+   * @param exists false for a dropped table, which is not compared with the source
+   * @param unrecorded where the source's history is not known
+   */
+  record Table(
+      String name,
+      List<Timeline> lanes,
+      List<Long> reached,
+      boolean exists,
+      List<Stretch> unrecorded) {
+    public boolean hadGap() {
+      return lanes.stream().anyMatch(lane -> !lane.gaps().isEmpty());
+    }
+  }
+
+  void source(String table, SourceChange change);
+
+  /** The source was replaced, so its history so far no longer counts. */
+  void forgetSource();
+
+  void received(LaneName lane, Topic topic, Received record);
+
+  /** A Kafka record as it was delivered: its {@code ResendRules.id} and a hash of its bytes. */
+  void delivered(LaneName lane, Topic topic, boolean committed, long id, long bytes);
+
+  void reported(LaneName lane, Report report);
+
+  Totals judge(List<Table> tables, Findings findings);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,56 @@
+package dev.tidemark.checker.evidence;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of the output, whatever its format.
+ *
+ * @param commit as {@link RowIdentity#commit} for a business event, and zero for any other record
+ */
+public record Received(
+    long seq,
+    long pos,
+    long count,
+    long before,
+    long after,
+    long commit,
+    boolean last,
+    boolean exact) {
+
+  public boolean truncates() {
+    return before == RowIdentity.NONE && after == RowIdentity.NONE;
+  }
+
+  /** How many rows a record other than a truncate adds to its table. */
+  public long growth() {
+    return (after == RowIdentity.NONE ? 0 : count) - (before == RowIdentity.NONE ? 0 : count);
+  }
+
+  /** The update that a delete and this insert make up, if they share a seq. */
+  public Received joinedTo(Received deletion) {
+    return deletion.seq == seq && deletion.commit == commit
+        ? new Received(seq, pos, count, deletion.before, after, commit, last, exact)
+        : this;
+  }
+
+  public void writeTo(Spool.Tape tape) {
+    tape.add(count << 2 | (last ? 2 : 0) | (exact ? 1 : 0));
+    tape.add(seq).add(pos).add(before).add(after).add(commit);
+  }
+
+  public static @Nullable Received next(Spool.Reader in) {
+    if (!in.hasNext()) {
+      return null;
+    }
+    long packed = in.next();
+    return new Received(
+        in.next(),
+        in.next(),
+        packed >> 2,
+        in.next(),
+        in.next(),
+        in.next(),
+        (packed & 2) != 0,
+        (packed & 1) != 0);
+  }
+}

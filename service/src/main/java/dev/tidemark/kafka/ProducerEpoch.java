@@ -1,4 +1,0 @@
-package dev.tidemark.kafka;
-
-/** What a {@link Fence} grants: the sole right to write under a transactional id. */
-record ProducerEpoch(String id, TransactionCoordinator coordinator, long producerId, short epoch) {}

@@ -1,0 +1,163 @@
+package dev.tidemark.kafka.connection;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/**
+ * Reads exactly the asked part of a partition, whether committed or not. A consumer would read
+ * ahead and copy, which is waste when each record is megabytes and the next one wanted is
+ * elsewhere.
+ */
+public final class Fetches {
+  /**
+   * The last version that only a leader answers. A follower that is behind would say that it has no
+   * such offset, which passes for lost data.
+   */
+  private static final short FETCH_VERSION = 10;
+
+  private final Link link;
+  private final Runnable recreateTopics;
+
+  /** A transaction's marker has an empty value. */
+  public record Fetched(long offset, Slice value) {}
+
+  public Fetches(Link link, Runnable recreateTopics) {
+    this.link = link;
+    this.recreateTopics = recreateTopics;
+  }
+
+  /** Above every write that was acknowledged before the call, even just after a new election. */
+  public long end(TopicPartition partition) {
+    var topic =
+        new ListOffsetsRequestData.ListOffsetsTopic()
+            .setName(partition.topic())
+            .setPartitions(
+                List.of(
+                    new ListOffsetsRequestData.ListOffsetsPartition()
+                        .setPartitionIndex(partition.partition())
+                        .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
+    Attempts attempts = attempts(partition);
+    while (true) {
+      var request =
+          ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+              .setTargetTimes(List.of(topic));
+      var result =
+          ((ListOffsetsResponse) call(partition, request, attempts))
+              .topics()
+              .getFirst()
+              .partitions()
+              .getFirst();
+      if (result.errorCode() == Errors.NONE.code()) {
+        return result.offset();
+      }
+      attempts.failed(Errors.forCode(result.errorCode()));
+    }
+  }
+
+  /**
+   * The records from {@code offset} on: at least one, and about {@code maxBytes} at most. Empty if
+   * the partition has no such offset.
+   *
+   * @throws DamagedDataException if what is stored there fails Kafka's checksum
+   */
+  public List<Fetched> from(TopicPartition partition, long offset, int maxBytes) {
+    var wanted =
+        new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, maxBytes, Optional.empty());
+    Attempts attempts = attempts(partition);
+    while (true) {
+      var request =
+          FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 1, Map.of(partition, wanted));
+      FetchResponse response = (FetchResponse) call(partition, request, attempts);
+      if (response.error() != Errors.NONE) {
+        attempts.failed(response.error());
+        continue;
+      }
+      var result = response.data().responses().getFirst().partitions().getFirst();
+      Errors error = Errors.forCode(result.errorCode());
+      if (error == Errors.OFFSET_OUT_OF_RANGE) {
+        return List.of();
+      }
+      if (error == Errors.NONE) {
+        List<Fetched> records = parse(FetchResponse.recordsOrFail(result), offset);
+        // A new leader hides records that it holds until its followers have checked in.
+        if (!records.isEmpty() || offset >= end(partition)) {
+          return records;
+        }
+        error = Errors.OFFSET_NOT_AVAILABLE;
+      }
+      attempts.failed(error);
+    }
+  }
+
+  public Optional<Slice> last(TopicPartition partition) {
+    while (true) {
+      long end = end(partition);
+      List<Fetched> found = end == 0 ? List.of() : from(partition, end - 1, 1);
+      // Others may have appended meanwhile, and trimmed what was the last.
+      if (!found.isEmpty() || end(partition) == end) {
+        return found.stream().findFirst().map(Fetched::value);
+      }
+    }
+  }
+
+  private Attempts attempts(TopicPartition partition) {
+    return link.attempts("read " + partition).ifTopicIsMissing(recreateTopics);
+  }
+
+  private AbstractResponse call(
+      TopicPartition partition, AbstractRequest.Builder<?> request, Attempts attempts) {
+    while (true) {
+      Node leader = link.leaders(List.of(partition)).get(partition);
+      AbstractResponse response = link.call(leader, request);
+      if (response != null) {
+        return response;
+      }
+      attempts.failed(leader == null ? link.absence(partition) : Errors.NETWORK_EXCEPTION);
+    }
+  }
+
+  private static List<Fetched> parse(Records stored, long offset) {
+    List<Fetched> records = new ArrayList<>();
+    try {
+      for (RecordBatch batch : stored.batches()) {
+        batch.ensureValid();
+        for (Record record : batch) {
+          if (record.offset() >= offset) {
+            ByteBuffer value =
+                record.hasValue() && !batch.isControlBatch()
+                    ? record.value()
+                    : ByteBuffer.allocate(0);
+            int start = value.arrayOffset() + value.position();
+            records.add(
+                new Fetched(record.offset(), new Slice(value.array(), start, value.remaining())));
+          }
+        }
+      }
+    } catch (CorruptRecordException | InvalidRecordException e) {
+      throw new DamagedDataException("a batch in Kafka fails its checksum", e);
+    }
+    return records;
+  }
+}

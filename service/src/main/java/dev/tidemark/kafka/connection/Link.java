@@ -1,0 +1,252 @@
+package dev.tidemark.kafka.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.PipelineException;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connections to the brokers, for one thread at a time, with one request in flight on each. Kafka's
+ * own network client does the connecting, security and version checks. An interrupt ends any wait.
+ */
+public final class Link implements AutoCloseable {
+  private static final int POLL_MILLIS = 100;
+  private static final int DOUBT_MILLIS = 500;
+
+  private final Set<String> topics = new HashSet<>();
+  private final Set<Node> used = new HashSet<>();
+  private final Metrics metrics = new Metrics();
+  private final Metadata metadata;
+  private final NetworkClient client;
+  private final String bootstrap;
+  private final int requestTimeoutMillis;
+
+  Link(Map<String, Object> properties, int requestTimeoutMillis) {
+    ProducerConfig config = new ProducerConfig(properties);
+    List<String> servers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
+    bootstrap = String.join(",", servers);
+    this.requestTimeoutMillis = requestTimeoutMillis;
+    LogContext context = new LogContext();
+    long maxAgeMillis = config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG);
+    metadata =
+        new Metadata(5, 250, maxAgeMillis, context, new ClusterResourceListeners()) {
+          @Override
+          protected MetadataRequest.Builder newMetadataRequestBuilder() {
+            return new MetadataRequest.Builder(List.copyOf(topics), false);
+          }
+        };
+    ClientUtils.maybeBootstrapMetadataSynchronously(config, servers, metadata);
+    client =
+        ClientUtils.createNetworkClient(
+            config,
+            servers,
+            metrics,
+            "link",
+            context,
+            new ApiVersions(),
+            SteadyTime.CLOCK,
+            1,
+            metadata,
+            null,
+            null);
+    Receipts.budget(client);
+  }
+
+  /** Starts the clock on one operation. {@code what} completes "cannot ...". */
+  public Attempts attempts(String what) {
+    return new Attempts(this, what + " at " + bootstrap, 2L * requestTimeoutMillis);
+  }
+
+  /** The leaders that are known. Topics not seen before are first looked up, all in one request. */
+  public Map<TopicPartition, Node> leaders(Collection<TopicPartition> partitions) {
+    boolean unseen = false;
+    for (TopicPartition partition : partitions) {
+      unseen |= topics.add(partition.topic());
+    }
+    if (unseen) {
+      refresh();
+    }
+    Cluster cluster = metadata.fetch();
+    Map<TopicPartition, Node> leaders = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      Node leader = cluster.leaderFor(partition);
+      if (leader != null) {
+        leaders.put(partition, leader);
+      }
+    }
+    return leaders;
+  }
+
+  /** Why {@link #leaders} left this partition out. */
+  public Errors absence(TopicPartition partition) {
+    Cluster cluster = metadata.fetch();
+    if (cluster.unauthorizedTopics().contains(partition.topic())) {
+      return Errors.TOPIC_AUTHORIZATION_FAILED;
+    }
+    if (cluster.isBootstrapConfigured()) {
+      return Errors.NETWORK_EXCEPTION;
+    }
+    return cluster.partition(partition) == null
+        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+        : Errors.LEADER_NOT_AVAILABLE;
+  }
+
+  public @Nullable Node anyBroker() {
+    return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
+  }
+
+  /** Connects if need be. If this is false, a request would not have left. */
+  public boolean reaches(Node broker) {
+    try {
+      return NetworkClientUtils.awaitReady(client, broker, SteadyTime.CLOCK, requestTimeoutMillis);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Null if there is no such broker or no answer came; the request may then still take effect. */
+  public @Nullable AbstractResponse call(
+      @Nullable Node broker, AbstractRequest.Builder<?> request) {
+    return broker == null ? null : call(Map.of(broker, request)).get(broker);
+  }
+
+  /** Asks these brokers side by side. One that gives no answer is left out of the result. */
+  public Map<Node, AbstractResponse> call(Map<Node, AbstractRequest.Builder<?>> requests) {
+    Map<Node, AbstractResponse> answers = new HashMap<>();
+    Map<Node, ClientResponse> ended = new HashMap<>();
+    Map<Node, AbstractRequest.Builder<?>> unsent = new HashMap<>(requests);
+    long connectBy = now() + requestTimeoutMillis;
+    long doubtAt = now() + DOUBT_MILLIS;
+    int version = metadata.updateVersion();
+    used.addAll(requests.keySet());
+    List<Node> brokers = metadata.fetch().nodes();
+    int sent = 0;
+    while (true) {
+      for (Node broker : List.copyOf(unsent.keySet())) {
+        long now = now();
+        if (client.ready(broker, now)) {
+          client.send(
+              client.newClientRequest(
+                  broker.idString(),
+                  requireNonNull(unsent.remove(broker)),
+                  now,
+                  true,
+                  requestTimeoutMillis,
+                  response -> ended.put(broker, response)),
+              now);
+          sent++;
+        } else if (client.connectionFailed(broker) || now > connectBy) {
+          NetworkClientUtils.maybeThrowAuthFailure(client, broker);
+          unsent.remove(broker);
+        }
+      }
+      if (unsent.isEmpty() && ended.size() == sent) {
+        break;
+      }
+      if (now() > doubtAt) {
+        doubtAt = now() + DOUBT_MILLIS;
+        // A request to a living broker may be waiting for one that it has sent to the dead one.
+        if (metadata.updateVersion() != version
+            && Stream.concat(brokers.stream(), requests.keySet().stream())
+                .anyMatch(this::isDropped)) {
+          requests.keySet().forEach(broker -> client.disconnect(broker.idString()));
+        }
+        version = metadata.requestUpdate(false);
+      }
+      poll(POLL_MILLIS);
+      if (unsent.isEmpty() && ended.size() == sent) {
+        break;
+      }
+    }
+    ended.forEach((broker, response) -> {
+      if (response.versionMismatch() != null) {
+        throw response.versionMismatch();
+      }
+      if (response.hasResponse()) {
+        answers.put(broker, response.responseBody());
+      }
+    });
+    return answers;
+  }
+
+  /**
+   * A broker whose machine has died closes no connection. The others know of it long before a
+   * request to it would time out.
+   */
+  private boolean isDropped(Node broker) {
+    Cluster cluster = metadata.fetch();
+    return broker.id() >= 0
+        && !cluster.isBootstrapConfigured()
+        && cluster.nodeById(broker.id()) == null;
+  }
+
+  /** Whether Kafka has given up a broker that this link has used. Asks it afresh. */
+  public boolean missesBroker() {
+    refresh();
+    return used.stream().anyMatch(this::isDropped);
+  }
+
+  /** Asks for the topics' leaders again, and waits a little for the answer. */
+  public void refresh() {
+    int version = metadata.requestUpdate(false);
+    long until = now() + 5 * POLL_MILLIS;
+    while (metadata.updateVersion() == version && now() < until) {
+      poll(POLL_MILLIS);
+    }
+    try {
+      metadata.maybeThrowAnyException();
+    } catch (TopicAuthorizationException e) {
+      throw new PipelineException("Kafka denies access to " + e.unauthorizedTopics(), e);
+    }
+  }
+
+  public void pause(long millis) {
+    long until = now() + millis;
+    for (long left = millis; left > 0; left = until - now()) {
+      poll(left);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+
+  private void poll(long millis) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new PipelineException("interrupted while waiting for Kafka");
+    }
+    client.poll(millis, now());
+  }
+
+  private static long now() {
+    return SteadyTime.CLOCK.milliseconds();
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tidemark.kafka.readback;
+
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.LatestProgress;
+import dev.tidemark.progress.ProgressJson;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.table.Placement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the progress topic on a thread that runs only while someone is asking, so that a node
+ * with nothing to do reads nothing. The call that starts it waits until it has caught up.
+ */
+public final class KafkaProgress implements ProgressView, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaProgress.class);
+  private static final long UNUSED_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final int FETCH_BYTES = 1 << 20;
+  private static final int CATCH_UP_SECONDS = 30;
+
+  private final Clients clients;
+  private final Topics topics;
+  private volatile long usedNanos;
+  private @Nullable Follower follower;
+
+  public KafkaProgress(Clients clients, Topics topics) {
+    this.clients = clients;
+    this.topics = topics;
+  }
+
+  @Override
+  public Optional<ShardProgress> shard(int shard) {
+    return view().shard(shard);
+  }
+
+  @Override
+  public long pos(int shard) {
+    return view().pos(shard);
+  }
+
+  @Override
+  public List<LaneProgress> lanes(Placement placement) {
+    return view().lanes(placement);
+  }
+
+  private ProgressView view() {
+    try {
+      return running().caughtUp.get(CATCH_UP_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | InterruptedException | java.util.concurrent.TimeoutException e) {
+      throw PipelineException.of("read " + topics.names().of(Topic.PROGRESS), e);
+    }
+  }
+
+  private synchronized Follower running() {
+    usedNanos = System.nanoTime();
+    if (follower == null || !follower.thread.isAlive()) {
+      follower = new Follower();
+    }
+    return follower;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (follower != null) {
+      follower.thread.interrupt();
+    }
+  }
+
+  private final class Follower {
+    private final CompletableFuture<ProgressView> caughtUp = new CompletableFuture<>();
+    private final Thread thread = Thread.ofPlatform().name("progress").daemon().start(this::run);
+
+    private void run() {
+      KafkaConsumer<byte[], byte[]> consumer = null;
+      try {
+        consumer = clients.consumer("progress", FETCH_BYTES, Duration.ofMillis(500));
+        follow(consumer);
+      } catch (RuntimeException e) {
+        // The next call starts from the oldest report again, which also deals with a trim that
+        // overtook this reader.
+        if (!caughtUp.completeExceptionally(e) && !Thread.interrupted()) {
+          LOG.warn("reading progress anew: {}", e.getMessage());
+        }
+      } finally {
+        if (consumer != null) {
+          Clients.close(consumer);
+        }
+      }
+    }
+
+    private void follow(KafkaConsumer<byte[], byte[]> consumer) {
+      List<TopicPartition> partitions =
+          IntStream.range(0, topics.shards())
+              .mapToObj(shard -> topics.names().partition(Topic.PROGRESS, shard))
+              .toList();
+      consumer.assign(partitions);
+      Map<TopicPartition, Long> ends = new HashMap<>(consumer.endOffsets(partitions));
+      consumer.seekToBeginning(partitions);
+      LatestProgress latest = new LatestProgress();
+      while (System.nanoTime() - usedNanos < UNUSED_NANOS || !caughtUp.isDone()) {
+        ends.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
+        if (ends.isEmpty()) {
+          caughtUp.complete(latest);
+        }
+        try {
+          for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
+            latest.add(ProgressJson.decode(record.value()));
+          }
+        } catch (OffsetOutOfRangeException e) {
+          // What a trim leaves has a full report at or near its start, which makes up for the rest.
+          consumer.seekToBeginning(e.partitions());
+        }
+      }
+    }
+  }
+}

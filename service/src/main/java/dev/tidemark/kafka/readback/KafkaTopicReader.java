@@ -1,0 +1,82 @@
+package dev.tidemark.kafka.readback;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Decimal;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.output.RecordSink;
+import dev.tidemark.output.TopicReader;
+import dev.tidemark.table.Placement;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** Reads output topics, and picks out the headers that place each record. */
+public final class KafkaTopicReader implements TopicReader {
+  private static final String TABLE = Headers.TABLE.text();
+  private static final String SEQ = Headers.SEQ.text();
+  private static final String POS = Headers.POS.text();
+  private static final String LAST_SEQ = RecordSink.LAST_SEQ.text();
+
+  private final CommittedReads reads;
+  private final Topics topics;
+
+  public KafkaTopicReader(CommittedReads reads, Topics topics) {
+    this.reads = reads;
+    this.topics = topics;
+  }
+
+  @Override
+  public void read(Placement table, int lane, long fromOffset, Predicate<Stored> visitor) {
+    if (topics.exists(table.topic())) {
+      reads.committed(partition(table, lane), fromOffset, record -> visitor.test(stored(record)));
+    }
+  }
+
+  /** Changes whenever records of the lane's partition are deleted. */
+  record Start(Uuid topic, long offset) {}
+
+  Start start(Placement table, int lane) {
+    var found = topics.maker().describe(List.of(table.topic())).get(table.topic());
+    return found == null
+        ? new Start(Uuid.ZERO_UUID, 0)
+        : new Start(found.topicId(), topics.extent(partition(table, lane)).start());
+  }
+
+  /** Above every record of the lane. */
+  long endOffset(Placement table, int lane) {
+    return topics.exists(table.topic()) ? topics.extent(partition(table, lane)).end() : 0;
+  }
+
+  private static TopicPartition partition(Placement table, int lane) {
+    return new TopicPartition(table.topic(), table.partition(lane));
+  }
+
+  private static Stored stored(ConsumerRecord<byte[], byte[]> record) {
+    Slice lastSeq = header(record, LAST_SEQ);
+    return new Stored(
+        record.offset(),
+        header(record, TABLE),
+        number(lastSeq != null ? lastSeq : header(record, SEQ)),
+        number(header(record, POS)),
+        record.value() == null ? null : Slice.of(record.value()));
+  }
+
+  private static @Nullable Slice header(ConsumerRecord<byte[], byte[]> record, String name) {
+    Header header = record.headers().lastHeader(name);
+    return header == null || header.value() == null ? null : Slice.of(header.value());
+  }
+
+  private static long number(@Nullable Slice text) {
+    try {
+      return text == null ? -1 : Decimal.parse(text);
+    } catch (DamagedDataException e) {
+      return -1;
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tidemark.kafka.send;
+
+import dev.tidemark.kafka.connection.Attempts;
+import dev.tidemark.kafka.connection.Link;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.DescribeProducersResponse;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+
+/**
+ * Finds the partitions in which a transaction is open, and ends it there directly.
+ *
+ * <p>Kafka 4.4 skips the commit or abort marker of a partition that has no leader just then, as
+ * happens while a lone broker starts. The records then hang: they hide all later ones from
+ * consumers, and would share the fate of the next transaction in that partition.
+ */
+final class Markers {
+  /** Records of this producer from {@code startOffset} on have no marker. */
+  record Open(
+      TopicPartition partition,
+      long producerId,
+      int epoch,
+      int coordinatorEpoch,
+      long startOffset) {}
+
+  private final Link link;
+
+  Markers(Link link) {
+    this.link = link;
+  }
+
+  /** Waits for partitions that have no leader, and passes over those that do not exist. */
+  Set<Open> missing(Collection<TopicPartition> partitions, long producerId) {
+    Set<Open> open = new HashSet<>();
+    Set<TopicPartition> left = new HashSet<>(partitions);
+    Attempts attempts = link.attempts("look for open transactions");
+    while (!left.isEmpty()) {
+      Errors error = Errors.NETWORK_EXCEPTION;
+      Map<TopicPartition, Node> leaders = link.leaders(left);
+      for (TopicPartition partition : List.copyOf(left)) {
+        if (!leaders.containsKey(partition)) {
+          error = link.absence(partition);
+          if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+            left.remove(partition);
+          }
+        }
+      }
+      for (AbstractResponse answer : link.call(requests(leaders)).values()) {
+        for (var topic : ((DescribeProducersResponse) answer).data().topics()) {
+          for (var result : topic.partitions()) {
+            TopicPartition partition = new TopicPartition(topic.name(), result.partitionIndex());
+            if (result.errorCode() != Errors.NONE.code()) {
+              error = Errors.forCode(result.errorCode());
+              continue;
+            }
+            left.remove(partition);
+            for (var state : result.activeProducers()) {
+              if (state.producerId() == producerId && state.currentTxnStartOffset() >= 0) {
+                open.add(
+                    new Open(
+                        partition,
+                        producerId,
+                        state.producerEpoch(),
+                        state.coordinatorEpoch(),
+                        state.currentTxnStartOffset()));
+              }
+            }
+          }
+        }
+      }
+      if (!left.isEmpty()) {
+        attempts.failed(error);
+      }
+    }
+    return open;
+  }
+
+  /** Only for an epoch that writes no more, as a late copy would end its next transaction. */
+  void write(Open open, boolean commit) {
+    TopicPartition partition = open.partition();
+    var topic =
+        new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+            .setName(partition.topic())
+            .setPartitionIndexes(List.of(partition.partition()));
+    var marker =
+        new WriteTxnMarkersRequestData.WritableTxnMarker()
+            .setProducerId(open.producerId())
+            .setProducerEpoch((short) open.epoch())
+            .setCoordinatorEpoch(open.coordinatorEpoch())
+            .setTransactionResult(commit)
+            .setTopics(List.of(topic));
+    AbstractResponse response =
+        link.call(
+            link.leaders(List.of(partition)).get(partition),
+            new WriteTxnMarkersRequest.Builder(
+                new WriteTxnMarkersRequestData().setMarkers(List.of(marker))));
+    Errors error = Attempts.cause(response);
+    if (error != Errors.NONE) {
+      throw link.attempts("end the transaction that Kafka left open in " + partition).fatal(error);
+    }
+  }
+
+  private static Map<Node, AbstractRequest.Builder<?>> requests(Map<TopicPartition, Node> leaders) {
+    Map<Node, DescribeProducersRequestData> questions = new HashMap<>();
+    leaders.forEach((partition, leader) ->
+        questions
+            .computeIfAbsent(leader, _ -> new DescribeProducersRequestData())
+            .topics()
+            .add(
+                new DescribeProducersRequestData.TopicRequest()
+                    .setName(partition.topic())
+                    .setPartitionIndexes(List.of(partition.partition()))));
+    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+    questions.forEach(
+        (leader, data) -> requests.put(leader, new DescribeProducersRequest.Builder(data)));
+    return requests;
+  }
+}

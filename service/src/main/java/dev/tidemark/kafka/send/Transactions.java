@@ -1,0 +1,217 @@
+package dev.tidemark.kafka.send;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.connection.Attempts;
+import dev.tidemark.kafka.connection.Link;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One owner's run of transactions, of which at most one is open.
+ *
+ * <p>It speaks the protocol in which the client names its partitions. There, a late copy of a
+ * commit request could commit the next transaction half way. So a commit request that got no answer
+ * is never sent again: the epoch ends, and the next one learns from the checkpoint what happened.
+ *
+ * <p>Kafka can lose {@link Markers}. No transaction begins before the last has all of its markers,
+ * so only the last can lack any, and the next epoch's {@link Fence} writes them.
+ *
+ * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. So
+ * there is a spare id, and the owner writes the markers itself and goes on under that. Every owner
+ * fences first the main id and then the spare, and changes over only after a commit. Whoever fences
+ * the main id after that commit therefore also fences the spare later than this owner did.
+ */
+public final class Transactions {
+  /** A commit that takes longer than this to complete may never, or only much later. */
+  private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Kafka forgets an id that has been idle for a week, and only a new run has a spare again. */
+  private static final Duration RUN = Duration.ofDays(1);
+
+  private static final Duration RUN_ON_SPARE = Duration.ofMinutes(1);
+  private static final long MAX_MARKER_MILLIS = 20;
+  private static final int STUCK_LOOKS = 3;
+  private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
+
+  private final Link link;
+  private final Markers markers;
+  private final Set<TopicPartition> joined = new HashSet<>();
+  private final Map<TopicPartition, Integer> sequences = new HashMap<>();
+  private volatile ProducerEpoch own;
+  private @Nullable ProducerEpoch spare;
+  private long renewNanos = System.nanoTime() + RUN.toNanos();
+  private List<TopicPartition> unsettled = List.of();
+  private long committedNanos;
+
+  /** Whether there has been a commit, and no transaction has begun since. */
+  private boolean lastWasCommit;
+
+  private int overdueLooks;
+
+  /** How long markers have lately taken. Asking for them sooner only loads the brokers. */
+  private long markerMillis;
+
+  /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
+  public Transactions(Link link, String id, int timeoutMillis, Fence.Past past) {
+    this.link = link;
+    markers = new Markers(link);
+    own = new Fence(link, id, past).raise(timeoutMillis);
+    spare = new Fence(link, id + "-spare", past).raise(timeoutMillis);
+  }
+
+  /** It changes only between transactions. May be called from any thread. */
+  String id() {
+    return own.id();
+  }
+
+  /** Whether nobody has fenced it. May be called from any thread, with a link of that thread's. */
+  public boolean isCurrent(Link other) {
+    ProducerEpoch mine = own;
+    var state = new TransactionCoordinator(other, mine.id()).presentState();
+    return state.producerId() == mine.producerId() && state.producerEpoch() == mine.epoch();
+  }
+
+  /** Brings partitions into the open transaction, or opens one. */
+  void join(Collection<TopicPartition> partitions, Runnable recreateTopics) {
+    settle();
+    if (joined.isEmpty() && System.nanoTime() - renewNanos > 0) {
+      throw new PipelineException("it is time to renew " + id() + ", which is no fault");
+    }
+    List<TopicPartition> fresh = partitions.stream().filter(one -> !joined.contains(one)).toList();
+    Attempts attempts = link.attempts("write for " + id()).ifTopicIsMissing(recreateTopics);
+    while (!fresh.isEmpty()) {
+      var request =
+          AddPartitionsToTxnRequest.Builder.forClient(id(), own.producerId(), own.epoch(), fresh);
+      Errors error = Attempts.cause(own.coordinator().ask(request, attempts));
+      if (error == Errors.NONE) {
+        joined.addAll(fresh);
+        lastWasCommit = false;
+        return;
+      }
+      own.coordinator().failed(error, attempts);
+      if (error == Errors.CONCURRENT_TRANSACTIONS && isStuck()) {
+        changeOver(Set.of());
+      }
+    }
+  }
+
+  /** Gives the batch its place in its partition, by which the broker knows a resend. */
+  MemoryRecords number(TopicPartition partition, EncodedBatch batch) {
+    int sequence = sequences.getOrDefault(partition, 0);
+    sequences.put(partition, DefaultRecordBatch.incrementSequence(sequence, batch.records()));
+    return batch.seal(own.producerId(), own.epoch(), sequence);
+  }
+
+  /** Call only when every batch has been acknowledged. */
+  void commit() {
+    EndTxnRequestData request =
+        new EndTxnRequestData()
+            .setTransactionalId(id())
+            .setProducerId(own.producerId())
+            .setProducerEpoch(own.epoch())
+            .setCommitted(true);
+    Attempts attempts = link.attempts("commit for " + id());
+    while (!joined.isEmpty()) {
+      AbstractResponse response =
+          own.coordinator().ask(new EndTxnRequest.Builder(request, false), attempts);
+      Errors error = Attempts.cause(response);
+      if (response == null) {
+        throw attempts.fatal(error);
+      } else if (error == Errors.NONE) {
+        unsettled = List.copyOf(joined);
+        committedNanos = System.nanoTime();
+        lastWasCommit = true;
+        overdueLooks = 0;
+        joined.clear();
+      } else {
+        own.coordinator().failed(error, attempts);
+      }
+    }
+  }
+
+  /** Returns once the coordinator would let the next transaction begin. */
+  void awaitCompletion() {
+    settle();
+    Attempts attempts = link.attempts("complete a commit for " + id());
+    while (isCompleting()) {
+      attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+      if (isStuck()) {
+        changeOver(Set.of());
+      }
+    }
+  }
+
+  /** Returns once the last commit has reached all its partitions. */
+  void settle() {
+    Attempts attempts = link.attempts("complete a commit for " + id());
+    long startNanos = System.nanoTime();
+    if (!unsettled.isEmpty()) {
+      link.pause(markerMillis - (startNanos - committedNanos) / 1_000_000);
+      markerMillis = markerMillis * 3 / 4;
+    }
+    while (!unsettled.isEmpty()) {
+      Set<Markers.Open> open = markers.missing(unsettled, own.producerId());
+      open.removeIf(one -> one.epoch() != own.epoch());
+      unsettled = open.stream().map(Markers.Open::partition).toList();
+      if (!open.isEmpty()) {
+        markerMillis =
+            Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
+        attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+        if (System.nanoTime() - startNanos > OVERDUE_NANOS && areLost(open)) {
+          throw new PipelineException("Kafka lost part of a commit for " + id());
+        } else if (isStuck()) {
+          changeOver(open);
+        }
+      }
+    }
+  }
+
+  /** What is still open after the coordinator has sent all its markers will get none. */
+  private boolean areLost(Set<Markers.Open> before) {
+    return !isCompleting()
+        && !Collections.disjoint(before, markers.missing(unsettled, own.producerId()));
+  }
+
+  private boolean isCompleting() {
+    return own.coordinator().presentState().transactionState().startsWith("Prepare");
+  }
+
+  /** A commit that only waited for the dead broker's replicas completes within a few looks. */
+  private boolean isStuck() {
+    return lastWasCommit
+        && spare != null
+        && System.nanoTime() - committedNanos > OVERDUE_NANOS
+        && link.missesBroker()
+        && ++overdueLooks > STUCK_LOOKS;
+  }
+
+  private void changeOver(Set<Markers.Open> open) {
+    LOG.warn("A commit for {} waits for a dead broker; going on under its spare id", id());
+    open.forEach(one -> markers.write(one, true));
+    own = requireNonNull(spare);
+    spare = null;
+    unsettled = List.of();
+    sequences.clear();
+    renewNanos = System.nanoTime() + RUN_ON_SPARE.toNanos();
+  }
+}

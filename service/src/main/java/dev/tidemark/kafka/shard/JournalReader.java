@@ -1,0 +1,107 @@
+package dev.tidemark.kafka.shard;
+
+import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.shard.JournalLostException;
+import dev.tidemark.shard.ShardLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one shard's journal, and notices when the topic is no longer the one that it was. */
+final class JournalReader implements AutoCloseable {
+  private static final int FETCH_BYTES = 1 << 20;
+  private static final Duration LARGE_BATCH_WAIT = Duration.ofSeconds(5);
+  private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final TopicPartition partition;
+  private final Topics topics;
+
+  /** The topic that offsets refer to. */
+  private Uuid journal;
+
+  private Uuid present;
+  private long checkedNanos = System.nanoTime();
+  private @Nullable CompletableFuture<Boolean> check;
+
+  JournalReader(Clients clients, Topics topics, TopicPartition partition) {
+    this.partition = partition;
+    this.topics = topics;
+    present = topics.id(partition.topic());
+    journal = present;
+    consumer = clients.consumer("journal", FETCH_BYTES, Duration.ofMillis(500));
+    consumer.assign(List.of(partition));
+    consumer.seekToBeginning(List.of(partition));
+  }
+
+  Uuid journal() {
+    return journal;
+  }
+
+  /** Says which topic the saved offsets refer to. */
+  void resume(Uuid saved) {
+    journal = saved;
+  }
+
+  void seek(long offset) {
+    if (offset < 0) {
+      present = topics.id(partition.topic());
+      journal = present;
+      check = null;
+      consumer.seekToBeginning(List.of(partition));
+    } else {
+      consumer.seek(partition, offset);
+    }
+  }
+
+  List<ShardLog.Stored> poll(int waitMillis) {
+    checkIdentity();
+    try {
+      var records = consumer.poll(Duration.ofMillis(waitMillis));
+      if (records.isEmpty() && LargeBuffers.hasTurn()) {
+        // A large batch has begun to arrive, and must be merged within this turn.
+        records = consumer.poll(LARGE_BATCH_WAIT);
+      }
+      return records.records(partition).stream()
+          .map(record -> new ShardLog.Stored(record.offset(), Slice.of(record.value())))
+          .toList();
+    } catch (OffsetOutOfRangeException e) {
+      throw new JournalLostException(
+          "Kafka does not have offset %d of %s"
+              .formatted(e.offsetOutOfRangePartitions().get(partition), partition));
+    } catch (KafkaException e) {
+      throw PipelineException.of("read " + partition, e);
+    }
+  }
+
+  /** A consumer just waits for a deleted topic, and may read on in a new one of the same name. */
+  private void checkIdentity() {
+    if (check == null && System.nanoTime() - checkedNanos > CHECK_NANOS) {
+      check = topics.mayDiffer(partition.topic(), present);
+    } else if (check != null && check.isDone()) {
+      if (check.join()) {
+        present = topics.id(partition.topic());
+      }
+      check = null;
+      checkedNanos = System.nanoTime();
+    }
+    if (!journal.equals(present)) {
+      throw new JournalLostException("the topic " + partition.topic() + " was deleted");
+    }
+  }
+
+  @Override
+  public void close() {
+    Clients.close(consumer);
+  }
+}

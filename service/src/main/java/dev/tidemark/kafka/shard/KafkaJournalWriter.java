@@ -1,0 +1,78 @@
+package dev.tidemark.kafka.shard;
+
+import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.send.Draft;
+import dev.tidemark.kafka.send.Sender;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.Topics;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+
+/** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
+public final class KafkaJournalWriter implements JournalWriter {
+  private final Topics topics;
+  private final Links links;
+  private final Executor encoders;
+  private final int shards;
+  private final Sender sender;
+  private final AtomicLong durable = new AtomicLong();
+
+  public KafkaJournalWriter(Clients clients, Topics topics) {
+    this.topics = topics;
+    links = clients.links();
+    encoders = clients.encoders();
+    shards = topics.shards();
+    sender =
+        new Sender(
+            "sender-journal",
+            clients.link("relay"),
+            clients.links(),
+            null,
+            topics::createFixed,
+            clients.buffers());
+  }
+
+  @Override
+  public int shards() {
+    return shards;
+  }
+
+  @Override
+  public Optional<Slice> last(int shard) {
+    TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
+    return links.use(link -> new Fetches(link, topics::createFixed).last(partition));
+  }
+
+  @Override
+  public void append(int shard, byte[] batch) {
+    // Uncompressed, so that the size of a fetch bounds the memory of each of a node's mergers.
+    Draft draft =
+        new Draft(topics.names().partition(Topic.JOURNAL, shard), Compression.NONE, encoders);
+    draft.add(batch.length + 16L, false, builder -> builder.add(null, Slice.of(batch)));
+    sender.awaitRoom();
+    sender.commit(List.of(draft), durable::incrementAndGet);
+    if (LargeBuffers.isLarge(batch.length)) {
+      sender.awaitRoom();
+    }
+  }
+
+  @Override
+  public long durable() {
+    sender.check();
+    return durable.get();
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+  }
+}

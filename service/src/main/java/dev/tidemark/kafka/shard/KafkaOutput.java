@@ -1,0 +1,176 @@
+package dev.tidemark.kafka.shard;
+
+import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.kafka.batch.BatchBuilder;
+import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.send.Drafts;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Codec;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Framer;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Output;
+import dev.tidemark.output.SchemaJson;
+import dev.tidemark.row.Segment;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+
+/** Sorts one shard's records into drafts for their partitions. Encoding comes later. */
+final class KafkaOutput implements Output {
+  /** An arrow record of about this size is compressed already. */
+  private static final int PACKED_BYTES = 32 << 10;
+
+  private static final int SCHEMA_BYTES_PER_COLUMN = 96;
+
+  private final Drafts drafts;
+  private final TopicPartition early;
+  private final TopicPartition schemas;
+  private final Set<Framer> holding = new HashSet<>();
+
+  /** Also read by the sender's thread, when a topic has gone missing. */
+  private final Map<TableName, Writer> writers = new ConcurrentHashMap<>();
+
+  private boolean muted;
+
+  private record Writer(Lane lane, Headers.Fixed headers, Framer framer, Codec earlyCodec) {}
+
+  KafkaOutput(Drafts drafts, TopicPartition early, TopicPartition schemas) {
+    this.drafts = drafts;
+    this.early = early;
+    this.schemas = schemas;
+  }
+
+  @Override
+  public void change(Lane lane, Change change, Ending ending) {
+    Framer framer = writer(lane).framer();
+    framer.change(change, ending);
+    note(framer);
+  }
+
+  @Override
+  public void rows(
+      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending ending) {
+    Framer framer = writer(lane).framer();
+    framer.rows(firstSeq, pos, rows, repair, ending);
+    note(framer);
+  }
+
+  @Override
+  public void early(Lane lane, Change change) {
+    Writer writer = writer(lane);
+    add(
+        early,
+        writer.framer().weightOf(change),
+        true,
+        batch ->
+            writer
+                .earlyCodec()
+                .changes(List.of(change), Ending.MORE, batch.about(writer.headers())));
+  }
+
+  @Override
+  public void schema(Lane lane, long seq, long pos) {
+    Headers.Fixed headers = Headers.of(lane);
+    long bytes = SCHEMA_BYTES_PER_COLUMN * (2L + lane.capture().shape().columns().size());
+    drafts.add(
+        schemas, bytes, true, batch -> SchemaJson.write(lane, seq, pos, batch.about(headers)));
+  }
+
+  /** An arrow record's rows wait for one another, and a commit inside a transaction leaves some. */
+  @Override
+  public Output muted() {
+    return new Output() {
+      @Override
+      public void change(Lane lane, Change change, Ending ending) {
+        silently(() -> KafkaOutput.this.change(lane, change, ending));
+      }
+
+      @Override
+      public void early(Lane lane, Change change) {
+        silently(() -> writer(lane));
+      }
+
+      @Override
+      public void rows(Lane lane, long seq, long pos, Segment rows, boolean repair, Ending end) {}
+
+      @Override
+      public void schema(Lane lane, long seq, long pos) {}
+    };
+  }
+
+  private void silently(Runnable step) {
+    muted = true;
+    step.run();
+    muted = false;
+  }
+
+  private void add(
+      TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
+    if (!muted) {
+      drafts.add(partition, bytes, compressible, part);
+      if (LargeBuffers.isLarge(bytes)) {
+        LargeBuffers.awaitTurn();
+        drafts.flush();
+      }
+    }
+  }
+
+  /** A commit that left rows behind would lose them in a crash. */
+  void requireComplete() {
+    if (!holding.isEmpty()) {
+      throw new IllegalStateException("a commit came before a lane's last record at its position");
+    }
+  }
+
+  /** The tables that have been written to. */
+  List<Placement> placements() {
+    return writers.values().stream().map(writer -> writer.lane().capture().placement()).toList();
+  }
+
+  private void note(Framer framer) {
+    if (framer.isHolding()) {
+      holding.add(framer);
+    } else if (!holding.isEmpty()) {
+      holding.remove(framer);
+    }
+  }
+
+  /** Cheap while the merger keeps its objects, as records compare by reference first. */
+  private Writer writer(Lane lane) {
+    Writer known = writers.get(lane.capture().name());
+    if (known != null) {
+      if (known.lane().equals(lane)) {
+        return known;
+      }
+      known.framer().finish();
+      note(known.framer());
+    }
+    Capture capture = lane.capture();
+    Placement placement = capture.placement();
+    TopicPartition partition =
+        new TopicPartition(placement.topic(), placement.partition(lane.index()));
+    Headers.Fixed headers = Headers.of(lane);
+    boolean packs = capture.settings().format() == Format.ARROW;
+    Framer framer =
+        new Framer(
+            capture,
+            (bytes, piece) ->
+                add(
+                    partition,
+                    bytes,
+                    !packs || bytes < PACKED_BYTES,
+                    batch -> piece.accept(batch.about(headers))));
+    Writer writer = new Writer(lane, headers, framer, Codec.early(capture.shape()));
+    writers.put(capture.name(), writer);
+    return writer;
+  }
+}

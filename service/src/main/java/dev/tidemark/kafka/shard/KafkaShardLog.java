@@ -1,0 +1,279 @@
+package dev.tidemark.kafka.shard;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.readback.CommittedReads;
+import dev.tidemark.kafka.send.Draft;
+import dev.tidemark.kafka.send.Drafts;
+import dev.tidemark.kafka.send.Fence;
+import dev.tidemark.kafka.send.Sender;
+import dev.tidemark.kafka.send.Transactions;
+import dev.tidemark.kafka.staging.KafkaStaging;
+import dev.tidemark.kafka.staging.Prefetcher;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.output.Output;
+import dev.tidemark.progress.LatestProgress;
+import dev.tidemark.progress.ProgressJson;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Placement;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** One owner's hold on a shard: a transactional sender, and readers of its journal and staging. */
+public final class KafkaShardLog implements ShardLog {
+  private static final long NONE = -1;
+
+  private final int shard;
+  private final int patienceMillis;
+  private final Topics topics;
+  private final CommittedReads reads;
+  private final Links links;
+  private final Transactions transactions;
+  private final Sender sender;
+  private final Drafts drafts;
+  private final KafkaOutput output;
+  private final JournalReader journal;
+  private final Prefetcher staging;
+  private Map<TopicPartition, Long> trims = Map.of();
+
+  // Only the sender's thread uses these. They are read just after a commit, when all that has been
+  // stored is committed.
+  private long stateOffset = NONE;
+  private long fullReportOffset = NONE;
+  private long earlierFullReportOffset = NONE;
+
+  public KafkaShardLog(
+      int shard,
+      String node,
+      Clients clients,
+      Topics topics,
+      CommittedReads reads,
+      KafkaStaging store,
+      Catalog catalog) {
+    this.shard = shard;
+    this.topics = topics;
+    this.reads = reads;
+    links = clients.links();
+    patienceMillis = clients.transactionTimeoutMillis() / 4;
+    Link link = clients.link(node);
+    try {
+      transactions =
+          new Transactions(
+              link,
+              topics.names().transactionalId(shard),
+              clients.transactionTimeoutMillis(),
+              new Fence.Past(
+                  () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
+      journal = new JournalReader(clients, topics, partition(Topic.JOURNAL));
+      sender =
+          new Sender(
+              "sender-" + shard,
+              link,
+              clients.links(),
+              transactions,
+              this::recreateTopics,
+              clients.buffers());
+    } catch (RuntimeException e) {
+      link.close();
+      throw PipelineException.of("open shard " + shard, e);
+    }
+    drafts =
+        new Drafts(
+            sender, clients.compression(), clients.encoders(), clients.buffers().batchBytes());
+    output = new KafkaOutput(drafts, partition(Topic.EARLY), partition(Topic.SCHEMAS));
+    staging =
+        new Prefetcher(
+            staged -> store.load(shard, staged),
+            clients.fetchers(),
+            clients.buffers().prefetches());
+  }
+
+  @Override
+  public Optional<Saved> recover() {
+    Optional<Checkpoints.Found> found = Checkpoints.read(reads, partition(Topic.CHECKPOINTS));
+    found.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
+    return found.map(Checkpoints.Found::saved);
+  }
+
+  @Override
+  public Optional<Remains> remains() {
+    LatestProgress latest = new LatestProgress();
+    reads.committed(
+        partition(Topic.PROGRESS),
+        0,
+        record -> {
+          latest.add(ProgressJson.decode(record.value()));
+          return true;
+        });
+    return latest
+        .shard(shard)
+        .or(() -> hasRun() ? Optional.of(ShardProgress.none(shard)) : Optional.empty())
+        .map(report -> new Remains(report, lastBatch()));
+  }
+
+  private Optional<Slice> lastBatch() {
+    return links.use(link -> new Fetches(link, topics::createFixed).last(partition(Topic.JOURNAL)));
+  }
+
+  private boolean hasRun() {
+    AtomicBoolean found =
+        new AtomicBoolean(topics.extent(partition(Topic.CHECKPOINTS)).start() > 0);
+    reads.committed(partition(Topic.SCHEMAS), 0, _ -> found.compareAndSet(false, true));
+    return found.get();
+  }
+
+  @Override
+  public void seek(long offset) {
+    journal.seek(offset);
+  }
+
+  @Override
+  public List<Stored> poll(int waitMillis) {
+    sender.check();
+    staging.dropUnclaimed();
+    return journal.poll(waitMillis);
+  }
+
+  @Override
+  public void checkOwner() {
+    if (!links.use(transactions::isCurrent)) {
+      throw new PipelineException("another node has taken shard " + shard);
+    }
+  }
+
+  @Override
+  public StagingReader staging() {
+    return staging;
+  }
+
+  @Override
+  public Output output() {
+    return output;
+  }
+
+  @Override
+  public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
+    output.requireComplete();
+    checkpoint(place, state, progress);
+  }
+
+  @Override
+  public void commitPart(byte[] place, byte @Nullable [] state) {
+    checkpoint(place, state, null);
+  }
+
+  @Override
+  public int patienceMillis() {
+    return patienceMillis;
+  }
+
+  private void checkpoint(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
+    Uuid journalId = journal.journal();
+    TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
+    if (state != null) {
+      drafts
+          .add(
+              checkpoints,
+              state.length,
+              true,
+              batch -> Checkpoints.writeState(batch, journalId, state))
+          .whenStored(offset -> stateOffset = offset);
+    }
+    drafts.add(
+        checkpoints,
+        place.length + 64L,
+        true,
+        batch -> Checkpoints.writePlace(batch, journalId, place));
+    if (progress != null) {
+      report(progress);
+    }
+    Map<TopicPartition, Long> due = trims;
+    trims = Map.of();
+    drafts.commit(() -> trimNow(due));
+  }
+
+  private void report(ShardProgress progress) {
+    Draft draft =
+        drafts.add(
+            partition(Topic.PROGRESS),
+            128 + 448L * progress.lanes().size(),
+            true,
+            batch -> {
+              batch.header(Headers.POS, progress.pos());
+              batch.add(null, Slice.of(ProgressJson.encode(progress)));
+            });
+    if (progress.full()) {
+      draft.whenStored(offset -> {
+        earlierFullReportOffset = fullReportOffset;
+        fullReportOffset = offset;
+      });
+    }
+  }
+
+  /** Takes effect with the next commit. */
+  @Override
+  public void trim(long journalOffset, long stagingOffset) {
+    // One more batch stays, as a relay starts from the last one.
+    trims =
+        Map.of(
+            partition(Topic.JOURNAL), journalOffset - 1, partition(Topic.STAGING), stagingOffset);
+  }
+
+  private void trimNow(Map<TopicPartition, Long> due) {
+    if (!due.isEmpty()) {
+      Map<TopicPartition, Long> below = new HashMap<>(due);
+      below.put(partition(Topic.CHECKPOINTS), stateOffset);
+      below.put(partition(Topic.PROGRESS), earlierFullReportOffset);
+      topics.trim(below);
+    }
+  }
+
+  @Override
+  public void close() {
+    sender.close();
+    staging.close();
+    journal.close();
+  }
+
+  /** Every partition that an owner of this shard can have written to. */
+  private Set<TopicPartition> written(Catalog catalog) {
+    Set<TopicPartition> partitions = new HashSet<>();
+    for (Topic topic : List.of(Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY)) {
+      partitions.add(partition(topic));
+    }
+    for (Catalog.Route route : catalog.routes()) {
+      Placement placement = route.placement();
+      int lane = placement.shards().indexOf(shard);
+      if (lane >= 0) {
+        partitions.add(new TopicPartition(placement.topic(), placement.partition(lane)));
+      }
+    }
+    return partitions;
+  }
+
+  private void recreateTopics() {
+    topics.createFixed();
+    topics.createFor(output.placements());
+  }
+
+  private TopicPartition partition(Topic topic) {
+    return topics.names().partition(topic, shard);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tidemark.kafka.staging;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.staging.Runs;
+import dev.tidemark.staging.StagingCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * Keeps scans' runs in the topic {@code _runs}, one block per batch so that each is fetched alone.
+ */
+public final class KafkaRuns implements Runs {
+  private static final int PARTITIONS_PER_SHARD = 4;
+
+  /** Not flushed to disk, because a run that is lost is only read again. */
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE),
+          TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(Topic.STAGING.segmentBytes()),
+          TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
+
+  private final Clients clients;
+  private final Topics topics;
+  private final String topic;
+
+  public KafkaRuns(Clients clients, Topics topics) {
+    this.clients = clients;
+    this.topics = topics;
+    topic = topics.names().internal("runs");
+  }
+
+  private void create() {
+    topics.create(topic, topics.shards() * PARTITIONS_PER_SHARD, SETTINGS);
+  }
+
+  @Override
+  public List<Address> put(int shard, int spread, List<byte[]> blocks) {
+    List<Address> addresses = new ArrayList<>();
+    for (int first = 0; first < blocks.size(); first += PARTITIONS_PER_SHARD) {
+      int end = Math.min(blocks.size(), first + PARTITIONS_PER_SHARD);
+      Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
+      for (int index = first; index < end; index++) {
+        batches.put(
+            partition(shard, spread + index), EncodedBatch.of(Slice.of(blocks.get(index))).seal());
+      }
+      Map<TopicPartition, Long> offsets =
+          clients.links().use(link -> new Appends(link, null, this::create).append(batches));
+      for (int index = first; index < end; index++) {
+        TopicPartition partition = partition(shard, spread + index);
+        long hash = StagingCodec.hash(Slice.of(blocks.get(index)));
+        addresses.add(
+            new Address(partition.partition(), requireNonNull(offsets.get(partition)), hash));
+      }
+    }
+    return addresses;
+  }
+
+  @Override
+  public Optional<byte[]> get(Address address) {
+    TopicPartition partition = new TopicPartition(topic, address.partition());
+    try {
+      return clients
+          .links()
+          .use(link -> new Fetches(link, this::create).from(partition, address.offset(), 1))
+          .stream()
+          .findFirst()
+          .map(Fetches.Fetched::value)
+          .filter(block -> StagingCodec.hash(block) == address.hash())
+          .map(Slice::toArray);
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Best effort. It also makes the topic, which a write would first wait seconds to hear of. */
+  @Override
+  public CompletableFuture<Void> clear(int shard) {
+    Map<TopicPartition, RecordsToDelete> ends = new HashMap<>();
+    for (int index = 0; index < PARTITIONS_PER_SHARD; index++) {
+      ends.put(partition(shard, index), RecordsToDelete.beforeOffset(-1));
+    }
+    Runnable empty =
+        () -> {
+          if (topics.exists(topic)) {
+            Futures.await("clear " + topic, clients.admin().deleteRecords(ends).all());
+          } else {
+            create();
+          }
+        };
+    return CompletableFuture.runAsync(empty, Thread::startVirtualThread).exceptionally(_ -> null);
+  }
+
+  private TopicPartition partition(int shard, int spread) {
+    return new TopicPartition(topic, shard * PARTITIONS_PER_SHARD + spread % PARTITIONS_PER_SHARD);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tidemark.kafka.staging;
+
+import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.row.Segment;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.staging.StagingReader;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Fetches and opens one shard's expected chunks on other threads, as far as memory allows. */
+public final class Prefetcher implements StagingReader, AutoCloseable {
+  private static final int MAX_AHEAD = 6;
+  private static final int MAX_EXPECTED = 1024;
+  private static final long UNCLAIMED_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private sealed interface Ahead {}
+
+  private record Loaded(Optional<List<Segment>> rows) implements Ahead {}
+
+  /** It has a row that may be in memory only during its shard's turn. */
+  private record TooLarge() implements Ahead {}
+
+  private final Function<Staged, Optional<List<Segment>>> load;
+  private final Executor threads;
+  private final Semaphore permits;
+  private final Set<Staged> waiting = new LinkedHashSet<>();
+  private final Map<Staged, CompletableFuture<Ahead>> started = new LinkedHashMap<>();
+  private long usedNanos;
+
+  public Prefetcher(
+      Function<Staged, Optional<List<Segment>>> load, Executor threads, Semaphore permits) {
+    this.load = load;
+    this.threads = threads;
+    this.permits = permits;
+  }
+
+  @Override
+  public void expect(Staged staged) {
+    if (!staged.equals(Staged.NOTHING)
+        && !started.containsKey(staged)
+        && waiting.size() < MAX_EXPECTED) {
+      waiting.add(staged);
+      startSome();
+    }
+  }
+
+  @Override
+  public Optional<List<Segment>> fetch(Staged staged) {
+    // Chunks are fetched in the order in which they were expected, so earlier ones were ignored.
+    boolean known = started.containsKey(staged) || waiting.contains(staged);
+    CompletableFuture<Ahead> ahead = null;
+    while (known && ahead == null && !started.isEmpty()) {
+      Staged first = started.keySet().iterator().next();
+      ahead = first.equals(staged) ? started.get(first) : null;
+      started.remove(first);
+      permits.release();
+    }
+    while (waiting.contains(staged)) {
+      waiting.remove(waiting.iterator().next());
+    }
+    startSome();
+    try {
+      LargeBuffers.endTurn();
+      return ahead != null && ahead.get() instanceof Loaded(var rows) ? rows : load.apply(staged);
+    } catch (ExecutionException | InterruptedException e) {
+      throw PipelineException.of("fetch a staged chunk", e);
+    }
+  }
+
+  /** Gives back the memory of chunks that the merger turned out not to want. */
+  public void dropUnclaimed() {
+    if (System.nanoTime() - usedNanos > UNCLAIMED_NANOS) {
+      close();
+    }
+  }
+
+  @Override
+  public void close() {
+    permits.release(started.size());
+    started.clear();
+    waiting.clear();
+  }
+
+  private Ahead loadAhead(Staged staged) {
+    Optional<List<Segment>> rows = load.apply(staged);
+    return rows.stream()
+            .flatMap(List::stream)
+            .anyMatch(one -> LargeBuffers.isLarge(one.rows().length()))
+        ? new TooLarge()
+        : new Loaded(rows);
+  }
+
+  private void startSome() {
+    usedNanos = System.nanoTime();
+    while (!waiting.isEmpty() && started.size() < MAX_AHEAD && permits.tryAcquire()) {
+      Staged next = waiting.iterator().next();
+      waiting.remove(next);
+      started.put(
+          next,
+          CompletableFuture.supplyAsync(() -> LargeBuffers.step(() -> loadAhead(next)), threads));
+    }
+  }
+}

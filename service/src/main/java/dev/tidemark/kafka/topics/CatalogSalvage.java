@@ -1,0 +1,94 @@
+package dev.tidemark.kafka.topics;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Batch;
+import dev.tidemark.journal.BatchParser;
+import dev.tidemark.journal.Catalog.Route;
+import dev.tidemark.journal.Entry;
+import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ProgressJson;
+import dev.tidemark.progress.ShardProgress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds again where each table lives. A table that can have output was started by a mark, which
+ * stays in the journal until the progress topic tells of it.
+ */
+public final class CatalogSalvage {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogSalvage.class);
+  private static final int FETCH_BYTES = 1 << 20;
+
+  private final Links links;
+  private final Topics topics;
+  private final Set<Route> routes = new LinkedHashSet<>();
+  private int epoch;
+
+  public CatalogSalvage(Links links, Topics topics) {
+    this.links = links;
+    this.topics = topics;
+  }
+
+  public void restore(KafkaCatalog catalog) {
+    LOG.warn("The catalog has been lost; it is restored, and every table is copied again");
+    readAll(Topic.JOURNAL, this::batch);
+    readAll(Topic.PROGRESS, value -> report(ProgressJson.decode(value.toArray())));
+    catalog.restore(epoch, List.copyOf(routes));
+  }
+
+  private void readAll(Topic topic, Consumer<Slice> sink) {
+    for (int shard = 0; shard < topics.shards(); shard++) {
+      // An open transaction must not be waited for: no successor can end it without the catalog.
+      TopicPartition partition = topics.names().partition(topic, shard);
+      links.use(link -> {
+        Fetches fetches = new Fetches(link, topics::createFixed);
+        long end = fetches.end(partition);
+        for (long offset = 0; offset < end; ) {
+          List<Fetches.Fetched> records = fetches.from(partition, offset, FETCH_BYTES);
+          records.stream()
+              .map(Fetches.Fetched::value)
+              .filter(value -> value.length() > 0)
+              .forEach(sink);
+          offset =
+              records.isEmpty()
+                  ? Math.max(offset + 1, topics.extent(partition).start())
+                  : records.getLast().offset() + 1;
+        }
+        return end;
+      });
+    }
+  }
+
+  private void batch(Slice value) {
+    Batch batch;
+    try {
+      batch = BatchParser.parse(value);
+    } catch (DamagedDataException e) {
+      return; // No merger can read it either.
+    }
+    epoch = Math.max(epoch, batch.lineage().epoch());
+    for (Entry entry : batch.entries()) {
+      if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
+        routes.add(new Route(start.capture().shape().relation(), start.placement()));
+      }
+    }
+  }
+
+  private void report(ShardProgress report) {
+    epoch = Math.max(epoch, report.epoch());
+    for (LaneProgress lane : report.lanes()) {
+      if (lane.settings() != null) {
+        routes.add(new Route(lane.relation(), lane.placement()));
+      }
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package dev.tidemark.kafka.topics;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog, as a log in one partition. Every node folds it in the same order, so all agree on
+ * what came first. A writer appends, then reads on past its own record to learn what stands.
+ */
+public final class KafkaCatalog implements Catalog {
+  private static final int VERSION = 1;
+  private static final int FETCH_BYTES = 1 << 20;
+  private static final int ROUTES_PER_RECORD = 2_000;
+
+  private record Addition(@Nullable Binding binding, List<Route> routes) {}
+
+  private final Links links;
+  private final TopicPartition partition;
+  private final Topics topics;
+  private final Map<TableName, Placement> placements = new HashMap<>();
+  private final Set<String> takenTopics = new HashSet<>();
+  private final Set<Route> routes = new LinkedHashSet<>();
+  private @Nullable Binding binding;
+  private Fetches.@Nullable Fetched last;
+  private boolean lost;
+
+  public KafkaCatalog(Links links, Topics topics) {
+    this.topics = topics;
+    this.links = links;
+    partition = topics.names().partition(Topic.CATALOG, 0);
+  }
+
+  @Override
+  public synchronized Optional<Binding> binding() {
+    catchUp();
+    return Optional.ofNullable(binding);
+  }
+
+  @Override
+  public synchronized Binding bind(Binding wanted) {
+    catchUp();
+    // Also if it changes nothing: a deposed leader still answers reads, but can take no write.
+    append(new Addition(wanted, List.of()));
+    return requireNonNull(binding);
+  }
+
+  @Override
+  public synchronized List<Route> routes() {
+    catchUp();
+    return List.copyOf(routes);
+  }
+
+  @Override
+  public synchronized List<Route> add(List<Route> wanted) {
+    catchUp();
+    List<Route> fresh = wanted.stream().filter(route -> !routes.contains(inForce(route))).toList();
+    for (int from = 0; from < fresh.size(); from += ROUTES_PER_RECORD) {
+      append(
+          new Addition(
+              null, fresh.subList(from, Math.min(fresh.size(), from + ROUTES_PER_RECORD))));
+    }
+    return wanted.stream().map(this::inForce).toList();
+  }
+
+  private Route inForce(Route route) {
+    return new Route(
+        route.relation(), placements.getOrDefault(route.placement().table(), route.placement()));
+  }
+
+  /** Whether records have been deleted, and {@link #restore} has yet to make up for them. */
+  public synchronized boolean isLost() {
+    readOn();
+    return lost;
+  }
+
+  /** Routes may be missing, so every table has to start again: the source counts as replaced. */
+  synchronized void restore(int highestEpoch, List<Route> salvaged) {
+    int epoch = Math.max(highestEpoch, binding == null ? 0 : binding.epoch());
+    append(new Addition(Binding.unknown(epoch + 1), salvaged));
+  }
+
+  private void append(Addition addition) {
+    MemoryRecords batch = EncodedBatch.of(Slice.of(Envelope.sealJson(VERSION, addition))).seal();
+    links.use(link -> new Appends(link, null, this::missing).append(Map.of(partition, batch)));
+    catchUp();
+  }
+
+  /** Tables placed anew, perhaps in other shards, would give old ids to new rows. */
+  private void catchUp() {
+    if (isLost()) {
+      throw new PipelineException(
+          "records of %s were deleted, and are yet to be restored".formatted(partition.topic()));
+    }
+  }
+
+  private void readOn() {
+    // A topic that was made anew can have the same offsets.
+    if (last != null && !fetch(last.offset(), 1).stream().findFirst().equals(Optional.of(last))) {
+      forget();
+    }
+    long end = end();
+    if (last == null) {
+      lost = end == 0 && topics.isWritten(Topic.SCHEMAS) && end() == 0;
+    }
+    long offset = last == null ? 0 : last.offset() + 1;
+    while (offset < end) {
+      List<Fetches.Fetched> records = fetch(offset, FETCH_BYTES);
+      if (records.isEmpty()) {
+        lost = true;
+        offset = Math.max(offset + 1, topics.extent(partition).start());
+      }
+      for (Fetches.Fetched record : records) {
+        apply(Envelope.openJson("the catalog", VERSION, record.value(), Addition.class));
+        last = record;
+        offset = record.offset() + 1;
+      }
+    }
+  }
+
+  private void forget() {
+    placements.clear();
+    takenTopics.clear();
+    routes.clear();
+    binding = null;
+    last = null;
+  }
+
+  private List<Fetches.Fetched> fetch(long offset, int maxBytes) {
+    return links.use(link -> new Fetches(link, this::missing).from(partition, offset, maxBytes));
+  }
+
+  private long end() {
+    return links.use(link -> new Fetches(link, this::missing).end(partition));
+  }
+
+  private void apply(Addition addition) {
+    Binding offered = addition.binding();
+    if (offered != null && (binding == null || offered.epoch() > binding.epoch())) {
+      binding = offered;
+      lost &= !offered.isUnknown();
+    }
+    for (Route route : addition.routes()) {
+      placements.computeIfAbsent(route.placement().table(), _ -> claimTopic(route.placement()));
+      routes.add(inForce(route));
+    }
+  }
+
+  /** Of two tables whose topics Kafka would confuse, the later one gets a suffix. */
+  private Placement claimTopic(Placement wanted) {
+    String topic = wanted.topic();
+    for (int attempt = 0;
+        !takenTopics.add(TopicNames.asKafkaSees(topic)) && !wanted.shared();
+        attempt++) {
+      topic = TopicNames.withSuffix(wanted.topic(), wanted.table(), attempt);
+    }
+    return new Placement(wanted.table(), topic, wanted.shared(), wanted.shards());
+  }
+
+  private void missing() {
+    throw new PipelineException("the topic " + partition.topic() + " does not exist");
+  }
+}

@@ -1,0 +1,170 @@
+package dev.tidemark.kafka.topics;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.Problem;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Futures;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+
+/** Finds settings of Kafka under which output or journal could be lost. It changes nothing. */
+public final class SettingsCheck {
+  private static final String TRANSACTION_LOG = "__transaction_state";
+  private static final int NAMES_SHOWN = 3;
+
+  private record Flaw(String effect, String setting) {}
+
+  private final Clients clients;
+  private final Topics topics;
+
+  public SettingsCheck(Clients clients, Topics topics) {
+    this.clients = clients;
+    this.topics = topics;
+  }
+
+  public List<Problem> check(Collection<String> kept, Map<String, String> chosenForOutput) {
+    List<Problem> problems = new ArrayList<>();
+    List<String> names = new ArrayList<>(kept);
+    names.add(TRANSACTION_LOG);
+    Map<String, TopicDescription> found = topics.maker().describe(names);
+    checkBroker(found.containsKey(TRANSACTION_LOG), problems);
+    Map<Flaw, List<String>> flawed = new LinkedHashMap<>();
+    Map<ConfigResource, Config> configs =
+        configs(found.keySet().stream().map(SettingsCheck::topic).toList());
+    for (String name : new TreeSet<>(found.keySet())) {
+      Config config = requireNonNull(configs.get(topic(name)));
+      int replicas = requireNonNull(found.get(name)).partitions().getFirst().replicas().size();
+      List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
+      if (!name.equals(TRANSACTION_LOG)) {
+        flaws.addAll(retentionFlaws(setting -> value(config, setting)));
+      }
+      flaws.forEach(flaw -> flawed.computeIfAbsent(flaw, _ -> new ArrayList<>()).add(name));
+    }
+    flawed.forEach((flaw, affected) -> problems.add(problem(flaw, affected)));
+    checkChosen(chosenForOutput, problems);
+    return problems;
+  }
+
+  private void checkChosen(Map<String, String> chosen, List<Problem> problems) {
+    int replicas = Math.min(TopicSettings.REPLICAS, topics.brokers().size());
+    Map<String, String> settings = TopicSettings.common(replicas);
+    settings.putAll(chosen);
+    List<Flaw> flaws = durabilityFlaws(name -> settings.getOrDefault(name, ""), replicas);
+    flaws.addAll(retentionFlaws(name -> settings.getOrDefault(name, "")));
+    for (Flaw flaw : flaws) {
+      problems.add(
+          new Problem(
+              "new tables' topics: " + flaw.effect(),
+              "in [kafka.properties], set " + KafkaOptions.TOPIC_PREFIX + flaw.setting()));
+    }
+  }
+
+  private void checkBroker(boolean hasTransactionLog, List<Problem> problems) {
+    Collection<Node> brokers = topics.brokers();
+    ConfigResource any =
+        new ConfigResource(ConfigResource.Type.BROKER, brokers.iterator().next().idString());
+    Config broker = requireNonNull(configs(List.of(any)).get(any));
+    long allowedMillis = number(value(broker, "transaction.max.timeout.ms"), Long.MAX_VALUE);
+    if (allowedMillis < clients.transactionTimeoutMillis()) {
+      problems.add(
+          new Problem(
+              "the brokers allow transactions of only " + allowedMillis + " ms",
+              "raise their transaction.max.timeout.ms to %d, or set transaction.timeout.ms in [kafka.properties]"
+                  .formatted(clients.transactionTimeoutMillis())));
+    }
+    if (hasTransactionLog) {
+      return;
+    }
+    long replicas = number(value(broker, "transaction.state.log.replication.factor"), 0);
+    if (replicas > brokers.size()) {
+      problems.add(
+          new Problem(
+              "no transaction can start: its log needs %d brokers and there are %d"
+                  .formatted(replicas, brokers.size()),
+              "set the brokers' transaction.state.log.replication.factor and"
+                  + " transaction.state.log.min.isr to at most "
+                  + brokers.size()));
+    } else if (replicas == 1 && !value(broker, "log.flush.interval.messages").equals("1")) {
+      problems.add(
+          new Problem(
+              "a power loss could tear a commit, as the transaction log has one unflushed replica",
+              "set the broker's log.flush.interval.messages=1, or use three brokers"));
+    }
+  }
+
+  private static List<Flaw> durabilityFlaws(Function<String, String> settings, int replicas) {
+    List<Flaw> flaws = new ArrayList<>();
+    if (settings.apply(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG).equals("true")) {
+      flaws.add(
+          new Flaw("a replica that is behind may lead", "unclean.leader.election.enable=false"));
+    }
+    boolean flushed = settings.apply(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG).equals("1");
+    long inSync =
+        Math.min(replicas, number(settings.apply(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG), 1));
+    if (inSync < 2 && !flushed) {
+      flaws.add(
+          new Flaw(
+              "one broker's power loss can lose acknowledged records",
+              replicas < TopicSettings.REPLICAS ? "flush.messages=1" : "min.insync.replicas=2"));
+    }
+    return flaws;
+  }
+
+  private static List<Flaw> retentionFlaws(Function<String, String> settings) {
+    List<Flaw> flaws = new ArrayList<>();
+    if (settings.apply(TopicConfig.CLEANUP_POLICY_CONFIG).contains("compact")) {
+      flaws.add(
+          new Flaw("compaction removes records that counts depend on", "cleanup.policy=delete"));
+    }
+    if (number(settings.apply(TopicConfig.RETENTION_MS_CONFIG), -1) >= 0) {
+      flaws.add(
+          new Flaw("records expire by age, and are then lost to late readers", "retention.ms=-1"));
+    }
+    if (number(settings.apply(TopicConfig.RETENTION_BYTES_CONFIG), -1) >= 0) {
+      flaws.add(
+          new Flaw(
+              "records expire by size, and are then lost to late readers", "retention.bytes=-1"));
+    }
+    return flaws;
+  }
+
+  private static Problem problem(Flaw flaw, List<String> affected) {
+    String shown = String.join(", ", affected.subList(0, Math.min(NAMES_SHOWN, affected.size())));
+    int others = affected.size() - NAMES_SHOWN;
+    return new Problem(
+        shown + (others > 0 ? " and " + others + " more" : "") + ": " + flaw.effect(),
+        "kafka-configs.sh --bootstrap-server BROKER --alter --topic %s --add-config %s"
+            .formatted(affected.size() == 1 ? affected.getFirst() : "TOPIC", flaw.setting()));
+  }
+
+  private Map<ConfigResource, Config> configs(List<ConfigResource> resources) {
+    return Futures.await("read Kafka's settings", clients.admin().describeConfigs(resources).all());
+  }
+
+  private static ConfigResource topic(String name) {
+    return new ConfigResource(ConfigResource.Type.TOPIC, name);
+  }
+
+  /** Empty for a setting that a hosted service hides. */
+  private static String value(Config config, String name) {
+    ConfigEntry entry = config.get(name);
+    return entry == null || entry.value() == null ? "" : entry.value();
+  }
+
+  private static long number(String value, long otherwise) {
+    return value.matches("-?[0-9]{1,18}") ? Long.parseLong(value) : otherwise;
+  }
+}

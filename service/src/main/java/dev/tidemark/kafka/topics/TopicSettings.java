@@ -1,0 +1,45 @@
+package dev.tidemark.kafka.topics;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.TopicConfig;
+
+/** What Tidemark's topics are created with. Nothing is left to the broker's defaults. */
+final class TopicSettings {
+  static final int REPLICAS = 3;
+
+  /**
+   * Just under the largest request that a stock broker takes. It applies after compression, and an
+   * update of a 32 MB row has two images.
+   */
+  private static final String MESSAGE_BYTES = String.valueOf(96 << 20);
+
+  private TopicSettings() {}
+
+  static Map<String, String> common(int replicas) {
+    Map<String, String> settings = new HashMap<>();
+    settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
+    settings.put(TopicConfig.RETENTION_MS_CONFIG, "-1");
+    settings.put(TopicConfig.RETENTION_BYTES_CONFIG, "-1");
+    settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, MESSAGE_BYTES);
+    // A broker refuses a record from a node whose clock is an hour fast, unless it uses its own.
+    settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
+    settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
+    settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+    // The stock 10 MB are mapped twice for each partition, which thousands of topics cannot afford.
+    settings.put(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, String.valueOf(128 << 10));
+    settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, replicas < REPLICAS ? "1" : "2");
+    if (replicas < REPLICAS) {
+      // One replica may be all there is, so only the disk can vouch for a write.
+      settings.put(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
+    }
+    return settings;
+  }
+
+  /** False for a topic that a broker made by itself, because a consumer asked for it too early. */
+  static boolean areSet(org.apache.kafka.clients.admin.Config config) {
+    ConfigEntry size = config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
+    return size != null && size.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
+  }
+}

@@ -1,0 +1,221 @@
+package dev.tidemark.kafka.topics;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.table.Placement;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.DeleteTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+
+/** Makes, finds, trims and deletes a pipeline's topics. Safe to share between threads. */
+public final class Topics {
+  /** The offsets that a partition holds, open transactions included. */
+  public record Extent(long start, long end) {}
+
+  /** Fixed by the first topic, so a broker that is down cannot lower it for later ones. */
+  private record Layout(int shards, int replicas) {
+    static Layout of(TopicDescription topic) {
+      return new Layout(topic.partitions().size(), topic.partitions().getFirst().replicas().size());
+    }
+  }
+
+  private final KafkaOptions options;
+  private final Clients clients;
+  private final TopicNames names;
+  private volatile @Nullable Layout knownLayout;
+
+  public Topics(KafkaOptions options, Clients clients) {
+    this.options = options;
+    this.clients = clients;
+    names = new TopicNames(options.name());
+  }
+
+  public TopicNames names() {
+    return names;
+  }
+
+  /** The configured number, until the pipeline exists. */
+  public int shards() {
+    return findLayout().map(Layout::shards).orElse(options.shards());
+  }
+
+  public boolean exists(String topic) {
+    return !maker().describe(List.of(topic)).isEmpty();
+  }
+
+  public void createFixed() {
+    Layout layout = layout();
+    maker().ensure(Arrays.stream(Topic.values()).map(topic -> fixed(topic, layout)).toList());
+  }
+
+  public void createFor(List<Placement> placements) {
+    Layout layout = layout();
+    Map<String, NewTopic> topics = new LinkedHashMap<>();
+    for (Placement placement : placements) {
+      int partitions = placement.shared() ? layout.shards() : placement.lanes();
+      topics.computeIfAbsent(
+          placement.topic(), name -> topic(name, partitions, layout, options.topicSettings()));
+    }
+    maker().ensure(List.copyOf(topics.values()));
+  }
+
+  public void create(String name, int partitions, Map<String, String> settings) {
+    maker().ensure(List.of(topic(name, partitions, layout(), settings)));
+  }
+
+  /** The id of a fixed topic, which is created anew if it has been deleted. */
+  public Uuid id(String topic) {
+    TopicDescription found = new TopicMaker(clients.lookups()).describe(List.of(topic)).get(topic);
+    if (found == null || found.partitions().size() < shards()) {
+      createFixed();
+      found = requireNonNull(maker().awaitAll(List.of(topic)).get(topic));
+    }
+    return found.topicId();
+  }
+
+  /** Whether a broker knows no such topic, or another one. False if none answers. */
+  public CompletableFuture<Boolean> mayDiffer(String topic, Uuid id) {
+    return requireNonNull(
+            clients.lookups().describeTopics(List.of(topic)).topicNameValues().get(topic))
+        .toCompletionStage()
+        .handle((found, failure) ->
+            found != null
+                ? !found.topicId().equals(id)
+                : failure instanceof UnknownTopicOrPartitionException)
+        .toCompletableFuture();
+  }
+
+  public Extent extent(TopicPartition partition) {
+    var start = clients.lookups().listOffsets(Map.of(partition, OffsetSpec.earliest()));
+    var end = clients.lookups().listOffsets(Map.of(partition, OffsetSpec.latest()));
+    return new Extent(
+        Futures.await("read " + partition, start.partitionResult(partition)).offset(),
+        Futures.await("read " + partition, end.partitionResult(partition)).offset());
+  }
+
+  /** Whether any partition of a fixed topic has ever held a record. */
+  boolean isWritten(Topic topic) {
+    TopicDescription found = maker().describe(List.of(names.of(topic))).get(names.of(topic));
+    if (found == null) {
+      return false;
+    }
+    Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
+    found
+        .partitions()
+        .forEach(one -> ends.put(names.partition(topic, one.partition()), OffsetSpec.latest()));
+    return Futures.await("read " + found.name(), clients.admin().listOffsets(ends).all())
+        .values()
+        .stream()
+        .anyMatch(end -> end.offset() > 0);
+  }
+
+  /** Does not wait: what a failed trim leaves, the next one takes. */
+  public void trim(Map<TopicPartition, Long> below) {
+    Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
+    below.forEach((partition, offset) -> {
+      // Kafka reads -1 as everything.
+      if (offset > 0) {
+        request.put(partition, RecordsToDelete.beforeOffset(offset));
+      }
+    });
+    clients.admin().deleteRecords(request);
+  }
+
+  /** Deletes all records, and waits until that is done. */
+  public void empty(TopicPartition partition) {
+    var everything = Map.of(partition, RecordsToDelete.beforeOffset(-1));
+    Futures.await("empty " + partition, clients.admin().deleteRecords(everything).all());
+  }
+
+  public Set<String> list() {
+    return Futures.await(
+        "list topics at " + options.bootstrap(), clients.admin().listTopics().names());
+  }
+
+  public void delete(List<String> topics) {
+    clients
+        .admin()
+        .deleteTopics(topics, new DeleteTopicsOptions().timeoutMs(120_000))
+        .topicNameValues()
+        .forEach((name, result) ->
+            Futures.failsWith(UnknownTopicOrPartitionException.class, "delete " + name, result));
+    knownLayout = null;
+    maker().awaitNone(topics);
+  }
+
+  public Collection<Node> brokers() {
+    return Futures.await(
+        "reach Kafka at " + options.bootstrap(), clients.admin().describeCluster().nodes());
+  }
+
+  public TopicMaker maker() {
+    return new TopicMaker(clients.admin());
+  }
+
+  private Optional<Layout> findLayout() {
+    if (knownLayout == null) {
+      brokers(); // An unreachable Kafka is named as such, not as a failure to find some topic.
+      List<String> witnesses = List.of(names.of(Topic.CHECKPOINTS), names.of(Topic.JOURNAL));
+      Map<String, TopicDescription> found = maker().describe(witnesses);
+      knownLayout =
+          witnesses.stream()
+              .filter(found::containsKey)
+              .map(found::get)
+              .map(Layout::of)
+              .findFirst()
+              .orElse(null);
+    }
+    return Optional.ofNullable(knownLayout);
+  }
+
+  /** Nodes whose configurations differ race for one topic, and all follow the winner. */
+  private Layout layout() {
+    return findLayout()
+        .orElseGet(() -> {
+          int replicas = Math.min(TopicSettings.REPLICAS, brokers().size());
+          NewTopic first = fixed(Topic.CHECKPOINTS, new Layout(options.shards(), replicas));
+          maker().create(List.of(first));
+          Layout won =
+              Layout.of(requireNonNull(maker().awaitAll(List.of(first.name())).get(first.name())));
+          knownLayout = won;
+          return won;
+        });
+  }
+
+  private NewTopic fixed(Topic topic, Layout layout) {
+    Map<String, String> settings = new HashMap<>();
+    settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(topic.segmentBytes()));
+    settings.put(TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
+    if (topic == Topic.EARLY) {
+      settings.putAll(options.topicSettings());
+    }
+    return topic(names.of(topic), topic == Topic.CATALOG ? 1 : layout.shards(), layout, settings);
+  }
+
+  private static NewTopic topic(
+      String name, int partitions, Layout layout, Map<String, String> settings) {
+    Map<String, String> all = TopicSettings.common(layout.replicas());
+    all.putAll(settings);
+    return new NewTopic(name, partitions, (short) layout.replicas()).configs(all);
+  }
+}

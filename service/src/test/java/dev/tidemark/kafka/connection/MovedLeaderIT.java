@@ -1,0 +1,166 @@
+package dev.tidemark.kafka.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.Observe;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.local.Broker;
+import dev.tidemark.output.Samples;
+import dev.tidemark.row.Segment;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.table.Placement;
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionReplica;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MovedLeaderIT {
+  private static final TopicPartition PARTITION = new TopicPartition("staged", 0);
+  private static final int RECORDS = 20;
+
+  @Test
+  void aFormerLeaderThatIsBehindDoesNotMakeARecordSeemLost(@TempDir Path directory)
+      throws Exception {
+    List<Broker> brokers = Broker.startCluster(directory, 3);
+    KafkaOptions options =
+        new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
+    try (Clients clients = new Clients(options);
+        Link idle = clients.link("idle");
+        Link writer = clients.link("writer")) {
+      Admin admin = clients.admin();
+      NewTopic topic =
+          new NewTopic(PARTITION.topic(), Map.of(0, List.of(0)))
+              .configs(Map.of("follower.replication.throttled.replicas", "*"));
+      admin.createTopics(List.of(topic)).all().get();
+      assertThat(new Fetches(idle, () -> {}).end(PARTITION)).isZero();
+
+      reassign(admin, 1);
+      Observe.await(() -> isLedBy(writer, 1));
+      for (int record = 0; record < RECORDS; record++) {
+        var batch = EncodedBatch.of(Slice.of(new byte[900_000])).seal();
+        new Appends(writer, null, () -> {}).append(Map.of(PARTITION, batch));
+      }
+      var throttle = new ConfigEntry("follower.replication.throttled.rate", "1");
+      var broker = new ConfigResource(ConfigResource.Type.BROKER, "0");
+      admin
+          .incrementalAlterConfigs(
+              Map.of(broker, List.of(new AlterConfigOp(throttle, AlterConfigOp.OpType.SET))))
+          .all()
+          .get();
+      reassign(admin, 1, 0);
+      Observe.await(() -> {
+        var replica = new TopicPartitionReplica(PARTITION.topic(), 0, 0);
+        var found = Futures.await("look", admin.describeReplicaLogDirs(List.of(replica)).all());
+        return found.get(replica).getCurrentReplicaLogDir() != null;
+      });
+
+      assertThat(new Fetches(idle, () -> {}).from(PARTITION, RECORDS - 1, 1)).hasSize(1);
+    } finally {
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  @Test
+  void aDeposedLeaderThatWakesHidesNeitherTheCatalogsEndNorAChunk(@TempDir Path directory)
+      throws Exception {
+    List<Broker> brokers = Broker.startCluster(directory, 3);
+    String bootstrap = brokers.getFirst().bootstrap();
+    Catalog.Binding first = new Catalog.Binding("a", "x", 1);
+    Catalog.Binding second = new Catalog.Binding("a", "x", 2);
+    List<Segment> rows = Samples.segments(1, Samples.images(10));
+    try (Pipeline binder = open(bootstrap, 60_000);
+        Pipeline merger = open(bootstrap, 60_000);
+        Pipeline busy = open(bootstrap, 2_000);
+        Admin admin = Admin.create(binder.clientProperties())) {
+      binder.create();
+      binder.catalog().bind(first);
+      int leader = leaders(admin, "p._catalog").getFirst();
+      int shard = leaders(admin, "p._staging").indexOf(leader);
+      Placement table = Samples.placement("p", "t", shard);
+      merger.stagingWriter().stage(table, List.of(rows));
+      try (ShardLog log = merger.openShard(shard, "a")) {
+        long pid = brokers.get(leader).process().pid();
+        Programs.signal(pid, "STOP");
+        CompletableFuture<Catalog.Binding> bound;
+        CompletableFuture<Optional<List<Segment>>> fetched;
+        try {
+          retry(() -> busy.catalog().bind(second));
+          retry(() -> busy.stagingWriter().stage(table, List.of(rows)));
+          Staged staged = retry(() -> busy.stagingWriter().stage(table, List.of(rows))).getFirst();
+          bound =
+              CompletableFuture.supplyAsync(
+                  () -> binder.catalog().bind(first), Thread::startVirtualThread);
+          fetched =
+              CompletableFuture.supplyAsync(
+                  () -> log.staging().fetch(staged), Thread::startVirtualThread);
+          Thread.sleep(200);
+        } finally {
+          Programs.signal(pid, "CONT");
+        }
+        assertThat(bound.get()).isEqualTo(second);
+        assertThat(fetched.get()).contains(rows);
+      }
+    } finally {
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  private static Pipeline open(String bootstrap, int requestMillis) {
+    Map<String, String> properties = Map.of("request.timeout.ms", String.valueOf(requestMillis));
+    return Pipeline.open(new KafkaOptions("p", bootstrap, properties, 3, false));
+  }
+
+  private static List<Integer> leaders(Admin admin, String topic) throws Exception {
+    return admin
+        .describeTopics(List.of(topic))
+        .allTopicNames()
+        .get()
+        .get(topic)
+        .partitions()
+        .stream()
+        .map(partition -> partition.leader().id())
+        .toList();
+  }
+
+  private static <T> T retry(Supplier<T> call) {
+    List<T> results = new ArrayList<>();
+    Observe.await(() -> {
+      try {
+        return results.add(call.get());
+      } catch (PipelineException noLeaderYet) {
+        return false;
+      }
+    });
+    return results.getFirst();
+  }
+
+  private static void reassign(Admin admin, Integer... replicas) throws Exception {
+    var target = Optional.of(new NewPartitionReassignment(List.of(replicas)));
+    admin.alterPartitionReassignments(Map.of(PARTITION, target)).all().get();
+  }
+
+  private static boolean isLedBy(Link link, int broker) {
+    link.refresh();
+    return link.leaders(List.of(PARTITION)).values().stream().anyMatch(node -> node.id() == broker);
+  }
+}

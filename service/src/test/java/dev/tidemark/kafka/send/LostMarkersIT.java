@@ -1,0 +1,150 @@
+package dev.tidemark.kafka.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.Observe;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.topics.TopicNames;
+import dev.tidemark.local.Broker;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Samples;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Placement;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Makes Kafka skip markers, by ending transactions while a partition has no leader. */
+class LostMarkersIT {
+  private static final int TIMEOUT_MILLIS = 900_000;
+  private static final int LANES = 5;
+
+  @Test
+  void lostMarkersAreWrittenAndNeverGuessed(@TempDir Path directory) throws Exception {
+    List<Broker> brokers = Broker.startCluster(directory, 3);
+    KafkaOptions options =
+        new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), LANES, false);
+    try (Pipeline pipeline = Pipeline.open(options);
+        Clients clients = new Clients(options);
+        Link link = clients.link("test")) {
+      pipeline.create();
+      Placement placement = Samples.placement("p", "t", 0, 1, 2, 3, 4);
+      pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
+      Map<Integer, List<Integer>> onLastBroker = new HashMap<>();
+      placement.shards().forEach(lane -> onLastBroker.put(lane, List.of(2)));
+      NewTopic topic = new NewTopic(placement.topic(), onLastBroker);
+      clients.admin().createTopics(List.of(topic)).all().get();
+      try (ShardLog log = pipeline.openShard(4, "first")) {
+        log.commit(new byte[1], new byte[1], ShardProgress.none(4));
+        Observe.await(() -> pipeline.progress().shard(4).isPresent());
+      }
+      List<TopicPartition> partitions =
+          IntStream.range(0, LANES)
+              .mapToObj(lane -> new TopicPartition(topic.name(), lane))
+              .toList();
+      List<Transactions> owners =
+          partitions.stream().map(partition -> begin(link, partition)).toList();
+
+      brokers.getLast().close();
+      Observe.await(() -> {
+        link.refresh();
+        return link.leaders(partitions).isEmpty();
+      });
+      List.of(0, 1, 3, 4).forEach(lane -> owners.get(lane).commit());
+      // Successors that had looked before: one aborts, one fences, and two fence at once.
+      List.of(2, 3, 4, 4).forEach(lane -> fenceOnce(link, owners.get(lane).id()));
+      brokers.getLast().restart();
+      for (TopicPartition partition : partitions) {
+        Observe.await(() -> isLed(link, partition));
+        var producers =
+            clients.admin().describeProducers(List.of(partition)).partitionResult(partition);
+        assertThat(producers.get().activeProducers().getFirst().currentTransactionStartOffset())
+            .as("the broker left it hanging")
+            .hasValue(0);
+      }
+
+      assertThatThrownBy(owners.get(0)::settle).hasMessageContaining("lost part of a commit");
+      for (int lane : List.of(0, 1, 3)) {
+        try (ShardLog log = pipeline.openShard(lane, "successor")) {
+          assertThat(log.remains()).as("nothing is given up").isEmpty();
+        }
+        assertThat(values(pipeline, partitions.get(lane))).containsExactly("hung");
+      }
+      for (int lane : List.of(2, 4)) {
+        try (ShardLog log = pipeline.openShard(lane, "successor")) {
+          assertThat(log.recover()).as("no owner goes on from an unknown outcome").isEmpty();
+          assertThat(log.remains().isPresent()).isEqualTo(lane == 4);
+          Lane own = new Lane(Samples.capture(placement, Format.JSON), lane);
+          log.output().change(own, Samples.insert(1, 9, Samples.image("1")), Ending.LAST);
+          log.commit(new byte[1], null, null);
+          Observe.await(() -> !values(pipeline, partitions.get(lane)).isEmpty());
+        }
+        assertThat(values(pipeline, partitions.get(lane)))
+            .singleElement()
+            .asString()
+            .startsWith("{\"seq\":1,");
+      }
+    } finally {
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  /** As a successor that dies after one request. */
+  private static void fenceOnce(Link link, String id) {
+    TransactionCoordinator coordinator = new TransactionCoordinator(link, id);
+    int epoch = coordinator.state().producerEpoch();
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(id)
+            .setTransactionTimeoutMs(TIMEOUT_MILLIS);
+    Observe.await(() -> {
+      var _ = coordinator.ask(new InitProducerIdRequest.Builder(request), link.attempts("fence"));
+      return coordinator.state().producerEpoch() > epoch;
+    });
+    assertThat((int) coordinator.state().producerEpoch()).isEqualTo(epoch + 1);
+  }
+
+  private static Transactions begin(Link link, TopicPartition partition) {
+    String id = new TopicNames("p").transactionalId(partition.partition());
+    Transactions owner =
+        new Transactions(link, id, TIMEOUT_MILLIS, new Fence.Past(Set::of, Assertions::fail));
+    owner.join(List.of(partition), () -> {});
+    MemoryRecords batch = owner.number(partition, EncodedBatch.of(Slice.utf8("hung")));
+    new Appends(link, id, () -> {}).append(Map.of(partition, batch));
+    return owner;
+  }
+
+  private static boolean isLed(Link link, TopicPartition partition) {
+    link.refresh();
+    return !link.leaders(List.of(partition)).isEmpty();
+  }
+
+  private static List<String> values(Pipeline pipeline, TopicPartition partition) {
+    return Observe.committed(pipeline, partition.topic(), partition.partition()).stream()
+        .map(record -> new String(record.value(), UTF_8))
+        .toList();
+  }
+}
