@@ -3,6 +3,7 @@ package dev.tidemark.bench;
 import dev.tidemark.checker.Checker;
 import dev.tidemark.checker.Verdict;
 import dev.tidemark.config.Config;
+import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.load.Database;
 import dev.tidemark.load.Table;
 import dev.tidemark.local.LocalCluster;
@@ -15,6 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -71,12 +76,16 @@ public record Bench(
       Scenario scenario, Testbed testbed, Config config, SourceServer server, Data data) {
     LocalCluster cluster = testbed.cluster();
     Runnable startNodes =
-        () ->
-            cluster.up(
-                testbed.configFile(),
-                scenario.number("nodes"),
-                scenario.number("heap_mb"),
-                jvmOptions);
+        () -> {
+          cluster.up(
+              testbed.configFile(),
+              scenario.number("nodes"),
+              scenario.number("heap_mb"),
+              jvmOptions);
+          if (scenario.text("flush").equals("none")) {
+            stopSyncingStaging(config);
+          }
+        };
     try (Watch watch = new Watch(config, cluster);
         Measurement measurement =
             new Measurement(
@@ -87,6 +96,22 @@ public record Bench(
                 startNodes,
                 () -> Cpu.used(testbed, server.process()))) {
       return measurement.run();
+    }
+  }
+
+  /** Tidemark has no setting for this, as a power loss would then cost tables a new copy. */
+  private static void stopSyncingStaging(Config config) {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, config.name() + "._staging");
+    var never = new ConfigEntry("flush.messages", String.valueOf(Long.MAX_VALUE));
+    try (Pipeline pipeline = Pipeline.open(config);
+        Admin admin = Admin.create(pipeline.clientProperties())) {
+      admin
+          .incrementalAlterConfigs(
+              Map.of(topic, List.of(new AlterConfigOp(never, AlterConfigOp.OpType.SET))))
+          .all()
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
     }
   }
 
@@ -120,7 +145,7 @@ public record Bench(
     }
     toml.append("[kafka.properties]\n");
     toml.append("\"compression.type\" = \"" + scenario.text("compression") + "\"\n");
-    if (scenario.text("flush").equals("off")) {
+    if (!scenario.text("flush").equals("on")) {
       toml.append("\"topic.flush.messages\" = \"" + Long.MAX_VALUE + "\"\n");
     }
     return toml.toString();

@@ -174,7 +174,7 @@ public record Scenario(String name, Map<String, String> settings) {
         .forEach(this::number);
     List.of("nodes", "brokers", "fetchers", "consumers", "changes", "seconds")
         .forEach(key -> require(number(key) > 0, key + " must be above 0"));
-    require(text("flush").matches("on|off"), "flush must be on or off");
+    require(text("flush").matches("on|off|none"), "flush must be on, off or none");
     command();
     int big = bigTables("").size();
     int small = tidewaterTables("").size();
