@@ -1,5 +1,7 @@
 package dev.tidemark.merger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
@@ -27,13 +29,19 @@ final class Lanes {
     return byName.values();
   }
 
+  /** Whether it has the lane that {@link #of(Placement)} gives. */
   boolean has(Placement placement) {
-    return byName.containsKey(placement.table());
+    LaneState lane = byName.get(placement.table());
+    // Until a table is started, its lane may have been made from a mark of a lost catalog, or from
+    // one that names a single lane.
+    return lane != null && (lane.isKnown() || lane.placement.equals(placement));
   }
 
   LaneState of(Placement placement) {
-    return byName.computeIfAbsent(
-        placement.table(), name -> new LaneState(shard, LaneState.Saved.of(placement)));
+    if (!has(placement)) {
+      byName.put(placement.table(), new LaneState(shard, LaneState.Saved.of(placement)));
+    }
+    return requireNonNull(byName.get(placement.table()));
   }
 
   /** A table's first lane plans its copy. After a gap, only a lane itself knows its rows' shape. */

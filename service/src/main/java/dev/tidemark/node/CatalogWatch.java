@@ -8,8 +8,19 @@ import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
 
 /** Runs beside the relay. It restores a lost catalog, and has the relay bind the source anew. */
-record CatalogWatch(Config config, Pipeline pipeline, Runnable restartRelay) {
+final class CatalogWatch {
   private static final long INTERVAL_MILLIS = 2000;
+
+  private final Config config;
+  private final Pipeline pipeline;
+  private final Runnable restartRelay;
+  private int restartedEpoch;
+
+  CatalogWatch(Config config, Pipeline pipeline, Runnable restartRelay) {
+    this.config = config;
+    this.pipeline = pipeline;
+    this.restartRelay = restartRelay;
+  }
 
   Role role() {
     return new Role(
@@ -24,7 +35,10 @@ record CatalogWatch(Config config, Pipeline pipeline, Runnable restartRelay) {
           "Kafka has lost the tables' former names, by which a renamed table keeps its exclude_columns;"
               + " list those under each table's present name, then run tidemark resnapshot --restore-catalog");
     }
-    if (pipeline.catalog().binding().filter(Catalog.Binding::isUnknown).isPresent()) {
+    Catalog.Binding binding = pipeline.catalog().binding().orElse(null);
+    // Once is enough, and a relay may need longer to start than this takes to look again.
+    if (binding != null && binding.isUnknown() && binding.epoch() != restartedEpoch) {
+      restartedEpoch = binding.epoch();
       restartRelay.run();
     }
   }

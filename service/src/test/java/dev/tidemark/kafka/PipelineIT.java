@@ -212,6 +212,21 @@ class PipelineIT {
   }
 
   @Test
+  void aPlaceInsideATransactionHasAVersionThatOlderNodesStopAt() {
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      commit(pipeline, log, 1);
+      log.commitPart("part".getBytes(UTF_8), null);
+      await(() -> committed(pipeline, name + "._checkpoints", 0).size() == 3);
+    }
+    assertThat(committed(pipeline, name + "._checkpoints", 0))
+        .map(record -> (int) record.value()[0])
+        .containsExactly(1, 1, 2);
+    try (ShardLog log = pipeline.openShard(0, "b")) {
+      assertThat(log.recover().orElseThrow().place().text()).isEqualTo("part");
+    }
+  }
+
+  @Test
   void deletedCheckpointsAreNotTakenForANewShard() throws Exception {
     try (ShardLog log = pipeline.openShard(0, "a")) {
       commit(pipeline, log, 1);

@@ -244,6 +244,15 @@ class RecoveryTest {
   }
 
   @Test
+  void aRetractionThatOutlivesItsLaneDoesNotPlaceTheTable() {
+    shard.mark(new Mark.Low(TWO_LANES.only(0), 1, 1, Range.ALL));
+    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
+    shard.settle();
+
+    assertThat(shard.lane().placement()).isEqualTo(TWO_LANES);
+  }
+
+  @Test
   void aLateWriteThatNoRelayComparedIsAGapAfterTheSourceRestarts() {
     goLive();
     long comparedPos = shard.cursor.pos();

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.memory.MemoryPool;
 
 /**
@@ -24,6 +25,14 @@ final class Receipts implements MemoryPool {
 
   static void budget(NetworkClient client) {
     install(client, List.of("selector"));
+  }
+
+  /** A consumer keeps its last answer until the next, which may have to wait for another turn. */
+  static void letGo(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
+    long position = consumer.position(partition);
+    consumer.unsubscribe();
+    consumer.assign(List.of(partition));
+    consumer.seek(partition, position);
   }
 
   private static void install(Object client, List<String> pathToSelector) {

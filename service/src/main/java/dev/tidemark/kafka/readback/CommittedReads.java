@@ -75,14 +75,8 @@ public final class CommittedReads implements AutoCloseable {
     long position = -1;
     long movedNanos = System.nanoTime();
     while (position < end) {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-      for (ConsumerRecord<byte[], byte[]> record : records) {
-        if (!visitor.test(record)) {
-          return;
-        }
-      }
-      if (!records.isEmpty()) {
-        LargeBuffers.endTurn();
+      if (!visitNext(consumer, partition, visitor)) {
+        return;
       }
       long reached = consumer.position(partition);
       if (reached > position) {
@@ -93,6 +87,25 @@ public final class CommittedReads implements AutoCloseable {
             "cannot read " + partition + ": Kafka does not answer, or a transaction stays open");
       }
     }
+  }
+
+  private static boolean visitNext(
+      KafkaConsumer<byte[], byte[]> consumer,
+      TopicPartition partition,
+      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+    if (!records.isEmpty() && LargeBuffers.hasTurn()) {
+      Receipts.letGo(consumer, partition);
+    }
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (!visitor.test(record)) {
+        return false;
+      }
+    }
+    if (!records.isEmpty()) {
+      LargeBuffers.endTurn();
+    }
+    return true;
   }
 
   @Override

@@ -50,6 +50,7 @@ public final class Transactions {
 
   private static final Duration RUN_ON_SPARE = Duration.ofMinutes(1);
   private static final long MAX_MARKER_MILLIS = 20;
+  private static final String SPARE = "-spare";
   private static final int STUCK_LOOKS = 3;
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
 
@@ -76,12 +77,16 @@ public final class Transactions {
     this.link = link;
     markers = new Markers(link);
     own = new Fence(link, id, past).raise(timeoutMillis);
-    spare = new Fence(link, id + "-spare", past).raise(timeoutMillis);
+    spare = new Fence(link, id + SPARE, past).raise(timeoutMillis);
   }
 
   /** It changes only between transactions. May be called from any thread. */
   String id() {
     return own.id();
+  }
+
+  boolean isOnSpare() {
+    return id().endsWith(SPARE);
   }
 
   /** Whether nobody has fenced it. May be called from any thread, with a link of that thread's. */

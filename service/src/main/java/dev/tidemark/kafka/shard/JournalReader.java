@@ -72,6 +72,9 @@ final class JournalReader implements AutoCloseable {
         // A large batch has begun to arrive, and must be merged within this turn.
         records = consumer.poll(LARGE_BATCH_WAIT);
       }
+      if (!records.isEmpty() && LargeBuffers.hasTurn()) {
+        Receipts.letGo(consumer, partition);
+      }
       return records.records(partition).stream()
           .map(record -> new ShardLog.Stored(record.offset(), Slice.of(record.value())))
           .toList();

@@ -171,12 +171,12 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
-    checkpoint(place, state, progress);
+    checkpoint(place, state, progress, false);
   }
 
   @Override
   public void commitPart(byte[] place, byte @Nullable [] state) {
-    checkpoint(place, state, null);
+    checkpoint(place, state, null, true);
   }
 
   @Override
@@ -184,7 +184,8 @@ public final class KafkaShardLog implements ShardLog {
     return patienceMillis;
   }
 
-  private void checkpoint(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
+  private void checkpoint(
+      byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress, boolean part) {
     Uuid journalId = journal.journal();
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {
@@ -200,7 +201,7 @@ public final class KafkaShardLog implements ShardLog {
         checkpoints,
         place.length + 64L,
         true,
-        batch -> Checkpoints.writePlace(batch, journalId, place));
+        batch -> Checkpoints.writePlace(batch, journalId, place, part || transactions.isOnSpare()));
     if (progress != null) {
       report(progress);
     }
