@@ -14,7 +14,7 @@ import org.apache.kafka.common.memory.MemoryPool;
  * whole, whatever limit a fetch names, and only here is its size known before it is in memory.
  * Kafka's clients have no setting for their pool, so it is put in by reflection.
  */
-final class Receipts implements MemoryPool {
+public final class Receipts implements MemoryPool {
   private Receipts() {}
 
   /** Before its first connection, as is the other form. */
@@ -28,7 +28,7 @@ final class Receipts implements MemoryPool {
   }
 
   /** A consumer keeps its last answer until the next, which may have to wait for another turn. */
-  static void letGo(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
+  public static void letGo(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
     long position = consumer.position(partition);
     consumer.unsubscribe();
     consumer.assign(List.of(partition));

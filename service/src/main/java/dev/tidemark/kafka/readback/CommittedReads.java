@@ -3,6 +3,7 @@ package dev.tidemark.kafka.readback;
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Receipts;
 import dev.tidemark.kafka.topics.Topics;
 import java.time.Duration;
 import java.util.Deque;

@@ -85,7 +85,7 @@ public final class Transactions {
     return own.id();
   }
 
-  boolean isOnSpare() {
+  public boolean isOnSpare() {
     return id().endsWith(SPARE);
   }
 

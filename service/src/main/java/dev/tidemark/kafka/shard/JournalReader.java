@@ -4,6 +4,7 @@ import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Receipts;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
