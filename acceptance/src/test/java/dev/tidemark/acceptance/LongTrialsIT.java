@@ -13,55 +13,86 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Both sources, in every format and layout. Each trial has every fault, half during the copy and
- * half while following. The two trials with the same source and seed swap the halves.
- */
+/** Both sources, in every format and layout. Each trial has its faults in both phases. */
 @Tag("long")
 class LongTrialsIT {
+  @TempDir(cleanup = ON_SUCCESS)
+  Path folder;
+
   @ParameterizedTest
   @Execution(CONCURRENT)
   @CsvSource({
-    "postgres, json, per-table, 16, 1, false",
-    "postgres, debezium, shared, 4, 1, true",
-    "postgres, arrow, per-table, 4, 2, false",
-    "postgres, mixed, shared, 4, 2, true",
-    "store, json, shared, 16, 3, false",
-    "store, debezium, per-table, 4, 3, true",
-    "store, arrow, shared, 4, 4, false",
-    "store, mixed, per-table, 4, 4, true"
+    "postgres, json, per-table, 16",
+    "postgres, debezium, shared, 4",
+    "postgres, arrow, per-table, 4",
+    "postgres, mixed, shared, 4",
+    "store, json, shared, 16",
+    "store, debezium, per-table, 4",
+    "store, arrow, shared, 4",
+    "store, mixed, per-table, 4"
   })
-  void keepsEveryPromise(
-      String source,
-      String format,
-      String topics,
-      int shards,
-      long seed,
-      boolean swapped,
-      @TempDir(cleanup = ON_SUCCESS) Path folder)
+  void withEverydayFaults(String source, String format, String topics, int shards)
       throws Exception {
     Setup setup = new Setup(source, format, topics, shards);
-    List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
-    // Every trial has these two anyway.
-    faults.removeAll(List.of(Fault.KILL_ALL_NODES, Fault.DISCARD_LOG));
-    Collections.shuffle(faults, new Random(seed));
-    int half = faults.size() / 2;
-    Collections.rotate(faults, swapped ? half : 0);
-    faults.addAll(List.of(Fault.DISCARD_LOG, Fault.KILL_MERGER));
-    Trial trial =
-        new Trial(setup, 0.03, faults.subList(0, half), faults.subList(half, faults.size()));
+    // Each setup has the faults in an order of its own, the same in every run.
+    Random random = new Random(setup.toString().hashCode());
+    List<Fault> duringCopy = shuffled(random);
+    List<Fault> duringFollow = shuffled(random);
+    duringFollow.addAll(List.of(Fault.DISCARD_LOG, Fault.KILL_MERGER));
+    judge(new Trial(setup, 0.02, duringCopy, duringFollow));
+  }
 
+  /** A table in Debezium's format is documented to fail after these. */
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @CsvSource({"postgres, json, shared", "store, arrow, per-table"})
+  void withLostTopics(String source, String format, String topics) throws Exception {
+    inBothPhases(
+        new Setup(source, format, topics, 4),
+        Fault.LOSE_CHECKPOINTS,
+        Fault.LOSE_STAGING,
+        Fault.LOSE_CATALOG,
+        Fault.LOSE_JOURNAL);
+  }
+
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @CsvSource({"json, per-table", "debezium, per-table", "arrow, shared"})
+  void withAMeddlingAdministrator(String format, String topics) throws Exception {
+    inBothPhases(
+        new Setup("postgres", format, topics, 4),
+        Fault.CROWD,
+        Fault.REWRITE,
+        Fault.REWRITE_WITH_TRIGGERS_OFF,
+        Fault.UNPUBLISH,
+        Fault.REWRITE_WITH_TRIGGERS_DISABLED);
+  }
+
+  private void inBothPhases(Setup setup, Fault... faults) throws Exception {
+    List<Fault> duringFollow =
+        Stream.of(faults).flatMap(fault -> Stream.of(fault, Fault.RECOVER)).toList();
+    judge(new Trial(setup, 0.03, List.of(faults), duringFollow));
+  }
+
+  private void judge(Trial trial) throws Exception {
     Verdict verdict = Verdict.on(trial.run(folder));
 
-    System.out.println(setup + " " + verdict);
+    System.out.println(trial.setup() + " " + verdict);
     assertThat(verdict.brokenPromises())
-        .as("%s, with logs in %s: %s", setup, folder, verdict)
+        .as("%s, with logs in %s: %s", trial.setup(), folder, verdict)
         .isEmpty();
+  }
+
+  private static List<Fault> shuffled(Random random) {
+    List<Fault> faults = new ArrayList<>(Fault.everyday());
+    Collections.shuffle(faults, random);
+    return faults;
   }
 }

@@ -4,10 +4,12 @@ import dev.tidemark.acceptance.history.Burden;
 import dev.tidemark.acceptance.history.Claim;
 import dev.tidemark.acceptance.history.Delivery;
 import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Outcome;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Stretch;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.promises.Conduct;
@@ -37,7 +39,17 @@ enum Plant {
   PROGRESS_AHEAD_OF_OUTPUT(Promise.PROGRESS),
   UNANNOUNCED_COLUMN(Promise.SCHEMAS),
   WRONG_EXIT_CODE(Promise.COMMANDS),
-  PASSWORD_IN_LOG(Promise.DISCREET);
+  PASSWORD_IN_LOG(Promise.DISCREET),
+  EXCLUDED_VALUE_IN_JOURNAL(Promise.DISCREET),
+  LINGERING_PUBLISHING_LOCK(Promise.HARMLESS),
+  FAILED_WRITE(Promise.HARMLESS),
+  EXACT_WITHHELD(Promise.EXACT),
+  HIDDEN_DDL_FOUND_LATE(Promise.EXACT),
+  NEEDLESS_TRUNCATE(Promise.THRIFTY),
+  NEEDLESS_REPAIR(Promise.THRIFTY),
+  NEEDLESS_JUMP(Promise.STABLE),
+  ABANDONED_RECORD(Promise.STABLE),
+  FIRST_SEQ_TOO_HIGH(Promise.PROGRESS);
 
   final Promise breaks;
 
@@ -80,7 +92,10 @@ enum Plant {
             s -> new Sent(s.receipt(), s.steps(), Sent.Answer.ROLLED_BACK, s.answerMillis(), null));
       }
       case NEEDLESS_GAP ->
-          replace(history.claims, Claim::live, c -> copy(c, c.seq(), new Stretch(0, c.pos())));
+          replace(
+              history.claims,
+              Claim::live,
+              c -> copy(c, c.seq(), c.firstSeq(), new Stretch(0, c.pos())));
       case SWAPPED_RECORDS -> events.add(events.removeFirst());
       case DIFFERENT_RESEND -> {
         Delivery sent = history.committed.getFirst();
@@ -89,12 +104,12 @@ enum Plant {
       }
       case REPEATED_EARLY_EVENT -> history.early.add(history.early.getLast());
       case TOO_MANY_CONNECTIONS ->
-          history.burdens.add(new Burden(1, Setup.MAX_CONNECTIONS + 1, 0, Set.of()));
-      case BLOCKED_WRITER -> history.burdens.add(new Burden(1, 1, 1_001, Set.of()));
-      case TABLE_LOCK -> history.burdens.add(new Burden(1, 1, 0, Set.of("ShareLock")));
+          history.burdens.add(new Burden(1, Setup.MAX_CONNECTIONS + 1, 0, 0, Set.of()));
+      case BLOCKED_WRITER -> history.burdens.add(new Burden(1, 1, 1_001, 0, Set.of()));
+      case TABLE_LOCK -> history.burdens.add(new Burden(1, 1, 0, 0, Set.of("ShareLock")));
       case LATE_EVENT -> events.replaceAll(e -> copy(e, e.pos(), e.count(), e.exact(), 5_100));
       case PROGRESS_AHEAD_OF_OUTPUT ->
-          replace(history.claims, Claim::live, c -> copy(c, c.seq() + 1, c.gap()));
+          replace(history.claims, Claim::live, c -> copy(c, c.seq() + 1, c.firstSeq(), c.gap()));
       case UNANNOUNCED_COLUMN ->
           history.shapes.removeIf(s -> s.columns().size() > Table.COLUMNS.size());
       case WRONG_EXIT_CODE ->
@@ -103,6 +118,40 @@ enum Plant {
               o -> o.exit() == 2,
               o -> new Outcome(o.command(), 2, o.expectedText(), 1, o.output()));
       case PASSWORD_IN_LOG -> history.diagnostics.add("cannot log in as capture:" + Conduct.SECRET);
+      case EXCLUDED_VALUE_IN_JOURNAL ->
+          history.topicsWithExcludedNotes.add(history.setup.topic("_journal"));
+      case LINGERING_PUBLISHING_LOCK -> history.burdens.add(new Burden(1, 1, 0, 1_001, Set.of()));
+      case FAILED_WRITE -> history.writeErrors.add("canceling statement due to lock timeout");
+      case EXACT_WITHHELD ->
+          replace(
+              events,
+              last(events, Event::exact)::equals,
+              e -> copy(e, e.pos(), e.count(), false, 0));
+      case HIDDEN_DDL_FOUND_LATE -> {
+        // The lane is still live, with its old rows, when the excuse has run out.
+        List<Step> rewrite =
+            List.of(new Step.Rewrite(Table.IDLE, "unseen", Step.Triggers.OFF_IN_SESSION));
+        Claim live = last(history.claims, c -> c.lane().table() == Table.IDLE);
+        history.sent.add(
+            new Sent(0, rewrite, Sent.Answer.ACKNOWLEDGED, 0, new Sent.Stamp(0, live.pos() - 1)));
+        history.excuses.add(
+            new Excuse(
+                Excuse.Cause.HIDDEN_DDL,
+                Set.of(Table.IDLE),
+                new Stretch(live.pos() - 1, live.pos() - 1)));
+      }
+      case NEEDLESS_TRUNCATE ->
+          events.add(truncateAfter(last(events, e -> e.lane().table() == Table.ORDERS), 1));
+      case NEEDLESS_REPAIR -> history.disturbed.remove(Table.SCANS);
+      case NEEDLESS_JUMP ->
+          events.add(truncateAfter(last(events, e -> e.lane().table() == Table.ORDERS), 2));
+      case ABANDONED_RECORD -> {
+        Delivery sent = history.committed.getFirst();
+        history.uncommitted.add(
+            new Delivery(new Delivery.Id(sent.id().lane(), false, 0, 0), sent.topic(), 0, 0));
+      }
+      case FIRST_SEQ_TOO_HIGH ->
+          replace(history.claims, Claim::live, c -> copy(c, c.seq(), c.seq(), c.gap()));
     }
   }
 
@@ -133,7 +182,35 @@ enum Plant {
         e.arrivalMillis() + delayMillis);
   }
 
-  private static Claim copy(Claim c, long seq, Stretch gap) {
-    return new Claim(c.lane(), c.pos(), c.state(), seq, c.earlySeq(), c.rows(), c.digest(), gap);
+  private static Event truncateAfter(Event e, int step) {
+    return new Event(
+        e.lane(),
+        e.seq() + step,
+        0,
+        e.pos() + 1,
+        "truncate",
+        0,
+        null,
+        null,
+        null,
+        null,
+        true,
+        false,
+        null,
+        0);
+  }
+
+  private static Claim copy(Claim c, long seq, long firstSeq, Stretch gap) {
+    return new Claim(
+        c.lane(),
+        c.pos(),
+        c.state(),
+        c.generation(),
+        seq,
+        firstSeq,
+        c.earlySeq(),
+        c.rows(),
+        c.digest(),
+        gap);
   }
 }

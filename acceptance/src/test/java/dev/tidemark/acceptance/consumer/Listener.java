@@ -1,6 +1,5 @@
 package dev.tidemark.acceptance.consumer;
 
-import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.process.Time;
 import java.time.Duration;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -17,9 +17,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/** A stock consumer that reads all public topics from their start, on a thread of its own. */
+/** A stock consumer that reads topics from their start, on a thread of its own. */
 final class Listener implements AutoCloseable {
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Predicate<String> wanted;
   private final Consumer<ConsumerRecord<byte[], byte[]>> receiver;
   private final Consumer<TopicPartition> skipped;
   private final FutureTask<Void> task = new FutureTask<>(this::listen, null);
@@ -29,8 +30,10 @@ final class Listener implements AutoCloseable {
   Listener(
       String bootstrap,
       String isolation,
+      Predicate<String> wanted,
       Consumer<ConsumerRecord<byte[], byte[]>> receiver,
       Consumer<TopicPartition> skipped) {
+    this.wanted = wanted;
     this.receiver = receiver;
     this.skipped = skipped;
     consumer =
@@ -78,8 +81,7 @@ final class Listener implements AutoCloseable {
       consumer
           .listTopics(Duration.ofSeconds(1))
           .forEach((topic, partitions) -> {
-            if (topic.startsWith(Setup.PIPELINE + ".")
-                && !topic.startsWith(Setup.PIPELINE + "._")) {
+            if (wanted.test(topic)) {
               partitions.forEach(
                   partition -> found.add(new TopicPartition(topic, partition.partition())));
             }

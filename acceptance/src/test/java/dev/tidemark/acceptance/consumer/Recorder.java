@@ -7,7 +7,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.acceptance.history.Delivery;
 import dev.tidemark.acceptance.history.Event;
 import dev.tidemark.acceptance.history.History;
-import dev.tidemark.acceptance.history.Setup;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -15,9 +14,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Writes into a history what consumers receive under both isolation levels. */
 public final class Recorder implements AutoCloseable {
-  private static final String PROGRESS = Setup.PIPELINE + ".progress";
-  private static final String SCHEMAS = Setup.PIPELINE + ".schemas";
-  private static final String EARLY = Setup.PIPELINE + ".early";
+  private static final String PROGRESS = "progress";
+  private static final String SCHEMAS = "schemas";
+  private static final String EARLY = "early";
 
   private final History history;
   private final Reports reports = new Reports();
@@ -30,21 +29,37 @@ public final class Recorder implements AutoCloseable {
         new Listener(
             bootstrap,
             "read_committed",
+            this::isPublic,
             this::committed,
             partition -> {
               requireProgress(partition);
               reports.skipped(partition.partition());
             });
     uncommitted =
-        new Listener(bootstrap, "read_uncommitted", this::uncommitted, Recorder::requireProgress);
+        new Listener(
+            bootstrap,
+            "read_uncommitted",
+            this::isPublic,
+            this::uncommitted,
+            this::requireProgress);
   }
 
-  private static void requireProgress(TopicPartition partition) {
-    assertThat(partition.topic()).as("the only topic that may drop records").isEqualTo(PROGRESS);
+  private boolean isPublic(String topic) {
+    return topic.startsWith(history.setup.topic("")) && !kind(topic).startsWith("_");
+  }
+
+  private String kind(String topic) {
+    return topic.substring(history.setup.topic("").length());
+  }
+
+  private void requireProgress(TopicPartition partition) {
+    assertThat(kind(partition.topic()))
+        .as("the only topic that may drop records")
+        .isEqualTo(PROGRESS);
   }
 
   private void committed(ConsumerRecord<byte[], byte[]> record) {
-    switch (record.topic()) {
+    switch (kind(record.topic())) {
       case PROGRESS -> history.claims.addAll(reports.read(record));
       case SCHEMAS -> history.shapes.add(Reports.shape(record));
       case EARLY -> history.early.addAll(decode(record, "json"));
@@ -78,8 +93,8 @@ public final class Recorder implements AutoCloseable {
     return events;
   }
 
-  private static Optional<Delivery> delivery(ConsumerRecord<byte[], byte[]> record) {
-    if (record.topic().equals(PROGRESS) || record.topic().equals(SCHEMAS)) {
+  private Optional<Delivery> delivery(ConsumerRecord<byte[], byte[]> record) {
+    if (kind(record.topic()).equals(PROGRESS) || kind(record.topic()).equals(SCHEMAS)) {
       return Optional.empty();
     }
     HashStream64 hash = Hashing.komihash5_0().hashStream();
@@ -90,7 +105,7 @@ public final class Recorder implements AutoCloseable {
     Delivery.Id id =
         new Delivery.Id(
             headers.lane(),
-            record.topic().equals(EARLY),
+            kind(record.topic()).equals(EARLY),
             headers.number("seq"),
             (int) headers.number("part"));
     return Optional.of(new Delivery(id, record.topic(), record.partition(), hash.getAsLong()));

@@ -5,7 +5,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Everything recorded in one trial. The lists are in order of arrival. */
 public final class History {
@@ -35,8 +38,12 @@ public final class History {
   /** The position from which a table may be under repair. Before it, no row may be stale. */
   public final Map<Table, Long> disturbed = new EnumMap<>(Table.class);
 
-  /** Where the log was discarded: from what all output had reached, to when all was live again. */
-  public final List<Stretch> discards = new ArrayList<>();
+  public final List<Excuse> excuses = new ArrayList<>();
+
+  /** The topics, internal ones too, in which a published note or an excluded one was seen. */
+  public final Set<String> topicsWithNotes = ConcurrentHashMap.newKeySet();
+
+  public final Set<String> topicsWithExcludedNotes = ConcurrentHashMap.newKeySet();
 
   /** The times in which every process was up and had caught up. */
   public final List<Stretch> calms = new ArrayList<>();
@@ -66,12 +73,24 @@ public final class History {
     copy.committed.addAll(committed);
     copy.uncommitted.addAll(uncommitted);
     copy.disturbed.putAll(disturbed);
-    copy.discards.addAll(discards);
+    copy.excuses.addAll(excuses);
+    copy.topicsWithNotes.addAll(topicsWithNotes);
+    copy.topicsWithExcludedNotes.addAll(topicsWithExcludedNotes);
     copy.calms.addAll(calms);
     copy.burdens.addAll(burdens);
     copy.outcomes.addAll(outcomes);
     copy.diagnostics.addAll(diagnostics);
     return copy;
+  }
+
+  public void disturb(long pos, Table... tables) {
+    Stream.of(tables).forEach(table -> disturbed.merge(table, pos, Math::min));
+  }
+
+  public boolean excuses(Excuse.Cause cause, Table table, long pos) {
+    return excuses.stream()
+        .anyMatch(one ->
+            one.cause() == cause && one.tables().contains(table) && one.positions().holds(pos));
   }
 
   /** The committed transactions, by position. */

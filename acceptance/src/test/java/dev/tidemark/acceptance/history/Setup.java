@@ -3,9 +3,12 @@ package dev.tidemark.acceptance.history;
 import java.util.List;
 
 /** A trial's settings. The format "mixed" gives the tables all three in turn. */
-public record Setup(String source, String format, String topics, int shards) {
-  public static final String PIPELINE = "trial";
+public record Setup(String pipeline, String source, String format, String topics, int shards) {
   public static final int MAX_CONNECTIONS = 10;
+
+  public Setup(String source, String format, String topics, int shards) {
+    this("trial", source, format, topics, shards);
+  }
 
   public String formatOf(Table table) {
     return format.equals("mixed")
@@ -14,7 +17,11 @@ public record Setup(String source, String format, String topics, int shards) {
   }
 
   public String topicOf(Table table) {
-    return PIPELINE + "." + (topics.equals("shared") ? "tables" : table.toString());
+    return topic(topics.equals("shared") ? "tables" : table.toString());
+  }
+
+  public String topic(String suffix) {
+    return pipeline + "." + suffix;
   }
 
   @Override

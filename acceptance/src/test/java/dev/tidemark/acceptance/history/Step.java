@@ -11,4 +11,14 @@ public sealed interface Step {
 
   /** Adds a text column. The fill is its default, or null. */
   record AddColumn(Table table, String name, String fill) implements Step {}
+
+  /** Gives every row this note by DDL that logs no row and leaves the columns as they were. */
+  record Rewrite(Table table, String note, Triggers triggers) implements Step {}
+
+  /** What becomes of the event triggers for the length of a statement. */
+  enum Triggers {
+    ON,
+    OFF_IN_SESSION,
+    DISABLED
+  }
 }

@@ -28,6 +28,9 @@ public enum Table {
 
   public static final List<String> COLUMNS = List.of("id", "depot", "note", "amount", "flag");
 
+  /** Every value of the excluded column has this in it. */
+  public static final String WITHHELD = "w1thh3ld";
+
   public final Access access;
   public final int lanes;
   public final int firstRows;

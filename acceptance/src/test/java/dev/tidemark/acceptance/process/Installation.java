@@ -39,8 +39,8 @@ public record Installation(Path folder) {
   }
 
   public Result run(ProcessBuilder command) throws Exception {
-    Path output = folder.resolve("command.out");
-    Path errors = folder.resolve("command.err");
+    Path output = Files.createTempFile(folder, "command", ".out");
+    Path errors = Files.createTempFile(folder, "command", ".err");
     command.environment().put("JAVA_HOME", System.getProperty("java.home"));
     Process process =
         command.redirectOutput(output.toFile()).redirectError(errors.toFile()).start();
@@ -48,6 +48,10 @@ public record Installation(Path folder) {
       process.destroyForcibly();
       throw new AssertionError(command.command() + " hangs");
     }
-    return new Result(process.exitValue(), Files.readString(output), Files.readString(errors));
+    Result result =
+        new Result(process.exitValue(), Files.readString(output), Files.readString(errors));
+    Files.delete(output);
+    Files.delete(errors);
+    return result;
   }
 }

@@ -1,7 +1,12 @@
 package dev.tidemark.acceptance.promises;
 
+import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_LOG;
+import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_TOPIC;
+import static dev.tidemark.acceptance.history.Excuse.Cause.UNPUBLISHED;
+
 import dev.tidemark.acceptance.history.Claim;
 import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Lane;
 import dev.tidemark.acceptance.history.Row;
@@ -114,19 +119,22 @@ final class Completeness {
     return starts.values().stream().max(Long::compare).orElse(0L);
   }
 
-  /** A gap excuses missing events, so it must itself be excused by discarded log. */
+  /** A gap excuses missing events, so it must itself be excused by a loss. */
   private static Set<Stretch> gaps(History history, List<Claim> claims, Verdict verdict) {
     Set<Stretch> gaps = new HashSet<>();
     for (Claim claim : claims) {
       Stretch gap = claim.gap();
+      Table table = claim.lane().table();
       if (gap != null
           && gaps.add(gap)
-          && history.discards.stream()
-              .noneMatch(lost -> lost.holds(gap.from()) && lost.holds(gap.to()))) {
+          && Stream.of(LOST_LOG, LOST_TOPIC, UNPUBLISHED)
+              .noneMatch(cause ->
+                  history.excuses(cause, table, gap.from())
+                      && history.excuses(cause, table, gap.to()))) {
         verdict.broken(
             Promise.NOTHING_LOST,
-            "a gap outside the discarded log %s: %s",
-            history.discards,
+            "a gap outside %s: %s",
+            history.excuses.stream().map(Excuse::positions).toList(),
             claim);
       }
     }

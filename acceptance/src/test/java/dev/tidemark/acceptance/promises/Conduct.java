@@ -6,6 +6,7 @@ import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Outcome;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Setup;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 
@@ -17,7 +18,10 @@ public final class Conduct {
   private static final long MAX_BLOCKED_MILLIS = 1_000;
   private static final long MAX_LAG_MILLIS = 5_000;
 
-  /** A read's, and that of adding a table to the publication. Neither conflicts with a write. */
+  /**
+   * A read's, and that of adding a table to the publication. Neither conflicts with a write, but
+   * the second holds up DDL and vacuum, and so must be brief.
+   */
   private static final Set<String> HARMLESS_LOCKS =
       Set.of("AccessShareLock", "ShareUpdateExclusiveLock");
 
@@ -26,6 +30,7 @@ public final class Conduct {
   static void check(History history, Verdict verdict) {
     checkHarm(history, verdict);
     checkLag(history, verdict);
+    checkExclusion(history, verdict);
     for (Outcome outcome : history.outcomes) {
       if (outcome.exit() != outcome.expectedExit()
           || !outcome.output().contains(outcome.expectedText())) {
@@ -38,12 +43,23 @@ public final class Conduct {
         .forEach(line -> verdict.broken(Promise.DISCREET, "%s", line));
   }
 
+  private static void checkExclusion(History history, Verdict verdict) {
+    history.topicsWithExcludedNotes.forEach(
+        topic -> verdict.broken(Promise.DISCREET, "an excluded value is in %s", topic));
+    for (String topic : List.of(history.setup.topic("_journal"), history.setup.topic("_staging"))) {
+      if (!history.topicsWithNotes.contains(topic)) {
+        verdict.broken(Promise.SOUND_TRIAL, "no value could be seen in %s", topic);
+      }
+    }
+  }
+
   private static void checkHarm(History history, Verdict verdict) {
     history.writeErrors.forEach(
         error -> verdict.broken(Promise.HARMLESS, "a write failed: %s", error));
     for (Burden burden : history.burdens) {
       if (burden.connections() > Setup.MAX_CONNECTIONS
           || burden.blockedMillis() > MAX_BLOCKED_MILLIS
+          || burden.publishingMillis() > MAX_BLOCKED_MILLIS
           || !HARMLESS_LOCKS.containsAll(burden.lockModes())) {
         verdict.broken(Promise.HARMLESS, "%s", burden);
       }
@@ -52,6 +68,7 @@ public final class Conduct {
       }
       verdict.peak("most connections", burden.connections());
       verdict.peak("longest block in ms", burden.blockedMillis());
+      verdict.peak("longest publishing lock in ms", burden.publishingMillis());
     }
   }
 
@@ -59,6 +76,8 @@ public final class Conduct {
     NavigableMap<Long, Sent> log = history.log();
     for (Event event : history.events) {
       Sent sent = event.isBusiness() ? log.get(event.pos()) : null;
+      verdict.peak(
+          "worst lag in ms", sent == null ? 0 : event.arrivalMillis() - sent.answerMillis());
       if (sent != null
           && history.calms.stream().anyMatch(calm -> calm.holds(sent.answerMillis()))) {
         long lagMillis = event.arrivalMillis() - sent.answerMillis();

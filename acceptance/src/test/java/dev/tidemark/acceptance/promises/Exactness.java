@@ -2,6 +2,7 @@ package dev.tidemark.acceptance.promises;
 
 import dev.tidemark.acceptance.history.Claim;
 import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Lane;
 import dev.tidemark.acceptance.history.Row;
@@ -78,15 +79,25 @@ final class Exactness {
     positions.addAll(events.keySet());
     positions.addAll(live);
     long disturbedPos = history.disturbed.getOrDefault(lane.table(), Long.MAX_VALUE);
+    Predicate<Long> steady = steadyPositions(history.claimsOf(lane));
     boolean wasLive = false;
     for (long pos : positions) {
       if (writes.containsKey(pos)) {
         replay.write(writes.get(pos));
       }
-      boolean exact = live.contains(pos) || (wasLive && pos < disturbedPos);
-      for (Event event : events.getOrDefault(pos, List.of())) {
+      List<Event> here = events.getOrDefault(pos, List.of());
+      if (history.excuses(Excuse.Cause.HIDDEN_DDL, lane.table(), pos)) {
+        here.forEach(replay::emit);
+        replay.settle();
+        continue;
+      }
+      boolean exact = live.contains(pos) || steady.test(pos) || (wasLive && pos < disturbedPos);
+      for (Event event : here) {
         if (!replay.emit(event)) {
           verdict.broken(Promise.EXACT, "a count is negative after %s", event);
+        }
+        if (event.last() && !event.exact() && steady.test(pos)) {
+          verdict.broken(Promise.EXACT, "a live lane does not say exact on %s", event);
         }
         exact |= event.exact();
       }
@@ -118,6 +129,21 @@ final class Exactness {
     }
   }
 
+  /** The positions between two live reports of one generation. */
+  private static Predicate<Long> steadyPositions(List<Claim> claims) {
+    NavigableMap<Long, Claim> byPos = new TreeMap<>();
+    claims.forEach(claim -> byPos.put(claim.pos(), claim));
+    return pos -> {
+      Map.Entry<Long, Claim> before = byPos.lowerEntry(pos);
+      Map.Entry<Long, Claim> after = byPos.ceilingEntry(pos);
+      return before != null
+          && after != null
+          && before.getValue().live()
+          && after.getValue().live()
+          && before.getValue().generation() == after.getValue().generation();
+    };
+  }
+
   private static void checkEnd(
       History history, Table table, Collection<Sent> writes, List<Event> events, Verdict verdict) {
     Replay whole = new Replay(table, _ -> true);
@@ -134,7 +160,7 @@ final class Exactness {
     if (!whole.output.isEmpty()) {
       verdict.broken(Promise.EXACT, "%s ends unlike the source: %s", table, whole.output);
     }
-    if (table == Table.IDLE && !events.stream().allMatch(e -> e.is("read"))) {
+    if (table == Table.IDLE && !events.stream().allMatch(e -> e.is("read") || e.is("truncate"))) {
       verdict.broken(Promise.EXACT, "a repair of %s emitted more than the difference", table);
     }
   }

@@ -2,14 +2,17 @@ package dev.tidemark.acceptance.promises;
 
 import dev.tidemark.acceptance.history.Claim;
 import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Lane;
 import dev.tidemark.acceptance.history.Shape;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Each report's seq, rows and digest are those of the records up to its position. */
@@ -39,18 +42,36 @@ final class Progress {
     history.early.stream()
         .filter(e -> e.lane().equals(lane))
         .forEach(e -> earlySeqs.put(e.pos(), e.seq()));
+    // Where a new consumer may begin.
+    Set<Long> beginnings = new HashSet<>(Set.of(1L));
     long seq = 0;
     long pos = 0;
     for (Claim claim : claims) {
-      if (claim.pos() < pos || claim.state().equals("failed")) {
+      if (claim.pos() < pos
+          || (claim.state().equals("failed")
+              && !history.excuses(Excuse.Cause.UNPUBLISHED, lane.table(), claim.pos()))) {
         verdict.broken(Promise.PROGRESS, "after position %d came %s", pos, claim);
       }
       pos = claim.pos();
       while (!events.isEmpty() && events.peek().pos() <= pos) {
         seq = events.peek().seq();
+        if (events.peek().is("truncate")) {
+          beginnings.add(seq);
+        }
         sum.add(events.remove());
+        if (sum.rows() == 0) {
+          beginnings.add(seq + 1);
+        }
+      }
+      if (!beginnings.contains(claim.firstSeq())) {
+        verdict.broken(Promise.PROGRESS, "rows come before the first_seq of %s", claim);
       }
       long earlySeq = earlySeqs.floorEntry(pos).getValue();
+      if (claim.earlySeq() > earlySeq
+          && history.excuses(Excuse.Cause.LOST_TOPIC, lane.table(), pos)) {
+        earlySeq = claim.earlySeq();
+        earlySeqs.put(pos, earlySeq);
+      }
       if (claim.seq() != seq
           || claim.earlySeq() != earlySeq
           || claim.rows() != sum.rows()

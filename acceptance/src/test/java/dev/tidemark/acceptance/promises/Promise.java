@@ -6,6 +6,7 @@ public enum Promise {
   STABLE,
   HARMLESS,
   PROMPT,
+  THRIFTY,
   PROGRESS,
   EARLY,
   SCHEMAS,

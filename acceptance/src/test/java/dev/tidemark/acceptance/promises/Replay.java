@@ -42,6 +42,7 @@ final class Replay {
             write(table.published(change.after()), change.count());
           }
           case Step.Truncate _ -> rewrite(_ -> null);
+          case Step.Rewrite all -> rewrite(row -> row.with("note", all.note()));
           case Step.AddColumn added -> rewrite(row -> row.with(added.name(), added.fill()));
         }
       }

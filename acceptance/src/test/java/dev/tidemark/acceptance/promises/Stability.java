@@ -1,5 +1,7 @@
 package dev.tidemark.acceptance.promises;
 
+import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_TOPIC;
+
 import dev.tidemark.acceptance.history.Delivery;
 import dev.tidemark.acceptance.history.Event;
 import dev.tidemark.acceptance.history.History;
@@ -7,9 +9,12 @@ import dev.tidemark.acceptance.history.Lane;
 import dev.tidemark.acceptance.history.Row;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** P3: ids, order, flags and keys, and that a resend is the same record. */
 final class Stability {
@@ -18,13 +23,14 @@ final class Stability {
   static void check(History history, Verdict verdict) {
     for (Lane lane : History.lanes()) {
       List<Event> events = history.eventsOf(lane);
-      checkOrder(events, Promise.STABLE, verdict);
+      checkOrder(
+          events,
+          event -> event.is("truncate") && history.excuses(LOST_TOPIC, lane.table(), event.pos()),
+          Promise.STABLE,
+          verdict);
       checkFlags(events.stream().filter(event -> !event.is(Event.TOMBSTONE)).toList(), verdict);
       checkKeys(events, history.setup.formatOf(lane.table()), verdict);
-      checkOrder(
-          history.early.stream().filter(e -> e.lane().equals(lane)).toList(),
-          Promise.EARLY,
-          verdict);
+      checkEarlyOrder(history, lane, events, verdict);
     }
     for (Event event : history.early) {
       if (event.last() || event.exact() || event.is("read")) {
@@ -36,17 +42,34 @@ final class Stability {
     verdict.count("events", history.events.size());
   }
 
-  /** No trial restores the source or loses a topic, so not even a truncate may jump or fall. */
-  private static void checkOrder(List<Event> events, Promise promise, Verdict verdict) {
+  /** Its seq may jump once for each jump of the table's own. */
+  private static void checkEarlyOrder(
+      History history, Lane lane, List<Event> own, Verdict verdict) {
+    List<Event> early = history.early.stream().filter(e -> e.lane().equals(lane)).toList();
+    Set<Event> afterJumps = new HashSet<>();
+    for (int i = 0; i < own.size(); i++) {
+      Event event = own.get(i);
+      if (event.seq() > (i == 0 ? 0 : own.get(i - 1).seq()) + 1) {
+        early.stream()
+            .filter(next -> next.pos() >= event.pos())
+            .findFirst()
+            .ifPresent(afterJumps::add);
+      }
+    }
+    checkOrder(early, afterJumps::contains, Promise.EARLY, verdict);
+  }
+
+  /** No trial restores the source, so not even at a truncate may pos fall. */
+  private static void checkOrder(
+      List<Event> events, Predicate<Event> mayJump, Promise promise, Verdict verdict) {
     Event previous = null;
     for (Event event : events) {
+      long seq = previous == null ? 0 : previous.seq();
       boolean follows =
-          previous == null
-              ? event.seq() == 1 && event.part() == 0
-              : event.pos() >= previous.pos()
-                  && event.seq() == previous.seq() + (event.part() == 0 ? 1 : 0)
-                  && (event.part() == 0 || event.part() == previous.part() + 1);
-      if (!follows) {
+          event.part() == 0
+              ? event.seq() == seq + 1 || (event.seq() > seq && mayJump.test(event))
+              : previous != null && event.seq() == seq && event.part() == previous.part() + 1;
+      if (!follows || (previous != null && event.pos() < previous.pos())) {
         verdict.broken(promise, "%s follows %s", event, previous);
       }
       previous = event;
@@ -103,16 +126,21 @@ final class Stability {
     Comparator<Delivery.Id> order =
         Comparator.comparingLong(Delivery.Id::seq).thenComparingInt(Delivery.Id::part);
     Map<List<Object>, Delivery.Id> passed = new HashMap<>();
+    boolean topicWasLost = history.excuses.stream().anyMatch(one -> one.cause() == LOST_TOPIC);
+    Set<Delivery.Id> emitted = new HashSet<>();
+    history.events.forEach(e -> emitted.add(new Delivery.Id(e.lane(), false, e.seq(), e.part())));
     long kept = 0;
     for (Delivery delivery : history.uncommitted) {
       Delivery.Id id = delivery.id();
-      if (!delivery.equals(committed.get(id))) {
+      // What a merger had sent but not committed when a topic was lost is jumped over.
+      boolean abandoned = topicWasLost && !committed.containsKey(id) && !emitted.contains(id);
+      if (!abandoned && !delivery.equals(committed.get(id))) {
         verdict.broken(Promise.STABLE, "sent %s, but committed %s", delivery, committed.get(id));
       }
       List<Object> stream = List.of(id.lane(), id.early());
       if (!passed.containsKey(stream) || order.compare(id, passed.get(stream)) > 0) {
         passed.put(stream, id);
-        kept++;
+        kept += abandoned ? 0 : 1;
       }
     }
     if (kept != committed.size()) {

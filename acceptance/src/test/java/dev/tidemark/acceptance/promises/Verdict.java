@@ -23,6 +23,7 @@ public final class Verdict {
     Exactness.check(history, verdict);
     Completeness.check(history, verdict);
     Stability.check(history, verdict);
+    Thrift.check(history, verdict);
     Progress.check(history, verdict);
     Schemas.check(history, verdict);
     Conduct.check(history, verdict);
@@ -47,6 +48,7 @@ public final class Verdict {
       case EXACT -> Exactness.check(history, verdict);
       case NOTHING_LOST, SOUND_TRIAL -> Completeness.check(history, verdict);
       case STABLE, EARLY -> Stability.check(history, verdict);
+      case THRIFTY -> Thrift.check(history, verdict);
       case PROGRESS -> Progress.check(history, verdict);
       case SCHEMAS -> Schemas.check(history, verdict);
       case HARMLESS, PROMPT, COMMANDS, DISCREET -> Conduct.check(history, verdict);

@@ -3,6 +3,7 @@ package dev.tidemark.acceptance.source;
 import dev.tidemark.acceptance.history.Burden;
 import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Sent;
+import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Installation;
@@ -22,6 +23,12 @@ public interface Database extends AutoCloseable {
     void close();
   }
 
+  /** Makes the tables in the empty database at this administrator's URL. */
+  static Database at(String url, Setup setup) {
+    return setup.source().equals("store") ? new Store(url) : new Postgres(url, setup);
+  }
+
+  /** The URL for Tidemark. */
   String url();
 
   Session connect() throws Exception;
@@ -34,7 +41,8 @@ public interface Database extends AutoCloseable {
   /** Returns once Tidemark holds a lock on the table, or it seems to have finished with it. */
   void awaitRead(Table table);
 
-  void crashAndRestart() throws Exception;
+  /** Makes a table like this one, with some of its rows, in a way that lets Tidemark capture it. */
+  void backUp(Table table, String name);
 
   /** Takes away the log that Tidemark has yet to read. No node may be running. */
   void discardLog() throws Exception;

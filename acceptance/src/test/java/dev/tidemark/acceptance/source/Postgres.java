@@ -11,7 +11,7 @@ import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.promises.Conduct;
-import dev.tidemark.testing.PostgresServer;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -25,13 +25,16 @@ import java.util.Map;
  * PostgreSQL, which Tidemark reads as an ordinary role. A slot of the trial's own gives positions.
  */
 public final class Postgres implements Database {
-  private static final String TIDEMARK_SLOT = "tidemark_" + Setup.PIPELINE;
+  private final Superuser server;
+  private final PostgresWatch watch;
 
-  // With so little memory for decoding, the big transactions are streamed before they commit.
-  private final PostgresServer server = PostgresServer.start("logical_decoding_work_mem = 256kB");
-  private final PostgresWatch watch = new PostgresWatch(server);
+  /** The name of Tidemark's slot and publication. */
+  private final String objectName;
 
-  public Postgres() {
+  Postgres(String url, Setup setup) {
+    server = new Superuser(URI.create(url));
+    watch = new PostgresWatch(server);
+    objectName = "tidemark_" + setup.pipeline();
     for (Table table : Table.values()) {
       server.execute(
           "CREATE TABLE %s (id bigint %s, depot bigint, note text, amount numeric, flag boolean)"
@@ -41,7 +44,7 @@ public final class Postgres implements Database {
       }
     }
     server.execute(
-        "CREATE ROLE capture LOGIN",
+        "CREATE ROLE capture LOGIN PASSWORD '" + Conduct.SECRET + "'",
         "CREATE SCHEMA witness",
         "CREATE TABLE witness.receipts (id bigint PRIMARY KEY)",
         "CREATE PUBLICATION witness FOR TABLE witness.receipts",
@@ -50,7 +53,7 @@ public final class Postgres implements Database {
 
   @Override
   public String url() {
-    return "postgresql://capture:" + Conduct.SECRET + "@127.0.0.1:" + server.port() + "/postgres";
+    return "postgresql://capture:" + Conduct.SECRET + "@" + server.place();
   }
 
   @Override
@@ -63,7 +66,9 @@ public final class Postgres implements Database {
     server.execute("ANALYZE");
     Installation.Result script = installation.run("check", "--config", config, "--sql");
     assertThat(script.exit()).as(script.errors()).isZero();
-    Psql.run(server, "postgres", script.output());
+    try (Connection connection = server.connect()) {
+      Psql.run(connection, script.output());
+    }
   }
 
   @Override
@@ -73,22 +78,46 @@ public final class Postgres implements Database {
 
   @Override
   public void awaitRead(Table table) {
-    String held =
-        "SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid)"
-            + " WHERE usename = 'capture' AND relation = '"
-            + table
-            + "'::regclass";
+    awaitLock(table, "AccessShareLock");
+  }
+
+  private void awaitLock(Table table, String mode) {
+    String wanted =
+        """
+        SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid)
+        WHERE usename = 'capture' AND relation = '%s'::regclass AND mode = '%s'
+        """
+            .formatted(table, mode);
     long deadlineMillis = System.currentTimeMillis() + 5_000;
-    while (server.query(held) == null && System.currentTimeMillis() < deadlineMillis) {
+    while (server.query(wanted) == null && System.currentTimeMillis() < deadlineMillis) {
       Time.sleepMillis(10);
     }
   }
 
+  /**
+   * Takes the table out of the publication, and returns once Tidemark waits for the lock to add it
+   * back. It gets that lock when the connection is closed.
+   */
+  public Connection unpublish(Table table) throws SQLException {
+    Connection connection = server.connect();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("ALTER PUBLICATION " + objectName + " DROP TABLE " + table);
+      connection.setAutoCommit(false);
+      statement.execute("LOCK " + table + " IN SHARE UPDATE EXCLUSIVE MODE");
+    }
+    awaitLock(table, "ShareUpdateExclusiveLock");
+    return connection;
+  }
+
   @Override
-  public void crashAndRestart() {
-    server.crash();
-    Time.sleepMillis(1_000);
-    server.resume();
+  public void backUp(Table table, String name) {
+    server.execute(
+        """
+        CREATE TABLE %1$s AS SELECT * FROM %2$s LIMIT 100;
+        ALTER TABLE %1$s REPLICA IDENTITY FULL;
+        GRANT SELECT ON %1$s TO capture
+        """
+            .formatted(name, table));
   }
 
   /** Lowering max_slot_wal_keep_size would take the trial's own slot as well. */
@@ -97,7 +126,7 @@ public final class Postgres implements Database {
     String drop =
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
             + " WHERE NOT active AND slot_name = '"
-            + TIDEMARK_SLOT
+            + objectName
             + "'";
     Time.await("the slot to be free", () -> server.query(drop) != null);
   }
@@ -154,6 +183,5 @@ public final class Postgres implements Database {
   @Override
   public void close() {
     watch.close();
-    server.close();
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -59,6 +58,7 @@ final class PostgresSession implements Database.Session {
               + name
               + " text"
               + (fill == null ? "" : " DEFAULT " + literal(fill));
+      case Step.Rewrite rewrite -> sql(rewrite);
       case Step.Change change when change.before() == null ->
           "INSERT INTO %s (%s) SELECT %s FROM generate_series(1, %d)"
               .formatted(
@@ -76,6 +76,26 @@ final class PostgresSession implements Database.Session {
                   values(change),
                   where(change));
     };
+  }
+
+  private static String sql(Step.Rewrite rewrite) {
+    String alter =
+        "ALTER TABLE %s ALTER note TYPE text USING %s;"
+            .formatted(rewrite.table(), literal(rewrite.note()));
+    String setTriggers =
+        """
+        FOR t IN SELECT evtname FROM pg_event_trigger LOOP
+          EXECUTE 'ALTER EVENT TRIGGER ' || quote_ident(t) || ' %s';
+        END LOOP;
+        """;
+    String body =
+        switch (rewrite.triggers()) {
+          case ON -> alter;
+          case OFF_IN_SESSION -> "SET LOCAL event_triggers = off;" + alter;
+          case DISABLED ->
+              setTriggers.formatted("DISABLE") + alter + setTriggers.formatted("ENABLE ALWAYS");
+        };
+    return "DO $$ DECLARE t text; BEGIN " + body + " END $$";
   }
 
   /**
@@ -112,12 +132,15 @@ final class PostgresSession implements Database.Session {
     return value == null ? "NULL" : "'" + value.replace("'", "''") + "'";
   }
 
+  /** Unlike a read, an insert waits for a commit that is still under way. */
   @Override
   public boolean hasReceipt(long receipt) throws SQLException {
-    try (Statement statement = connection.createStatement();
-        ResultSet rows =
-            statement.executeQuery("SELECT FROM witness.receipts WHERE id = " + receipt)) {
-      return rows.next();
+    try (Statement statement = connection.createStatement()) {
+      int inserted =
+          statement.executeUpdate(
+              "INSERT INTO witness.receipts VALUES (" + receipt + ") ON CONFLICT DO NOTHING");
+      connection.rollback();
+      return inserted == 0;
     }
   }
 

@@ -3,12 +3,13 @@ package dev.tidemark.acceptance.source;
 import dev.tidemark.acceptance.history.Burden;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.process.Time;
-import dev.tidemark.testing.PostgresServer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -28,20 +29,25 @@ final class PostgresWatch implements AutoCloseable {
               WHERE relnamespace = 'public'::regnamespace AND pid IN (TABLE own)),
              (SELECT string_agg(concat_ws(' ', application_name, backend_start::time, state, left(query, 30)),
                                 '; ' ORDER BY backend_start) || ' at ' || statement_timestamp()::time
-              FROM pg_stat_activity JOIN own USING (pid))
+              FROM pg_stat_activity JOIN own USING (pid)),
+             (SELECT min(virtualtransaction) FROM locks
+              WHERE granted AND mode = 'ShareUpdateExclusiveLock' AND pid IN (TABLE own)),
+             (extract(epoch FROM statement_timestamp()) * 1000)::bigint
       """;
 
   private final Set<String> lockModes = new TreeSet<>();
+  private final Map<String, Long> publishingSinceMillis = new HashMap<>();
+  private long publishingMillis;
   private long samples;
   private int connections;
   private long blockedMillis;
   private volatile boolean closed;
 
-  PostgresWatch(PostgresServer server) {
+  PostgresWatch(Superuser server) {
     Thread.ofPlatform().daemon().start(() -> watch(server));
   }
 
-  private void watch(PostgresServer server) {
+  private void watch(Superuser server) {
     while (!closed) {
       try (Connection connection = server.connect();
           Statement statement = connection.createStatement()) {
@@ -49,6 +55,7 @@ final class PostgresWatch implements AutoCloseable {
           try (ResultSet sample = statement.executeQuery(SAMPLE)) {
             sample.next();
             add(sample.getInt(1), sample.getLong(2), sample.getString(3), sample.getString(4));
+            timePublishing(sample.getString(5), sample.getLong(6));
           }
           Time.sleepMillis(20);
         }
@@ -70,8 +77,17 @@ final class PostgresWatch implements AutoCloseable {
     }
   }
 
+  private synchronized void timePublishing(String transaction, long nowMillis) {
+    if (transaction == null) {
+      publishingSinceMillis.clear();
+    } else {
+      long sinceMillis = publishingSinceMillis.computeIfAbsent(transaction, _ -> nowMillis);
+      publishingMillis = Math.max(publishingMillis, nowMillis - sinceMillis);
+    }
+  }
+
   synchronized Burden burden() {
-    return new Burden(samples, connections, blockedMillis, Set.copyOf(lockModes));
+    return new Burden(samples, connections, blockedMillis, publishingMillis, Set.copyOf(lockModes));
   }
 
   @Override

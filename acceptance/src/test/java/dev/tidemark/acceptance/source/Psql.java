@@ -16,8 +16,13 @@ public final class Psql {
 
   public static void run(PostgresServer server, String database, String script)
       throws SQLException {
-    try (Connection connection = server.connect(database);
-        Statement statement = connection.createStatement()) {
+    try (Connection connection = server.connect(database)) {
+      run(connection, script);
+    }
+  }
+
+  static void run(Connection connection, String script) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       int start = 0;
       for (Matcher token = TOKEN.matcher(script); token.find(); ) {

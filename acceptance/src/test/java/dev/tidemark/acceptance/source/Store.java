@@ -6,10 +6,7 @@ import dev.tidemark.acceptance.history.Burden;
 import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Table;
-import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Installation;
-import dev.tidemark.acceptance.process.Ports;
-import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
 import dev.tidemark.store.client.LogHandler;
@@ -20,39 +17,27 @@ import dev.tidemark.store.protocol.ColumnSpec;
 import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.TableDefinition;
 import dev.tidemark.store.protocol.TableSpec;
+import dev.tidemark.store.protocol.Transaction;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The store, with commits that become visible some time after they are logged. */
+/** The store. Its answers and its log give positions. */
 public final class Store implements Database {
-  private static final String READY = "The store is ready";
-
-  private final int port = Ports.free();
-  private final Daemon daemon;
+  private final String url;
   private final Map<Table, Long> relations = new EnumMap<>(Table.class);
   private final Map<Table, List<String>> columns = new ConcurrentHashMap<>();
   private final Map<Long, Sent.Stamp> stamps = new ConcurrentHashMap<>();
   private final long receipts;
 
-  public Store(Installation installation) throws Exception {
-    daemon =
-        new Daemon(
-            installation,
-            "store",
-            "store",
-            "--dir",
-            "store",
-            "--listen",
-            "127.0.0.1:" + port,
-            "--visibility-delay-millis",
-            "20");
-    Time.await("the store", () -> daemon.log().contains(READY));
+  Store(String url) {
+    this.url = url;
     try (StoreClient client = client()) {
       for (Table table : Table.values()) {
-        relations.put(table, client.create(List.of(spec(table))).getFirst().relation());
+        relations.put(
+            table, client.create(List.of(spec(table, table.simpleName()))).getFirst().relation());
         columns.put(table, Table.COLUMNS);
       }
       List<ColumnSpec> id = List.of(new ColumnSpec("id", ColumnType.INTEGER, false));
@@ -64,10 +49,10 @@ public final class Store implements Database {
     }
   }
 
-  private static TableSpec spec(Table table) {
+  private static TableSpec spec(Table table, String name) {
     return TableSpec.of(
         "public",
-        table.simpleName(),
+        name,
         List.of(
             new ColumnSpec("id", ColumnType.INTEGER, !table.keyed()),
             new ColumnSpec("depot", ColumnType.INTEGER, true),
@@ -84,7 +69,7 @@ public final class Store implements Database {
 
   @Override
   public String url() {
-    return "store://127.0.0.1:" + port;
+    return url;
   }
 
   @Override
@@ -110,11 +95,15 @@ public final class Store implements Database {
   }
 
   @Override
-  public void crashAndRestart() throws Exception {
-    daemon.kill();
-    int logged = daemon.log().length();
-    daemon.start();
-    Time.await("the store", () -> daemon.log().indexOf(READY, logged) >= 0);
+  public void backUp(Table table, String name) {
+    try (StoreClient client = client()) {
+      long copy = client.create(List.of(spec(table, name))).getFirst().relation();
+      Transaction transaction = new Transaction();
+      for (Row row : rows(table, Table.COLUMNS).subList(0, 100)) {
+        transaction.insert(copy, Image.of(row.values(Table.COLUMNS)));
+      }
+      client.commit(transaction);
+    }
   }
 
   @Override
@@ -188,6 +177,6 @@ public final class Store implements Database {
 
   @Override
   public void close() {
-    daemon.close();
+    // It keeps no connection.
   }
 }

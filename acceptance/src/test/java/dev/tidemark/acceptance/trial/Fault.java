@@ -1,5 +1,8 @@
 package dev.tidemark.acceptance.trial;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** What can happen in a trial. Each is undone before the next. */
 public enum Fault {
   KILL_RELAY,
@@ -19,5 +22,25 @@ public enum Fault {
   REWRITE_UNDER_READ,
   PAUSE,
   /** Takes the source's log away while every node is down. */
-  DISCARD_LOG
+  DISCARD_LOG,
+
+  /** Ten commands at once, while the coordinator and the relay fail. */
+  CROWD,
+  LOSE_CHECKPOINTS,
+  LOSE_CATALOG,
+  LOSE_JOURNAL,
+  LOSE_STAGING,
+  /** This and the next three need PostgreSQL. */
+  REWRITE,
+  REWRITE_WITH_TRIGGERS_OFF,
+  REWRITE_WITH_TRIGGERS_DISABLED,
+  /** Takes a table out of the publication, and freezes every node as it is being added back. */
+  UNPUBLISH,
+  /** No fault: waits until every table is live, so that the next one meets them so. */
+  RECOVER;
+
+  /** Those that any source and any format must withstand, at any time. */
+  public static List<Fault> everyday() {
+    return List.copyOf(EnumSet.range(KILL_RELAY, PAUSE));
+  }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.acceptance.trial;
 
+import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Stretch;
@@ -7,26 +8,46 @@ import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
+import dev.tidemark.acceptance.source.Postgres;
+import dev.tidemark.acceptance.source.Server;
 import java.io.IOException;
+import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
 import tools.jackson.databind.JsonNode;
 
 /** Brings about faults, and notes in the history what they excuse. */
 final class Injector {
   private static final long OUTAGE_MILLIS = 2_500;
 
+  /** The docs say a second. This is P5's bound, as the machine may be busy. */
+  private static final long FINDING_DDL_MILLIS = 5_000;
+
   private final Cluster cluster;
+  private final Operator operator;
+  private final Server server;
   private final Database database;
   private final Writers writers;
   private final History history;
-  private int addedColumns;
+  private int definitions;
+  private int sourceCrashes;
 
-  Injector(Cluster cluster, Database database, Writers writers, History history) {
+  Injector(Cluster cluster, Server server, Database database, Writers writers) {
     this.cluster = cluster;
+    this.server = server;
     this.database = database;
     this.writers = writers;
-    this.history = history;
+    operator = cluster.operator;
+    history = operator.history();
+  }
+
+  int sourceCrashes() {
+    return sourceCrashes;
   }
 
   void inject(Fault fault, JsonNode status) throws Exception {
@@ -47,20 +68,38 @@ final class Injector {
         kill(List.of(cluster.broker));
         cluster.awaitBroker();
       }
-      case CRASH_SOURCE -> writers.crashSource();
+      case CRASH_SOURCE -> {
+        sourceCrashes++;
+        server.crashAndRestart();
+        writers.awaitSettled();
+      }
       case RESNAPSHOT -> resnapshot(Table.PARCELS, Table.SCANS, Table.TIES, Table.IDLE);
       case TRUNCATE -> {
-        disturb(Table.EMPTIED);
-        writers.define(new Step.Truncate(Table.EMPTIED));
+        history.disturb(database.position(), Table.EMPTIED);
+        define(new Step.Truncate(Table.EMPTIED));
       }
-      case ADD_COLUMN ->
-          writers.define(new Step.AddColumn(Table.RESHAPED, "added_" + ++addedColumns, null));
-      case REWRITE_UNDER_READ -> rewriteUnderRead();
+      case ADD_COLUMN -> define(new Step.AddColumn(Table.RESHAPED, "added_" + ++definitions, null));
+      case REWRITE_UNDER_READ -> {
+        resnapshot(Table.RESHAPED);
+        database.awaitRead(Table.RESHAPED);
+        cluster.whileFrozen(
+            () -> define(new Step.AddColumn(Table.RESHAPED, "added_" + ++definitions, "filled")));
+      }
       case PAUSE -> {
-        cluster.expect(0, "", "pause");
-        cluster.expect(0, "", "resume");
+        operator.expect(0, "", "pause");
+        operator.expect(0, "", "resume");
       }
-      case DISCARD_LOG -> discardLog(status);
+      case DISCARD_LOG -> lose(Excuse.Cause.LOST_LOG, status, database::discardLog);
+      case CROWD -> crowd(status);
+      case LOSE_CHECKPOINTS -> loseTopic("_checkpoints", status);
+      case LOSE_CATALOG -> loseTopic("_catalog", status);
+      case LOSE_JOURNAL -> loseTopic("_journal", status);
+      case LOSE_STAGING -> loseTopic("_staging", status);
+      case REWRITE -> rewrite(Table.SCANS, Step.Triggers.ON, status);
+      case REWRITE_WITH_TRIGGERS_OFF -> rewrite(Table.HEAP, Step.Triggers.OFF_IN_SESSION, status);
+      case REWRITE_WITH_TRIGGERS_DISABLED -> rewrite(Table.TIES, Step.Triggers.DISABLED, status);
+      case UNPUBLISH -> unpublish(Table.PINGS, status);
+      case RECOVER -> recover();
     }
   }
 
@@ -78,51 +117,107 @@ final class Injector {
     node.thaw();
   }
 
+  private void define(Step step) throws Exception {
+    history.writeErrors.addAll(writers.define(step));
+  }
+
   void resnapshot(Table... tables) throws Exception {
-    disturb(tables);
-    cluster.expect(
-        0,
-        "",
-        Stream.concat(Stream.of("resnapshot"), Stream.of(tables).map(Table::toString))
-            .toArray(String[]::new));
+    history.disturb(database.position(), tables);
+    operator.expect(0, "", Operator.resnapshot(tables));
   }
 
-  private void rewriteUnderRead() throws Exception {
-    resnapshot(Table.RESHAPED);
-    database.awaitRead(Table.RESHAPED);
-    for (Daemon node : cluster.nodes) {
-      node.freeze();
-    }
-    writers.define(new Step.AddColumn(Table.RESHAPED, "added_" + ++addedColumns, "filled"));
-    for (Daemon node : cluster.nodes) {
-      node.thaw();
+  private void crowd(JsonNode status) throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> commands = new ArrayList<>();
+      for (String command : List.of("check", "resume", "check", "resume", "check", "resume")) {
+        commands.add(
+            threads.submit(() -> {
+              operator.expect(0, "", command);
+              return null;
+            }));
+      }
+      for (int i = 0; i < 2; i++) {
+        // These two may well run out of time.
+        commands.add(threads.submit(() -> operator.run("verify", "--timeout", "5")));
+        commands.add(threads.submit(() -> operator.run("status", "--wait-live", "5")));
+      }
+      freeze(cluster.nodeWith("coordinator", status));
+      freeze(cluster.nodeWith("relay", cluster.awaitNodes()));
+      kill(List.of(cluster.nodeWith("coordinator", cluster.awaitNodes())));
+      for (Future<?> command : commands) {
+        command.get();
+      }
     }
   }
 
-  private void discardLog(JsonNode status) throws Exception {
-    long reachedPos =
-        status
-            .get("tables")
-            .valueStream()
-            .mapToLong(table -> table.get("pos").longValue())
-            .min()
-            .orElseThrow();
-    for (Table table : Table.values()) {
-      history.disturbed.putIfAbsent(table, reachedPos);
+  private void loseTopic(String suffix, JsonNode status) throws Exception {
+    lose(
+        Excuse.Cause.LOST_TOPIC,
+        status,
+        () -> {
+          try (Admin admin = operator.kafka()) {
+            admin.deleteTopics(List.of(history.setup.topic(suffix))).all().get();
+          }
+        });
+    if (suffix.equals("_catalog")) {
+      operator.expect(0, "", "resnapshot", "--restore-catalog");
     }
-    cluster.nodes.forEach(Daemon::kill);
-    Time.sleepMillis(OUTAGE_MILLIS);
-    database.discardLog();
-    for (Daemon node : cluster.nodes) {
-      node.start();
-    }
-    cluster.awaitNodes();
-    cluster.expect(0, "", "resume");
-    history.discards.add(new Stretch(reachedPos, database.position()));
   }
 
-  private void disturb(Table... tables) {
+  private void lose(Excuse.Cause cause, JsonNode status, Cluster.Deed loss) throws Exception {
+    history.disturb(Operator.reachedPos(status), Table.values());
+    cluster.whileDead(() -> {
+      Time.sleepMillis(OUTAGE_MILLIS);
+      loss.run();
+    });
+    if (cause == Excuse.Cause.LOST_LOG) {
+      excuseUntilMergersPass(cause, Operator.reachedPos(status));
+    } else {
+      excuse(cause, Operator.reachedPos(status), Long.MAX_VALUE, Table.values());
+    }
+  }
+
+  private void excuseUntilMergersPass(Excuse.Cause cause, long fromPos) throws Exception {
+    operator.expect(0, "", "resume");
+    excuse(cause, fromPos, database.position(), Table.values());
+  }
+
+  private void rewrite(Table table, Step.Triggers triggers, JsonNode status) throws Exception {
+    long fromPos = database.position();
+    history.disturb(fromPos, table);
+    define(new Step.Rewrite(table, "rewritten " + ++definitions, triggers));
+    if (triggers != Step.Triggers.ON) {
+      Time.sleepMillis(FINDING_DDL_MILLIS);
+      excuse(Excuse.Cause.HIDDEN_DDL, fromPos, database.position(), table);
+    }
+    if (triggers == Step.Triggers.DISABLED) {
+      history.disturb(Operator.reachedPos(status), Table.values());
+      excuseUntilMergersPass(Excuse.Cause.LOST_LOG, Operator.reachedPos(status));
+    }
+  }
+
+  private void unpublish(Table table, JsonNode status) throws Exception {
+    history.disturb(Operator.reachedPos(status), table);
+    excuse(Excuse.Cause.UNPUBLISHED, Operator.reachedPos(status), Long.MAX_VALUE, table);
+    Connection inTheWay = ((Postgres) database).unpublish(table);
+    cluster.whileFrozen(() -> {
+      inTheWay.close();
+      Time.sleepMillis(OUTAGE_MILLIS);
+    });
+  }
+
+  /** Once every table is live again, nothing is excused any longer. */
+  void recover() throws Exception {
+    operator.awaitLive();
     long pos = database.position();
-    Stream.of(tables).forEach(table -> history.disturbed.putIfAbsent(table, pos));
+    history.excuses.replaceAll(open ->
+        new Excuse(
+            open.cause(),
+            open.tables(),
+            new Stretch(open.positions().from(), Math.min(open.positions().to(), pos))));
+  }
+
+  private void excuse(Excuse.Cause cause, long fromPos, long toPos, Table... tables) {
+    history.excuses.add(new Excuse(cause, Set.of(tables), new Stretch(fromPos, toPos)));
   }
 }

@@ -2,9 +2,9 @@ package dev.tidemark.acceptance.trial;
 
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Table;
-import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
+import dev.tidemark.acceptance.source.Database;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
@@ -17,16 +17,30 @@ import org.apache.kafka.common.TopicPartition;
 final class Misuse {
   private Misuse() {}
 
-  static void run(Installation installation, Cluster cluster, Setup setup) throws Exception {
-    String config = Files.readString(installation.folder().resolve(Cluster.COMMAND_CONFIG));
+  static void whileRunning(Operator operator, Database database) throws Exception {
+    Installation installation = operator.installation();
+    String config = Files.readString(installation.folder().resolve(Operator.COMMAND_CONFIG));
     Files.writeString(
         installation.folder().resolve("typo.toml"), config.replace("tombstones", "tombstone"));
-    cluster.record(
+    operator.record(
         2, "tombstone", "an unknown key", installation.run("status", "--config", "typo.toml"));
-    cluster.record(2, "", "no config", installation.run("status"));
-    cluster.expect(1, "node", "destroy", "--yes");
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrap))) {
-      String topic = setup.topicOf(Table.ORDERS);
+    operator.record(2, "", "no config", installation.run("status"));
+    operator.expect(1, "node", "destroy", "--yes");
+
+    // The copy has the excluded column, and no section that excludes it.
+    database.backUp(Table.PEOPLE, "backup");
+    Time.await(
+        "the backup to be refused or captured",
+        () ->
+            operator.status().stream()
+                .flatMap(status -> status.get("tables").valueStream())
+                .anyMatch(table ->
+                    table.get("name").stringValue().equals("public.backup")
+                        && List.of("failed", "live").contains(table.get("state").stringValue())));
+    operator.expect(0, "failed", "status");
+
+    try (Admin admin = operator.kafka()) {
+      String topic = operator.history().setup.topicOf(Table.ORDERS);
       Map<TopicPartition, RecordsToDelete> all = new HashMap<>();
       admin
           .describeTopics(List.of(topic))
@@ -39,22 +53,25 @@ final class Misuse {
                   new TopicPartition(topic, partition.partition()),
                   RecordsToDelete.beforeOffset(-1)));
       admin.deleteRecords(all).all().get();
-      cluster.expect(1, Table.ORDERS.toString(), "verify", Table.ORDERS.toString());
+    }
+    operator.expect(1, Table.ORDERS.toString(), "verify", Table.ORDERS.toString());
+  }
 
-      for (Daemon node : cluster.nodes) {
-        node.terminate();
-      }
-      if (setup.source().equals("store")) {
-        cluster.expect(0, topic, "destroy", "--yes");
-      } else {
-        // Tidemark's role is no superuser, so the last step is left to one.
-        cluster.expect(1, "DROP SCHEMA", "destroy", "--yes");
-      }
+  /** No node may be running. */
+  static void destroy(Operator operator) throws Exception {
+    Setup setup = operator.history().setup;
+    if (setup.source().equals("store")) {
+      operator.expect(0, setup.topicOf(Table.ORDERS), "destroy", "--yes");
+    } else {
+      // Tidemark's role is no superuser, so the last step is left to one.
+      operator.expect(1, "DROP SCHEMA", "destroy", "--yes");
+    }
+    try (Admin admin = operator.kafka()) {
       Time.await(
           "destroy to remove the topics",
           () ->
               admin.listTopics().names().get().stream()
-                  .noneMatch(name -> name.startsWith(Setup.PIPELINE + ".")));
+                  .noneMatch(name -> name.startsWith(setup.topic(""))));
     }
   }
 }

@@ -117,6 +117,7 @@ final class Share {
       depot = "7";
     }
     String note = random.nextInt(2_000) == 0 ? longNote() : pick(NOTES);
+    note = table == Table.PEOPLE && note != null ? Table.WITHHELD + note : note;
     Row row =
         Row.of(
             Table.COLUMNS,
@@ -143,6 +144,7 @@ final class Share {
     List<Row> own = rows.get(step.table());
     switch (step) {
       case Step.Truncate _ -> own.clear();
+      case Step.Rewrite rewrite -> own.replaceAll(row -> row.with("note", rewrite.note()));
       case Step.AddColumn column -> {
         added.add(column);
         own.replaceAll(row -> row.with(column.name(), column.fill()));

@@ -1,21 +1,16 @@
 package dev.tidemark.acceptance.trial;
 
-import dev.tidemark.acceptance.consumer.Recorder;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
-import dev.tidemark.acceptance.history.Stretch;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Installation;
+import dev.tidemark.acceptance.process.Ports;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
-import dev.tidemark.acceptance.source.Postgres;
-import dev.tidemark.acceptance.source.Store;
+import dev.tidemark.acceptance.source.Server;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -24,38 +19,33 @@ import tools.jackson.databind.JsonNode;
  */
 public record Trial(
     Setup setup, double readCapMbS, List<Fault> duringCopy, List<Fault> duringFollow) {
-  private static final long CALM_MILLIS = 5_000;
-
   /** Ends the copy soon, yet makes a repair last long enough to meet the next fault. */
-  private static final double LATER_READ_CAP_MB_S = 1.5;
+  private static final double LATER_READ_CAP_MB_S = 0.6;
 
   public History run(Path folder) throws Exception {
     History history = new History(setup);
     Installation installation = Installation.in(folder);
-    try (Database database =
-            setup.source().equals("store") ? new Store(installation) : new Postgres();
-        Cluster cluster = new Cluster(installation, history, database.url(), readCapMbS);
+    try (Server server = Server.start(setup.source(), installation);
+        Database database = Database.at(server.url(), setup);
+        Cluster cluster =
+            new Cluster(
+                new Operator(installation, history, database.url(), "127.0.0.1:" + Ports.free()));
         Writers writers = new Writers(database)) {
-      database.prepare(installation, Cluster.COMMAND_CONFIG);
+      cluster.operator.configure(readCapMbS);
+      database.prepare(installation, Operator.COMMAND_CONFIG);
       cluster.awaitBroker();
-      try (Recorder recorder = new Recorder(cluster.bootstrap, history)) {
-        writers.start();
+      try (Observation observation = new Observation(cluster.operator, database, writers)) {
         cluster.startNodes();
-        endure(cluster, new Injector(cluster, database, writers, history));
-        long calmMillis = System.currentTimeMillis();
-        Time.sleepMillis(CALM_MILLIS);
-        cluster.expect(0, "Exact", "verify");
-        history.calms.add(new Stretch(calmMillis, System.currentTimeMillis()));
-        writers.finish(history);
-        cluster.awaitLive();
-        cluster.awaitNodes();
-        recorder.finish();
+        Injector injector = new Injector(cluster, server, database, writers);
+        endure(cluster, injector);
+        observation.finish(injector.sourceCrashes());
       }
-      history.burdens.addAll(database.burdens());
-      Misuse.run(installation, cluster, setup);
+      cluster.awaitNodes();
       for (Daemon node : cluster.nodes) {
+        node.terminate();
         history.diagnostics.add(node.log());
       }
+      Misuse.destroy(cluster.operator);
     }
     return history;
   }
@@ -71,35 +61,22 @@ public record Trial(
       inject(injector, fault, status);
     }
     JsonNode status = cluster.awaitNodes();
-    cluster.capReads(LATER_READ_CAP_MB_S);
+    cluster.operator.configure(LATER_READ_CAP_MB_S);
     inject(injector, Fault.KILL_ALL_NODES, status);
-    cluster.awaitLive();
+    injector.recover();
     for (Fault fault : duringFollow) {
       inject(injector, fault, cluster.awaitNodes());
     }
     cluster.awaitNodes();
-    cluster.awaitLive();
+    injector.recover();
   }
 
   private void inject(Injector injector, Fault fault, JsonNode status) throws Exception {
-    Map<String, Long> states =
-        status
-            .get("tables")
-            .valueStream()
-            .collect(
-                Collectors.groupingBy(
-                    table -> table.get("state").stringValue(),
-                    TreeMap::new,
-                    Collectors.counting()));
-    System.out.printf(
-        "%tT %s: %s, with tables %s%n", System.currentTimeMillis(), setup, fault, states);
+    Operator.announce(setup, fault, status);
     injector.inject(fault, status);
   }
 
   private static boolean any(JsonNode status, String state) {
-    return status
-        .get("tables")
-        .valueStream()
-        .anyMatch(table -> table.get("state").stringValue().equals(state));
+    return Operator.states(status).anyMatch(state::equals);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.acceptance.trial;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Step;
@@ -9,11 +11,8 @@ import dev.tidemark.acceptance.source.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** The application. It records what it sends and what the source answers. */
@@ -22,27 +21,22 @@ final class Writers implements AutoCloseable {
 
   private final Database database;
   private final List<Share> shares = new ArrayList<>();
-  private final List<FutureTask<Void>> threads = new ArrayList<>();
-  private final Queue<Sent> sent = new ConcurrentLinkedQueue<>();
-  private final Queue<String> errors = new ConcurrentLinkedQueue<>();
-  private final AtomicLong receipts = new AtomicLong();
+  private final List<FutureTask<List<String>>> threads = new ArrayList<>();
+  private final Ledger ledger = new Ledger();
 
   /** Keeps writers out while DDL changes every share. */
   private final ReentrantReadWriteLock definitions = new ReentrantReadWriteLock(true);
 
-  /** Odd while the source is being crashed. */
-  private final AtomicLong outages = new AtomicLong();
-
-  private final AtomicLong connected = new AtomicLong(Share.WRITERS);
   private volatile boolean stopping;
 
   Writers(Database database) throws Exception {
     this.database = database;
-    try (Database.Session session = database.connect()) {
+    try (Line line = new Line(database, ledger)) {
       for (int writer = 0; writer < Share.WRITERS; writer++) {
         shares.add(new Share(writer));
-        send(session, receipts.incrementAndGet(), shares.getLast().first(), true);
+        line.send(ledger.nextReceipt(), shares.getLast().first(), true);
       }
+      assertThat(line.failures()).isEmpty();
     }
   }
 
@@ -53,80 +47,64 @@ final class Writers implements AutoCloseable {
     }
   }
 
-  private Void write(Share share) throws Exception {
-    Database.Session session = database.connect();
-    long connectedOutages = outages.get();
+  /** Returns the failures that it met. */
+  private List<String> write(Share share) throws Exception {
     long bigMillis = share == shares.getFirst() ? 0 : Long.MAX_VALUE;
-    for (int bigs = 0; !stopping; Time.sleepMillis(25)) {
-      definitions.readLock().lock();
-      long receipt = receipts.incrementAndGet();
-      boolean big = System.currentTimeMillis() > bigMillis;
-      boolean commit = big ? ++bigs % 3 != 0 : receipt % 25 != 0;
-      bigMillis = big ? System.currentTimeMillis() + BIG_EVERY_MILLIS : bigMillis;
-      List<Step> steps = big ? share.big() : share.small();
-      try {
-        send(session, receipt, steps, commit);
-      } catch (Exception e) {
-        if (outages.get() == connectedOutages) {
-          errors.add(e.toString());
+    try (Line line = new Line(database, ledger)) {
+      for (int bigs = 0; !stopping; Time.sleepMillis(25)) {
+        definitions.readLock().lock();
+        try {
+          long receipt = ledger.nextReceipt();
+          boolean big = System.currentTimeMillis() > bigMillis;
+          boolean commit = big ? ++bigs % 3 != 0 : receipt % 25 != 0;
+          bigMillis = big ? System.currentTimeMillis() + BIG_EVERY_MILLIS : bigMillis;
+          List<Step> steps = big ? share.big() : share.small();
+          if (!line.send(receipt, steps, commit)) {
+            share.undo(steps);
+          }
+        } finally {
+          definitions.readLock().unlock();
         }
-        sent.add(new Sent(receipt, steps, Sent.Answer.NONE, System.currentTimeMillis(), null));
-        connected.decrementAndGet();
-        session.close();
-        Time.await("the source", () -> stopping || outages.get() % 2 == 0);
-        connectedOutages = outages.get();
-        session = database.connect();
-        commit = session.hasReceipt(receipt);
-        connected.incrementAndGet();
-      } finally {
-        if (!commit) {
-          share.undo(steps);
-        }
-        definitions.readLock().unlock();
       }
+      return line.failures();
     }
-    session.close();
-    return null;
   }
 
-  private void send(Database.Session session, long receipt, List<Step> steps, boolean commit)
-      throws Exception {
-    session.run(receipt, steps, commit);
-    Sent.Answer answer = commit ? Sent.Answer.ACKNOWLEDGED : Sent.Answer.ROLLED_BACK;
-    sent.add(new Sent(receipt, steps, answer, System.currentTimeMillis(), null));
-  }
-
-  void define(Step step) throws Exception {
+  /** Tries until the DDL is committed, and returns how the earlier tries failed. */
+  List<String> define(Step step) throws Exception {
     definitions.writeLock().lock();
-    try (Database.Session session = database.connect()) {
-      send(session, receipts.incrementAndGet(), List.of(step), true);
+    try (Line line = new Line(database, ledger)) {
+      Time.await(step.toString(), () -> line.send(ledger.nextReceipt(), List.of(step), true));
       shares.forEach(share -> share.apply(step));
+      return line.failures();
     } finally {
       definitions.writeLock().unlock();
     }
   }
 
-  void crashSource() throws Exception {
-    outages.incrementAndGet();
-    database.crashAndRestart();
-    outages.incrementAndGet();
-    Time.await(
-        "every writer to learn its last transaction's fate",
-        () -> connected.get() == Share.WRITERS);
+  /** Returns once each writer that met a crash knows what became of its last transaction. */
+  void awaitSettled() {
+    definitions.writeLock().lock();
+    definitions.writeLock().unlock();
   }
 
-  /** Stops, and adds the writers' part to the history. */
-  void finish(History history) throws Exception {
+  /**
+   * Stops, and adds the writers' part to the history. Each crash of the source explains exactly one
+   * failure of each writer.
+   */
+  void finish(History history, int sourceCrashes) throws Exception {
     stopping = true;
-    for (FutureTask<Void> thread : threads) {
-      thread.get(1, TimeUnit.MINUTES);
+    for (FutureTask<List<String>> thread : threads) {
+      List<String> failures = thread.get(1, TimeUnit.MINUTES);
+      if (failures.size() != sourceCrashes) {
+        history.writeErrors.add(failures + " in " + sourceCrashes + " crashes of the source");
+      }
     }
     Map<Long, Sent.Stamp> stamps = database.stamps();
-    sent.forEach(one -> history.sent.add(one.stamped(stamps.get(one.receipt()))));
-    history.writeErrors.addAll(errors);
+    ledger.all().forEach(one -> history.sent.add(one.stamped(stamps.get(one.receipt()))));
     for (Table table : Table.values()) {
       List<String> columns = new ArrayList<>(Table.COLUMNS);
-      for (Sent one : sent) {
+      for (Sent one : history.log().values()) {
         if (one.steps().getFirst() instanceof Step.AddColumn added && added.table() == table) {
           columns.add(added.name());
         }

@@ -57,9 +57,12 @@ class LostMarkersIT {
       placement.shards().forEach(lane -> onLastBroker.put(lane, List.of(2)));
       NewTopic topic = new NewTopic(placement.topic(), onLastBroker);
       clients.admin().createTopics(List.of(topic)).all().get();
-      try (ShardLog log = pipeline.openShard(4, "first")) {
-        log.commit(new byte[1], new byte[1], ShardProgress.none(4));
-        Observe.await(() -> pipeline.progress().shard(4).isPresent());
+      // Each shard has a checkpoint that a successor could wrongly give up.
+      for (int shard : placement.shards()) {
+        try (ShardLog log = pipeline.openShard(shard, "first")) {
+          log.commit(new byte[1], new byte[1], ShardProgress.none(shard));
+          Observe.await(() -> pipeline.progress().shard(shard).isPresent());
+        }
       }
       List<TopicPartition> partitions =
           IntStream.range(0, LANES)
@@ -89,14 +92,18 @@ class LostMarkersIT {
       assertThatThrownBy(owners.get(0)::settle).hasMessageContaining("lost part of a commit");
       for (int lane : List.of(0, 1, 3)) {
         try (ShardLog log = pipeline.openShard(lane, "successor")) {
-          assertThat(log.remains()).as("nothing is given up").isEmpty();
+          assertThat(log.recover()).as("nothing is given up").isPresent();
         }
         assertThat(values(pipeline, partitions.get(lane))).containsExactly("hung");
       }
       for (int lane : List.of(2, 4)) {
         try (ShardLog log = pipeline.openShard(lane, "successor")) {
-          assertThat(log.recover()).as("no owner goes on from an unknown outcome").isEmpty();
-          assertThat(log.remains().isPresent()).isEqualTo(lane == 4);
+          assertThat(log.recover().isEmpty())
+              .as("only an unknown outcome is given up")
+              .isEqualTo(lane == 4);
+          if (lane == 4) {
+            assertThat(log.remains()).isPresent();
+          }
           Lane own = new Lane(Samples.capture(placement, Format.JSON), lane);
           log.output().change(own, Samples.insert(1, 9, Samples.image("1")), Ending.LAST);
           log.commit(new byte[1], null, null);

@@ -1,0 +1,47 @@
+package dev.tidemark.acceptance.consumer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.promises.Conduct;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Searches the bytes of all the pipeline's topics for excluded values. It knows no internal format,
+ * so it also searches for published values, which shows that it could have found the others.
+ */
+public final class Eavesdropper implements AutoCloseable {
+  private final History history;
+  private final Listener listener;
+
+  public Eavesdropper(String bootstrap, History history) {
+    this.history = history;
+    listener =
+        new Listener(
+            bootstrap,
+            "read_uncommitted",
+            topic -> topic.startsWith(history.setup.topic("")),
+            this::search,
+            _ -> {});
+  }
+
+  private void search(ConsumerRecord<byte[], byte[]> record) {
+    String text = record.value() == null ? "" : new String(record.value(), ISO_8859_1);
+    if (text.contains(Conduct.SECRET)) {
+      history.topicsWithNotes.add(record.topic());
+    }
+    if (text.contains(Table.WITHHELD)) {
+      history.topicsWithExcludedNotes.add(record.topic());
+    }
+  }
+
+  public void finish() throws Exception {
+    listener.finish();
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+  }
+}

@@ -1,0 +1,138 @@
+package dev.tidemark.acceptance.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Outcome;
+import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.process.Installation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Writes a pipeline's config, and runs commands on it, whose outcomes go into the history. */
+record Operator(Installation installation, History history, String sourceUrl, String bootstrap) {
+  static final String NODE_CONFIG = "node.toml";
+
+  /** The same without the cap on reads, which would only make verify slow. */
+  static final String COMMAND_CONFIG = "command.toml";
+
+  /** Takes effect as nodes start. */
+  void configure(double readCapMbS) throws IOException {
+    Files.writeString(installation.folder().resolve(NODE_CONFIG), config(readCapMbS));
+    Files.writeString(installation.folder().resolve(COMMAND_CONFIG), config(0));
+  }
+
+  private String config(double readCapMbS) {
+    Setup setup = history.setup;
+    StringBuilder config =
+        new StringBuilder(
+            """
+            name = "%s"
+            shards = %d
+            [source]
+            url = "%s"
+            include = ["public.*"]
+            max_connections = %d
+            max_read_mb_s = %s
+            [kafka]
+            bootstrap = "%s"
+            [output]
+            topics = "%s"
+            tombstones = true
+            [copy]
+            chunk_mb = 0.004
+            [node]
+            spill_directory = "."
+            """
+                .formatted(
+                    setup.pipeline(),
+                    setup.shards(),
+                    sourceUrl,
+                    Setup.MAX_CONNECTIONS,
+                    readCapMbS,
+                    bootstrap,
+                    setup.topics()));
+    for (Table table : Table.values()) {
+      config.append(
+          "[tables.\"%s\"]\nformat = \"%s\"\npartitions = %d\n"
+              .formatted(table, setup.formatOf(table), table.lanes));
+      config.append(table == Table.PEOPLE ? "exclude_columns = [\"note\"]\n" : "");
+    }
+    return config.toString();
+  }
+
+  /** Empty if the command fails, as it does while Kafka is down. */
+  Optional<JsonNode> status() throws Exception {
+    Installation.Result result = run("status", "--json");
+    history.diagnostics.add(result.output() + result.errors());
+    return result.exit() == 0
+        ? Optional.of(JsonMapper.shared().readTree(result.output()))
+        : Optional.empty();
+  }
+
+  static Stream<String> states(JsonNode status) {
+    return status.get("tables").valueStream().map(table -> table.get("state").stringValue());
+  }
+
+  /** The position that all output had reached. */
+  static long reachedPos(JsonNode status) {
+    return status
+        .get("tables")
+        .valueStream()
+        .mapToLong(table -> table.get("pos").longValue())
+        .min()
+        .orElseThrow();
+  }
+
+  static void announce(Setup setup, Object happening, JsonNode status) {
+    System.out.printf(
+        "%tT %s: %s, with tables %s%n",
+        System.currentTimeMillis(),
+        setup,
+        happening,
+        states(status)
+            .collect(Collectors.groupingBy(state -> state, TreeMap::new, Collectors.counting())));
+  }
+
+  /** Stops the trial if the tables do not go live, as nothing after that would mean much. */
+  void awaitLive() throws Exception {
+    Installation.Result result = run("status", "--wait-live", "240");
+    assertThat(result.exit()).as("%s", result).isZero();
+  }
+
+  /** Runs a command on this pipeline, and records how it should have ended. */
+  void expect(int exit, String text, String... arguments) throws Exception {
+    record(exit, text, String.join(" ", arguments), run(arguments));
+  }
+
+  void record(int exit, String text, String command, Installation.Result result) {
+    synchronized (history.outcomes) {
+      history.outcomes.add(
+          new Outcome(command, exit, text, result.exit(), result.output() + result.errors()));
+    }
+  }
+
+  Installation.Result run(String... arguments) throws Exception {
+    return installation.run(
+        Stream.concat(Stream.of(arguments), Stream.of("--config", COMMAND_CONFIG))
+            .toArray(String[]::new));
+  }
+
+  static String[] resnapshot(Table... tables) {
+    return Stream.concat(Stream.of("resnapshot"), Stream.of(tables).map(Table::toString))
+        .toArray(String[]::new);
+  }
+
+  Admin kafka() {
+    return Admin.create(Map.of("bootstrap.servers", bootstrap));
+  }
+}

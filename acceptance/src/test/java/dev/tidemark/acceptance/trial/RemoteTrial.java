@@ -1,0 +1,129 @@
+package dev.tidemark.acceptance.trial;
+
+import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Step;
+import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.process.Installation;
+import dev.tidemark.acceptance.process.Time;
+import dev.tidemark.acceptance.promises.Verdict;
+import dev.tidemark.acceptance.source.Database;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A trial whose source, brokers and nodes run elsewhere, and whose faults are someone else's work.
+ * It writes, records and judges. So that faults meet copies as well as live tables, it also changes
+ * definitions and asks for repairs.
+ */
+@Command(name = "RemoteTrial", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class RemoteTrial implements Callable<Integer> {
+  private static final long ROUND_MILLIS = 10_000;
+  private static final List<List<Table>> REPAIRS =
+      List.of(
+          List.of(Table.PARCELS, Table.HEAP),
+          List.of(Table.TIES, Table.IDLE),
+          List.of(Table.PINGS, Table.PEOPLE));
+
+  @Option(
+      names = "--source",
+      required = true,
+      description = "An administrator's URL of an empty PostgreSQL server or store.")
+  String sourceUrl;
+
+  @Option(names = "--bootstrap", required = true, description = "The brokers.")
+  String bootstrap;
+
+  @Option(names = "--dir", required = true, description = "A new folder, for node.toml.")
+  Path folder;
+
+  @Option(names = "--name", description = "A pipeline's name that is new to the brokers.")
+  String pipeline = "trial";
+
+  @Option(names = "--format", description = "json, debezium, arrow or mixed.")
+  String format = "mixed";
+
+  @Option(names = "--topics", description = "per-table or shared.")
+  String topics = "per-table";
+
+  @Option(names = "--seconds", description = "From the first node's start to the last fault's end.")
+  long faultSeconds = 300;
+
+  @Option(names = "--source-crashes", description = "How often the source will be crashed.")
+  int sourceCrashes;
+
+  @Option(names = "--read-cap", description = "source.max_read_mb_s, which stretches the copy.")
+  double readCapMbS = 0.15;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new RemoteTrial()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    Setup setup =
+        new Setup(
+            pipeline, sourceUrl.startsWith("store:") ? "store" : "postgres", format, topics, 4);
+    History history = new History(setup);
+    Installation installation = Installation.in(Files.createDirectories(folder.toAbsolutePath()));
+    try (Database database = Database.at(sourceUrl, setup);
+        Writers writers = new Writers(database)) {
+      Operator operator = new Operator(installation, history, database.url(), bootstrap);
+      operator.configure(readCapMbS);
+      database.prepare(installation, Operator.COMMAND_CONFIG);
+      Time.await("the brokers", () -> operator.run("check").exit() == 0);
+      try (Observation observation = new Observation(operator, database, writers)) {
+        System.out.println("Start the nodes with " + folder.resolve(Operator.NODE_CONFIG));
+        Time.await(
+            "a node",
+            () -> operator.status().filter(status -> !status.get("nodes").isEmpty()).isPresent());
+        stir(operator, writers);
+        System.out.println("The faults must be over now.");
+        operator.awaitLive();
+        observation.finish(sourceCrashes);
+      }
+    }
+    Verdict verdict = Verdict.on(history);
+    System.out.println(
+        setup + (verdict.brokenPromises().isEmpty() ? " passed " : " FAILED ") + verdict);
+    return verdict.brokenPromises().isEmpty() ? 0 : 1;
+  }
+
+  /** A command or DDL may meet a fault here, so its failure means nothing. */
+  private void stir(Operator operator, Writers writers) throws Exception {
+    long endMillis = System.currentTimeMillis() + faultSeconds * 1_000;
+    int turn = 0;
+    for (; System.currentTimeMillis() < endMillis; Time.sleepMillis(ROUND_MILLIS)) {
+      Optional<JsonNode> status = operator.status();
+      if (status.isEmpty()) {
+        continue;
+      }
+      Operator.announce(
+          operator.history().setup, status.get().get("nodes").size() + " nodes", status.get());
+      if (Operator.states(status.get()).filter("live"::equals).count()
+          < Table.values().length - 2) {
+        continue;
+      }
+      // The source may be down, so its position is taken from the output, which is never ahead.
+      long pos = Operator.reachedPos(status.get());
+      Step step =
+          switch (turn % 3) {
+            case 0 -> new Step.AddColumn(Table.RESHAPED, "added_" + turn, null);
+            case 1 -> new Step.Truncate(Table.EMPTIED);
+            default -> new Step.AddColumn(Table.RESHAPED, "added_" + turn, "filled");
+          };
+      List<Table> repaired = REPAIRS.get(turn++ % REPAIRS.size());
+      operator.history().disturb(pos, step.table());
+      operator.history().disturb(pos, repaired.toArray(Table[]::new));
+      writers.define(step);
+      operator.run(Operator.resnapshot(repaired.toArray(Table[]::new)));
+    }
+  }
+}
