@@ -94,7 +94,6 @@ final class Cluster implements AutoCloseable {
     for (Daemon node : nodes) {
       node.start();
     }
-    awaitNodes();
   }
 
   void whileFrozen(Deed deed) throws Exception {

@@ -171,6 +171,7 @@ final class Injector {
       loss.run();
     });
     if (cause == Excuse.Cause.LOST_LOG) {
+      cluster.awaitNodes();
       excuseUntilMergersPass(cause, Operator.reachedPos(status));
     } else {
       excuse(cause, Operator.reachedPos(status), Long.MAX_VALUE, Table.values());

@@ -85,7 +85,11 @@ final class Writers implements AutoCloseable {
   /** Returns once each writer that met a crash knows what became of its last transaction. */
   void awaitSettled() {
     definitions.writeLock().lock();
-    definitions.writeLock().unlock();
+    try {
+      // A writer holds the read lock until it knows.
+    } finally {
+      definitions.writeLock().unlock();
+    }
   }
 
   /**
