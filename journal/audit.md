@@ -11,12 +11,12 @@ A test marked * was also seen to fail on the code as it was.
 | what went wrong | now | test |
 |---|---|---|
 | An update of a 32 MiB row is larger than a 64 MiB journal segment. Kafka refused it, and the relay stopped for all tables. | Segments have 100 MiB. | `LargeRowsIT`* |
-| A record names every column, but batches were sized by images. Nearly empty rows of a wide table made a request that Kafka hung up on, which stopped the shard. | Names count, and segments are cut. | `PipelineIT`* |
+| A record names every column, but batches were sized by images. Nearly empty rows of a wide table made a request that Kafka hung up on, which stopped the shard. | Names count, and segments are cut. | `OutputIT`* |
 | A record over Kafka's limit stopped its shard. | The merger fails that table. It counts on no compression, which is a node's setting. | `MergerTest` |
 | From version 11, followers answer fetches. One that was behind made a staged chunk seem lost. | Version 10. | `MovedLeaderIT`* |
 | A deposed leader answers reads. A relay could miss a route, and drop that table's changes unnoticed; a merger could miss a chunk. | Both write first, which only the true leader can accept. | `MovedLeaderIT`* |
 | A commit whose marker was lost just before a fence was aborted. | See [lost markers](lost-markers.md). | `LostMarkersIT`* |
-| An emptied `_catalog` passed for a new pipeline. | It is lost if `schemas` has records. | `PipelineIT` |
+| An emptied `_catalog` passed for a new pipeline. | It is lost if `schemas` has records. | `TopicsIT` |
 | A `request.timeout.ms` above 15 s, such as Kafka's own default, was refused. | The limit for a call follows it. | `MovedLeaderIT`* |
 | A later `synchronous_standby_names = '*'` made the running relay the synchronous standby. | After each confirmation it claims no position. | `SetUpIT`* |
 | Excluded columns went by table name. A rename let them into the journal and the new topic; so did a section that was misspelt or named a partitioned table. | They follow the relation through the catalog. A section that names no table holds back new tables with its columns. | `ExcludedColumnsIT`, `TableKeeperTest` |

@@ -5,6 +5,7 @@ import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.cluster.Signal;
 import dev.tidemark.cluster.Signal.Beat;
 import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.kafka.topics.TopicNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,10 +37,11 @@ public final class ClusterWatch implements AutoCloseable {
 
   private ClusterWatch(Pipeline pipeline) {
     reader = new ControlReader(pipeline);
+    TopicNames names = new TopicNames(pipeline.name());
     partitions =
         List.of(
-            new TopicPartition(pipeline.name() + "._" + ControlTopics.LEAD, 0),
-            new TopicPartition(pipeline.name() + "._" + ControlTopics.BEATS, 0));
+            new TopicPartition(names.internal(ControlTopics.LEAD), 0),
+            new TopicPartition(names.internal(ControlTopics.BEATS), 0));
   }
 
   public static ClusterWatch open(Pipeline pipeline) {

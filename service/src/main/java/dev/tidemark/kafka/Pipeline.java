@@ -181,7 +181,7 @@ public final class Pipeline implements AutoCloseable {
 
   /** A fresh copy of what any client needs to connect. */
   public Map<String, Object> clientProperties() {
-    return clients.properties();
+    return clients.settings().plain();
   }
 
   /**

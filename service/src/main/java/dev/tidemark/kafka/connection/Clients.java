@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.connection;
 
-import dev.tidemark.config.ConfigException;
 import dev.tidemark.kafka.KafkaOptions;
 import dev.tidemark.kafka.PipelineException;
 import java.time.Duration;
@@ -11,36 +10,18 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.CommonClientConfigs;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.config.SaslConfigs;
-import org.apache.kafka.common.config.types.Password;
-import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.jspecify.annotations.Nullable;
 
 /** Makes a process's Kafka clients, and holds what they share. Nothing starts before it is used. */
 public final class Clients implements AutoCloseable {
-  private static final int REQUEST_MILLIS = 15_000;
-  private static final String LOOKUP_MILLIS = "1500";
-
-  /** A consumer gives a silent broker up before Kafka has replaced it, which takes 9 s. */
-  private static final String FETCH_MILLIS = "5000";
-
-  /**
-   * The most that a stock broker allows. A merger commits inside a source transaction only when it
-   * must.
-   */
-  private static final String TRANSACTION_MILLIS = "900000";
-
-  private final KafkaOptions options;
+  private final String bootstrap;
+  private final ClientSettings settings;
   private final Buffers buffers = new Buffers(Runtime.getRuntime().maxMemory());
   private final Links links = new Links(() -> link("shared"));
   private final ExecutorService encoders =
@@ -51,30 +32,16 @@ public final class Clients implements AutoCloseable {
   private boolean closed;
 
   public Clients(KafkaOptions options) {
-    this.options = options;
-    checkLogin(options.properties().get(SaslConfigs.SASL_JAAS_CONFIG));
+    bootstrap = options.bootstrap();
+    settings = new ClientSettings(options);
   }
 
-  /** Kafka's own complaint quotes the word that it cannot parse, which may be the password. */
-  private static void checkLogin(@Nullable String login) {
-    if (login == null) {
-      return;
-    }
-    try {
-      JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(login)));
-    } catch (IllegalArgumentException | KafkaException e) {
-      throw new ConfigException(
-          "sasl.jaas.config in [kafka.properties] must name one login module that Kafka allows, as"
-              + " in: MODULE required username=\"NAME\" password=\"PASSWORD\";");
-    }
-  }
-
-  public Map<String, Object> properties() {
-    return properties(Map.of());
+  public ClientSettings settings() {
+    return settings;
   }
 
   public Admin admin() {
-    return admin("admin", Map.of());
+    return admin("admin", settings::forAdmin);
   }
 
   /**
@@ -83,64 +50,27 @@ public final class Clients implements AutoCloseable {
    * asks again on a new connection.
    */
   public Admin lookups() {
-    int millis =
-        Integer.parseInt(option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, LOOKUP_MILLIS));
-    return admin("lookups", Map.of(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, millis));
+    return admin("lookups", settings::forLookups);
   }
 
-  private synchronized Admin admin(String role, Map<String, Object> overrides) {
+  private synchronized Admin admin(String role, Function<String, Map<String, Object>> properties) {
     if (closed) {
       throw new PipelineException("the pipeline is closed");
     }
-    try {
-      return admins.computeIfAbsent(
-          role,
-          _ -> {
-            Map<String, Object> properties = tuned(role);
-            properties.putAll(overrides);
-            return Admin.create(properties);
-          });
-    } catch (KafkaException e) {
-      throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
-    }
+    return admins.computeIfAbsent(role, _ -> connect(() -> Admin.create(properties.apply(role))));
   }
 
   public Link link(String role) {
-    Map<String, Object> properties = tuned(role);
-    properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
-    properties.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
-    int requestMillis =
-        Integer.parseInt(
-            option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, String.valueOf(REQUEST_MILLIS)));
-    // This limit is left for the network client's own small requests: handshakes and metadata.
-    limitRequests(properties, LOOKUP_MILLIS);
-    try {
-      return new Link(properties, requestMillis);
-    } catch (KafkaException e) {
-      throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
-    }
+    return connect(() -> new Link(settings.forLink(role), settings.requestMillis()));
   }
 
   /** A consumer of committed records with no group, and so with no thread. */
   public KafkaConsumer<byte[], byte[]> consumer(String role, int fetchBytes, Duration fetchWait) {
-    Map<String, Object> properties = tuned(role);
-    limitRequests(properties, FETCH_MILLIS);
-    properties.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1_000);
-    properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
-    properties.remove(ConsumerConfig.GROUP_PROTOCOL_CONFIG);
-    properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-    properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-    properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, fetchBytes);
-    properties.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, fetchBytes);
-    properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int) fetchWait.toMillis());
-    try {
-      return Receipts.budget(
-          new KafkaConsumer<>(
-              properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
-    } catch (KafkaException e) {
-      throw PipelineException.of("connect to Kafka at " + options.bootstrap(), e);
-    }
+    Map<String, Object> properties = settings.forConsumer(role, fetchBytes, fetchWait);
+    return connect(() ->
+        Receipts.budget(
+            new KafkaConsumer<>(
+                properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())));
   }
 
   /** Never waits for a broker, and works on an interrupted thread. */
@@ -171,18 +101,6 @@ public final class Clients implements AutoCloseable {
     return fetchers;
   }
 
-  public Compression compression() {
-    String type = option(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
-    int zstdLevel = Integer.parseInt(option(ProducerConfig.COMPRESSION_ZSTD_LEVEL_CONFIG, "1"));
-    return type.equals("zstd")
-        ? Compression.zstd().level(zstdLevel).build()
-        : Compression.of(type).build();
-  }
-
-  public int transactionTimeoutMillis() {
-    return Integer.parseInt(option(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS));
-  }
-
   @Override
   public synchronized void close() {
     closed = true;
@@ -193,50 +111,12 @@ public final class Clients implements AutoCloseable {
     admins.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 
-  private void limitRequests(Map<String, Object> properties, String millis) {
-    properties.put(
-        CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
-        option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, millis));
-  }
-
-  private String option(String name, String otherwise) {
-    return options.properties().getOrDefault(name, otherwise);
-  }
-
-  private Map<String, Object> tuned(String role) {
-    // Kafka's clients refuse a limit for a call that is shorter than the one for a request.
-    String requestMillis = option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "0");
-    int callMillis = Math.max(REQUEST_MILLIS, Integer.parseInt(requestMillis));
-    return properties(
-        Map.of(
-            CommonClientConfigs.CLIENT_ID_CONFIG,
-            "tidemark-" + options.name() + "-" + role,
-            CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
-            REQUEST_MILLIS,
-            CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG,
-            callMillis,
-            CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG,
-            10,
-            CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG,
-            1_500,
-            CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG,
-            3_000,
-            CommonClientConfigs.SEND_BUFFER_CONFIG,
-            -1,
-            CommonClientConfigs.RECEIVE_BUFFER_CONFIG,
-            -1,
-            CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG,
-            "",
-            CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG,
-            false));
-  }
-
-  private Map<String, Object> properties(Map<String, Object> defaults) {
-    Map<String, Object> properties = new HashMap<>(defaults);
-    properties.putAll(options.properties());
-    properties.keySet().removeIf(name -> name.startsWith(KafkaOptions.TOPIC_PREFIX));
-    properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, options.bootstrap());
-    return properties;
+  private <T> T connect(Supplier<T> client) {
+    try {
+      return client.get();
+    } catch (KafkaException e) {
+      throw PipelineException.of("connect to Kafka at " + bootstrap, e);
+    }
   }
 
   private static ExecutorService pool(String name, int threads) {

@@ -3,13 +3,11 @@ package dev.tidemark.kafka.shard;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.readback.CommittedReads;
-import dev.tidemark.kafka.send.Draft;
 import dev.tidemark.kafka.send.Drafts;
 import dev.tidemark.kafka.send.Fence;
 import dev.tidemark.kafka.send.Sender;
@@ -25,20 +23,16 @@ import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Placement;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** One owner's hold on a shard: a transactional sender, and readers of its journal and staging. */
 public final class KafkaShardLog implements ShardLog {
-  private static final long NONE = -1;
 
   private final int shard;
   private final int patienceMillis;
@@ -47,17 +41,10 @@ public final class KafkaShardLog implements ShardLog {
   private final Links links;
   private final Transactions transactions;
   private final Sender sender;
-  private final Drafts drafts;
+  private final Commits commits;
   private final KafkaOutput output;
   private final JournalReader journal;
   private final Prefetcher staging;
-  private Map<TopicPartition, Long> trims = Map.of();
-
-  // Only the sender's thread uses these. They are read just after a commit, when all that has been
-  // stored is committed.
-  private long stateOffset = NONE;
-  private long fullReportOffset = NONE;
-  private long earlierFullReportOffset = NONE;
 
   public KafkaShardLog(
       int shard,
@@ -71,14 +58,14 @@ public final class KafkaShardLog implements ShardLog {
     this.topics = topics;
     this.reads = reads;
     links = clients.links();
-    patienceMillis = clients.transactionTimeoutMillis() / 4;
+    patienceMillis = clients.settings().transactionTimeoutMillis() / 4;
     Link link = clients.link(node);
     try {
       transactions =
           new Transactions(
               link,
               topics.names().transactionalId(shard),
-              clients.transactionTimeoutMillis(),
+              clients.settings().transactionTimeoutMillis(),
               new Fence.Past(
                   () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL));
@@ -94,9 +81,13 @@ public final class KafkaShardLog implements ShardLog {
       link.close();
       throw PipelineException.of("open shard " + shard, e);
     }
-    drafts =
+    Drafts drafts =
         new Drafts(
-            sender, clients.compression(), clients.encoders(), clients.buffers().batchBytes());
+            sender,
+            clients.settings().compression(),
+            clients.encoders(),
+            clients.buffers().batchBytes());
+    commits = new Commits(shard, topics, transactions, drafts);
     output = new KafkaOutput(drafts, partition(Topic.EARLY), partition(Topic.SCHEMAS));
     staging =
         new Prefetcher(
@@ -171,12 +162,12 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
-    checkpoint(place, state, progress, false);
+    commits.commit(journal.journal(), place, state, progress, false);
   }
 
   @Override
   public void commitPart(byte[] place, byte @Nullable [] state) {
-    checkpoint(place, state, null, true);
+    commits.commit(journal.journal(), place, state, null, true);
   }
 
   @Override
@@ -184,66 +175,9 @@ public final class KafkaShardLog implements ShardLog {
     return patienceMillis;
   }
 
-  private void checkpoint(
-      byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress, boolean part) {
-    Uuid journalId = journal.journal();
-    TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
-    if (state != null) {
-      drafts
-          .add(
-              checkpoints,
-              state.length,
-              true,
-              batch -> Checkpoints.writeState(batch, journalId, state))
-          .whenStored(offset -> stateOffset = offset);
-    }
-    drafts.add(
-        checkpoints,
-        place.length + 64L,
-        true,
-        batch -> Checkpoints.writePlace(batch, journalId, place, part || transactions.isOnSpare()));
-    if (progress != null) {
-      report(progress);
-    }
-    Map<TopicPartition, Long> due = trims;
-    trims = Map.of();
-    drafts.commit(() -> trimNow(due));
-  }
-
-  private void report(ShardProgress progress) {
-    Draft draft =
-        drafts.add(
-            partition(Topic.PROGRESS),
-            128 + 448L * progress.lanes().size(),
-            true,
-            batch -> {
-              batch.header(Headers.POS, progress.pos());
-              batch.add(null, Slice.of(ProgressJson.encode(progress)));
-            });
-    if (progress.full()) {
-      draft.whenStored(offset -> {
-        earlierFullReportOffset = fullReportOffset;
-        fullReportOffset = offset;
-      });
-    }
-  }
-
-  /** Takes effect with the next commit. */
   @Override
   public void trim(long journalOffset, long stagingOffset) {
-    // One more batch stays, as a relay starts from the last one.
-    trims =
-        Map.of(
-            partition(Topic.JOURNAL), journalOffset - 1, partition(Topic.STAGING), stagingOffset);
-  }
-
-  private void trimNow(Map<TopicPartition, Long> due) {
-    if (!due.isEmpty()) {
-      Map<TopicPartition, Long> below = new HashMap<>(due);
-      below.put(partition(Topic.CHECKPOINTS), stateOffset);
-      below.put(partition(Topic.PROGRESS), earlierFullReportOffset);
-      topics.trim(below);
-    }
+    commits.trimAfterNext(journalOffset, stagingOffset);
   }
 
   @Override

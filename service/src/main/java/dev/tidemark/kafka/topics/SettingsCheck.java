@@ -78,12 +78,12 @@ public final class SettingsCheck {
         new ConfigResource(ConfigResource.Type.BROKER, brokers.iterator().next().idString());
     Config broker = requireNonNull(configs(List.of(any)).get(any));
     long allowedMillis = number(value(broker, "transaction.max.timeout.ms"), Long.MAX_VALUE);
-    if (allowedMillis < clients.transactionTimeoutMillis()) {
+    if (allowedMillis < clients.settings().transactionTimeoutMillis()) {
       problems.add(
           new Problem(
               "the brokers allow transactions of only " + allowedMillis + " ms",
               "raise their transaction.max.timeout.ms to %d, or set transaction.timeout.ms in [kafka.properties]"
-                  .formatted(clients.transactionTimeoutMillis())));
+                  .formatted(clients.settings().transactionTimeoutMillis())));
     }
     if (hasTransactionLog) {
       return;

@@ -1,0 +1,111 @@
+package dev.tidemark.kafka.shard;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.send.Draft;
+import dev.tidemark.kafka.send.Drafts;
+import dev.tidemark.kafka.send.Transactions;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.progress.ProgressJson;
+import dev.tidemark.progress.ShardProgress;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a shard's transactions with their checkpoint and report, and then deletes what they have
+ * made needless.
+ */
+final class Commits {
+  private static final long NONE = -1;
+
+  private final int shard;
+  private final Topics topics;
+  private final Transactions transactions;
+  private final Drafts drafts;
+  private Map<TopicPartition, Long> trims = Map.of();
+
+  // Only the sender's thread uses these. They are read just after a commit, when all that has been
+  // stored is committed.
+  private long stateOffset = NONE;
+  private long fullReportOffset = NONE;
+  private long earlierFullReportOffset = NONE;
+
+  Commits(int shard, Topics topics, Transactions transactions, Drafts drafts) {
+    this.shard = shard;
+    this.topics = topics;
+    this.transactions = transactions;
+    this.drafts = drafts;
+  }
+
+  /** {@code part} says that it comes inside a source transaction. */
+  void commit(
+      Uuid journalId,
+      byte[] place,
+      byte @Nullable [] state,
+      @Nullable ShardProgress progress,
+      boolean part) {
+    TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
+    if (state != null) {
+      drafts
+          .add(
+              checkpoints,
+              state.length,
+              true,
+              batch -> Checkpoints.writeState(batch, journalId, state))
+          .whenStored(offset -> stateOffset = offset);
+    }
+    drafts.add(
+        checkpoints,
+        place.length + 64L,
+        true,
+        batch -> Checkpoints.writePlace(batch, journalId, place, part || transactions.isOnSpare()));
+    if (progress != null) {
+      report(progress);
+    }
+    Map<TopicPartition, Long> due = trims;
+    trims = Map.of();
+    drafts.commit(() -> trimNow(due));
+  }
+
+  private void report(ShardProgress progress) {
+    Draft draft =
+        drafts.add(
+            partition(Topic.PROGRESS),
+            128 + 448L * progress.lanes().size(),
+            true,
+            batch -> {
+              batch.header(Headers.POS, progress.pos());
+              batch.add(null, Slice.of(ProgressJson.encode(progress)));
+            });
+    if (progress.full()) {
+      draft.whenStored(offset -> {
+        earlierFullReportOffset = fullReportOffset;
+        fullReportOffset = offset;
+      });
+    }
+  }
+
+  void trimAfterNext(long journalOffset, long stagingOffset) {
+    // One more batch stays, as a relay starts from the last one.
+    trims =
+        Map.of(
+            partition(Topic.JOURNAL), journalOffset - 1, partition(Topic.STAGING), stagingOffset);
+  }
+
+  private void trimNow(Map<TopicPartition, Long> due) {
+    if (!due.isEmpty()) {
+      Map<TopicPartition, Long> below = new HashMap<>(due);
+      below.put(partition(Topic.CHECKPOINTS), stateOffset);
+      below.put(partition(Topic.PROGRESS), earlierFullReportOffset);
+      topics.trim(below);
+    }
+  }
+
+  private TopicPartition partition(Topic topic) {
+    return topics.names().partition(topic, shard);
+  }
+}

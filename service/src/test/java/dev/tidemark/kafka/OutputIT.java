@@ -1,0 +1,165 @@
+package dev.tidemark.kafka;
+
+import static dev.tidemark.kafka.Observe.await;
+import static dev.tidemark.kafka.Observe.commit;
+import static dev.tidemark.kafka.Observe.committed;
+import static dev.tidemark.kafka.Observe.emitted;
+import static dev.tidemark.kafka.Observe.header;
+import static dev.tidemark.output.Samples.image;
+import static dev.tidemark.output.Samples.insert;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.local.Broker;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Op;
+import dev.tidemark.output.Samples;
+import dev.tidemark.row.Image;
+import dev.tidemark.row.Segment;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Column;
+import dev.tidemark.table.Format;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Output on its way into Kafka and back, in every format and at the largest sizes. */
+class OutputIT {
+  private static Broker broker;
+
+  @AutoClose private final TestPipeline test = new TestPipeline(broker);
+  private final String name = test.name();
+  private final Pipeline pipeline = test.pipeline();
+  private final Admin admin = test.admin();
+
+  @BeforeAll
+  static void start(@TempDir Path directory) {
+    broker = TestPipeline.startBroker(directory);
+  }
+
+  @AfterAll
+  static void stop() {
+    broker.close();
+  }
+
+  @Test
+  void aStockConsumerReadsKeysHeadersAndValues() {
+    Lane lane = test.lane("orders", Format.JSON);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().schema(lane, 1, 40);
+      log.output().change(lane, insert(1, 40, image("7", "é", "t")), Ending.EXACT);
+      log.output().early(lane, insert(1, 40, image("8")));
+      commit(pipeline, log, 40, Samples.live(lane.capture(), 1));
+    }
+    assertThat(emitted(pipeline, lane, 1, 1)).hasSize(1);
+    var record = committed(pipeline, name + ".public.orders", 0).getFirst();
+    assertThat(new String(record.key(), UTF_8)).isEqualTo("{\"id\":7}");
+    assertThat(List.of(header(record, "table"), header(record, "seq"), header(record, "pos")))
+        .containsExactly("public.orders", "1", "40");
+    assertThat(new String(record.value(), UTF_8))
+        .contains("{\"id\":7,\"note\":\"é\",\"paid\":true}");
+    await(() -> committed(pipeline, name + ".early", 0).size() == 1);
+    await(() -> committed(pipeline, name + ".schemas", 0).size() == 1);
+    assertThat(pipeline.progress().lanes(lane.capture().placement()))
+        .containsExactly(Samples.live(lane.capture(), 1));
+  }
+
+  @Test
+  void everyFormatIsReadBackFromAnySeq() {
+    List<Slice> images = Samples.images(30_000);
+    for (Format format : Format.values()) {
+      Lane lane = test.lane("t_" + format, format);
+      try (ShardLog log = pipeline.openShard(0, "a")) {
+        long seq = 1;
+        for (Segment segment : Samples.segments(1, images)) {
+          log.output().rows(lane, seq, 50, segment, false, Ending.MORE);
+          seq += segment.entries();
+        }
+        log.output().change(lane, insert(seq, 50, image("-1")), Ending.MORE);
+        log.output().change(lane, insert(seq + 1, 50, image("-2")), Ending.LAST);
+        commit(pipeline, log, pipeline.progress().pos(0) + 50);
+      }
+      assertThat(emitted(pipeline, lane, 1, 30_000).stream().map(Emission::after).toList())
+          .isEqualTo(images);
+      assertThat(emitted(pipeline, lane, 30_001, Long.MAX_VALUE))
+          .extracting(Emission::after)
+          .containsExactly(image("-1"), image("-2"));
+      assertThat(emitted(pipeline, lane, 12_345, 12_346))
+          .extracting(Emission::after)
+          .isEqualTo(images.subList(12_344, 12_346));
+      assertThat(
+              pipeline
+                  .emitted(Path.of(System.getProperty("java.io.tmpdir")))
+                  .read(lane, 1, 9, 49, _ -> {}))
+          .isZero();
+    }
+  }
+
+  @Test
+  void aDeletedTableTopicDoesNotStopItsShard() throws Exception {
+    Lane lane = test.lane("orders", Format.JSON);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().change(lane, insert(1, 10, image("1")), Ending.LAST);
+      commit(pipeline, log, 10);
+      admin.deleteTopics(List.of(name + ".public.orders")).all().get();
+      await(() -> !pipeline.destroy(false).contains(name + ".public.orders"));
+      assertThat(emitted(pipeline, lane, 1, 1)).isEmpty();
+      log.output().change(lane, insert(2, 20, image("2")), Ending.LAST);
+      commit(pipeline, log, 20);
+    }
+    assertThat(emitted(pipeline, lane, 1, 2)).as("stops at the hole").isEmpty();
+    assertThat(emitted(pipeline, lane, 2, 2)).hasSize(1);
+  }
+
+  @Test
+  void theLargestUpdateFits() {
+    Lane lane = test.lane("large", Format.JSON);
+    byte[] noise = new byte[Image.MAX_BYTES - 16];
+    Random random = new Random(1);
+    for (int index = 0; index < noise.length; index++) {
+      noise[index] = (byte) (' ' + random.nextInt(95));
+    }
+    Slice before = image("1", new String(noise, UTF_8));
+    Slice after = image("2", new String(noise, UTF_8));
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().change(lane, new Change(1, 10, before, after, 5, 5, null), Ending.LAST);
+      commit(pipeline, log, 10);
+    }
+    assertThat(emitted(pipeline, lane, 1, 1))
+        .containsExactly(new Emission(1, 10, Op.UPDATE, 1, before, after, 5, 5, null));
+  }
+
+  @Test
+  void nearlyEmptyRowsOfAVeryWideTableFit() {
+    Random random = new Random(1);
+    List<Column> columns =
+        IntStream.range(0, 1500)
+            .mapToObj(_ -> Samples.column(new BigInteger(200, random).toString(36), "text"))
+            .toList();
+    Capture narrow = test.lane("wide", Format.JSON).capture();
+    Lane lane =
+        new Lane(Samples.capture(narrow.placement(), narrow.settings(), columns, List.of()), 0);
+    List<Slice> images = IntStream.range(0, 2500).mapToObj(row -> image("" + row)).toList();
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().rows(lane, 1, 10, Samples.segments(1, images).getFirst(), false, Ending.LAST);
+      for (int row = 0; row < images.size(); row++) {
+        log.output().early(lane, insert(row + 1, 10, images.get(row)));
+      }
+      commit(pipeline, log, 10);
+    }
+    assertThat(emitted(pipeline, lane, 1, 2500).stream().map(Emission::after)).isEqualTo(images);
+  }
+}

@@ -1,0 +1,210 @@
+package dev.tidemark.kafka;
+
+import static dev.tidemark.kafka.Observe.await;
+import static dev.tidemark.kafka.Observe.commit;
+import static dev.tidemark.kafka.Observe.committed;
+import static dev.tidemark.kafka.Observe.emitted;
+import static dev.tidemark.output.Samples.image;
+import static dev.tidemark.output.Samples.insert;
+import static dev.tidemark.output.Samples.placement;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.local.Broker;
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Samples;
+import dev.tidemark.row.Image;
+import dev.tidemark.row.Segment;
+import dev.tidemark.shard.JournalLostException;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Placement;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A shard's journal, checkpoints and staged chunks, also when they are lost. */
+class ShardLogIT {
+  private static Broker broker;
+
+  @AutoClose private final TestPipeline test = new TestPipeline(broker);
+  private final String name = test.name();
+  private final Pipeline pipeline = test.pipeline();
+  private final Admin admin = test.admin();
+
+  @BeforeAll
+  static void start(@TempDir Path directory) {
+    broker = TestPipeline.startBroker(directory);
+  }
+
+  @AfterAll
+  static void stop() {
+    broker.close();
+  }
+
+  @Test
+  void aSuccessorFencesTheOwnerAndDropsItsOpenTransaction() {
+    Lane lane = test.lane("orders", Format.JSON);
+    try (ShardLog old = pipeline.openShard(0, "a")) {
+      assertThat(old.recover()).isEmpty();
+      old.output().change(lane, insert(1, 10, image("1")), Ending.LAST);
+      commit(pipeline, old, 10);
+      long before = endOffset(name + ".public.orders");
+      for (Segment segment : Samples.segments(1, Samples.images(100_000))) {
+        old.output().rows(lane, 2, 20, segment, false, Ending.MORE);
+      }
+      await(() -> endOffset(name + ".public.orders") > before + 1);
+      try (ShardLog next = pipeline.openShard(0, "b")) {
+        assertThat(next.recover().orElseThrow().place().text()).isEqualTo("10");
+        next.checkOwner();
+        assertThatThrownBy(old::checkOwner).hasMessageContaining("another node");
+        assertThatThrownBy(() -> commit(pipeline, old, 20))
+            .isInstanceOf(PipelineException.class)
+            .hasMessageContaining("another node");
+        next.output().change(lane, insert(2, 30, image("2")), Ending.LAST);
+        commit(pipeline, next, 30);
+      }
+    }
+    assertThat(emitted(pipeline, lane, 1, 99)).extracting(Emission::pos).containsExactly(10L, 30L);
+  }
+
+  @Test
+  void theJournalKeepsOrderAndItsLastBatchOutlivesATrim() {
+    append(500);
+    try (ShardLog log = pipeline.openShard(0, "a");
+        JournalWriter writer = pipeline.journalWriter()) {
+      log.seek(-1);
+      List<String> read = new ArrayList<>();
+      await(() -> {
+        log.poll(50).forEach(stored -> read.add(stored.offset() + "=" + stored.batch().text()));
+        return read.size() >= 500;
+      });
+      assertThat(read).isEqualTo(IntStream.range(0, 500).mapToObj(n -> n + "=" + n).toList());
+      log.trim(500, 0);
+      commit(pipeline, log, 1);
+      await(() -> committed(pipeline, name + "._journal", 0).size() == 1);
+      assertThat(writer.last(0)).contains(Slice.utf8("499"));
+      assertThat(writer.last(1)).isEmpty();
+      log.seek(3);
+      assertLost(log);
+      log.seek(501);
+      assertLost(log);
+    }
+  }
+
+  @Test
+  void aJournalMadeAnewIsLostEvenIfItHasTheOffset() throws Exception {
+    append(3);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      commit(pipeline, log, 1);
+      admin.deleteTopics(List.of(name + "._journal")).all().get();
+      assertLost(log);
+    }
+    append(10);
+    try (ShardLog log = pipeline.openShard(0, "b")) {
+      assertThat(log.recover()).isPresent();
+      log.seek(3);
+      assertLost(log);
+      log.seek(-1);
+      await(() -> !log.poll(50).isEmpty());
+    }
+    assertThat(pipeline.check()).isEmpty();
+  }
+
+  @Test
+  void aPlaceInsideATransactionHasAVersionThatOlderNodesStopAt() {
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      commit(pipeline, log, 1);
+      log.commitPart("part".getBytes(UTF_8), null);
+      await(() -> committed(pipeline, name + "._checkpoints", 0).size() == 3);
+    }
+    assertThat(committed(pipeline, name + "._checkpoints", 0))
+        .map(record -> (int) record.value()[0])
+        .containsExactly(1, 1, 2);
+    try (ShardLog log = pipeline.openShard(0, "b")) {
+      assertThat(log.recover().orElseThrow().place().text()).isEqualTo("part");
+    }
+  }
+
+  @Test
+  void deletedCheckpointsAreNotTakenForANewShard() throws Exception {
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      commit(pipeline, log, 1);
+    }
+    admin.deleteTopics(List.of(name + "._checkpoints")).all().get();
+    pipeline.create();
+    try (ShardLog log = pipeline.openShard(0, "b")) {
+      assertThat(log.recover()).isEmpty();
+      assertThat(log.remains()).map(found -> found.report().pos()).contains(1L);
+    }
+  }
+
+  @Test
+  void stagedChunksComeBackOrAreGone() throws Exception {
+    List<Segment> rows = Samples.segments(3, Samples.images(20_000));
+    Placement placement = placement(name, "t", 1, 0);
+    List<Staged> first = pipeline.stagingWriter().stage(placement, List.of(List.of(), rows));
+    Staged second =
+        pipeline.stagingWriter().stage(placement, List.of(rows, rows.subList(0, 1))).get(1);
+    assertThat(first.getFirst()).isEqualTo(Staged.NOTHING);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      StagingReader staging = log.staging();
+      staging.expect(first.get(1));
+      staging.expect(second);
+      assertThat(staging.fetch(second)).contains(rows.subList(0, 1));
+      assertThat(staging.fetch(first.get(1))).contains(rows);
+      assertThat(staging.fetch(new Staged(0, second.hash()))).isEmpty();
+      assertThat(staging.fetch(new Staged(2, second.hash()))).isEmpty();
+      admin.deleteTopics(List.of(name + "._staging")).all().get();
+      await(() -> staging.fetch(second).isEmpty());
+    }
+  }
+
+  @Test
+  void theLargestUpdateFitsTheJournal() {
+    byte[] batch = new byte[2 * Image.MAX_BYTES + (1 << 20)];
+    try (JournalWriter writer = pipeline.journalWriter()) {
+      writer.append(0, batch);
+      await(() -> writer.durable() == 1);
+      assertThat(writer.last(0).orElseThrow().length()).isEqualTo(batch.length);
+    }
+  }
+
+  private void append(int batches) {
+    try (JournalWriter writer = pipeline.journalWriter()) {
+      for (int index = 0; index < batches; index++) {
+        writer.append(0, String.valueOf(index).getBytes(UTF_8));
+      }
+      await(() -> writer.durable() == batches);
+    }
+  }
+
+  private long endOffset(String topic) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    var result = admin.listOffsets(Map.of(partition, OffsetSpec.latest()));
+    return Futures.await("list offsets", result.partitionResult(partition)).offset();
+  }
+
+  private static void assertLost(ShardLog log) {
+    assertThatThrownBy(() -> await(() -> log.poll(50).size() > 1_000))
+        .isInstanceOf(JournalLostException.class);
+  }
+}

@@ -1,0 +1,138 @@
+package dev.tidemark.kafka;
+
+import static dev.tidemark.kafka.Observe.await;
+import static dev.tidemark.kafka.Observe.commit;
+import static dev.tidemark.kafka.Observe.committed;
+import static dev.tidemark.output.Samples.placement;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.local.Broker;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Samples;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.table.Format;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The catalog, and the making, checking and removing of topics. */
+class TopicsIT {
+  private static Broker broker;
+
+  @AutoClose private final TestPipeline test = new TestPipeline(broker);
+  private final String name = test.name();
+  private final Pipeline pipeline = test.pipeline();
+  private final Admin admin = test.admin();
+
+  @BeforeAll
+  static void start(@TempDir Path directory) {
+    broker = TestPipeline.startBroker(directory);
+  }
+
+  @AfterAll
+  static void stop() {
+    broker.close();
+  }
+
+  @Test
+  void aCatalogMadeAnewIsNotTakenForANewPipeline() throws Exception {
+    Lane lane = test.lane("orders", Format.JSON);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().schema(lane, 1, 1);
+      commit(pipeline, log, 1, Samples.live(lane.capture(), 1));
+    }
+    admin.deleteTopics(List.of(name + "._catalog")).all().get();
+    await(() -> !pipeline.exists());
+    try (Pipeline restarted = Observe.create(broker.bootstrap(), name, Map.of())) {
+      assertThatThrownBy(() -> restarted.catalog().bind(new Catalog.Binding("a", "x", 1)))
+          .hasMessageContaining("_catalog were deleted");
+      assertThatThrownBy(restarted.catalog()::routes).hasMessageContaining("_catalog were deleted");
+      assertThat(restarted.destroy(false)).contains(name + "._journal");
+
+      restarted.restoreCatalog();
+      assertThat(pipeline.isCatalogLost()).isFalse();
+      assertThat(pipeline.catalog().routes())
+          .map(Catalog.Route::placement)
+          .containsExactly(lane.capture().placement());
+    }
+  }
+
+  @Test
+  void theFirstWordInTheCatalogStandsAndTopicsNeverCollide() {
+    Catalog catalog = pipeline.catalog();
+    Catalog.Binding first = catalog.bind(new Catalog.Binding("a", "x", 0));
+    List<Catalog.Route> routes = new ArrayList<>();
+    for (TableName table :
+        List.of(
+            new TableName("a_b", "c"),
+            new TableName("a", "b_c"),
+            new TableName("a", "b.c"),
+            new TableName("a", "b-2Ec"),
+            new TableName("_journal", "ü ".repeat(60)))) {
+      routes.add(
+          new Catalog.Route(1, new Placement(table, pipeline.topicFor(table), false, List.of(0))));
+    }
+    List<Placement> placed = catalog.add(routes).stream().map(Catalog.Route::placement).toList();
+    pipeline.createTopics(placed);
+    assertThat(placed.getFirst().topic()).isEqualTo(name + ".a_b.c");
+    assertThat(placed).extracting(Placement::topic).doesNotHaveDuplicates();
+    try (Pipeline other =
+        Pipeline.open(new KafkaOptions(name, broker.bootstrap(), Map.of(), 5, true))) {
+      assertThat(other.shards()).isEqualTo(2);
+      assertThat(other.catalog().bind(new Catalog.Binding("b", "y", 0))).isEqualTo(first);
+      Placement moved = new Placement(placed.get(1).table(), "elsewhere", true, List.of(1));
+      assertThat(other.catalog().add(List.of(new Catalog.Route(2, moved))))
+          .containsExactly(new Catalog.Route(2, placed.get(1)));
+    }
+    assertThat(catalog.routes()).hasSize(6);
+  }
+
+  @Test
+  void aTopicThatTheBrokerMadeIsPutRightAndAnOperatorsChangeIsReported() throws Exception {
+    Placement placement = placement(name, "orders", 0, 1);
+    admin.createTopics(List.of(new NewTopic(placement.topic(), 1, (short) 1))).all().get();
+    pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
+    await(() -> pipeline.check().toString().contains("retention.ms=-1"));
+    pipeline.createTopics(List.of(placement));
+    await(() -> pipeline.check().isEmpty());
+    assertThat(committed(pipeline, placement.topic(), 1)).isEmpty();
+
+    var compact =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, placement.topic());
+    admin.incrementalAlterConfigs(Map.of(topic, List.of(compact))).all().get();
+    await(() -> !pipeline.check().isEmpty());
+    pipeline.createTopics(List.of(placement));
+    assertThat(pipeline.check())
+        .singleElement()
+        .asString()
+        .contains(placement.topic(), "cleanup.policy=delete");
+  }
+
+  @Test
+  void destroyRemovesOnlyThePipelinesTopics() throws Exception {
+    test.lane("orders", Format.JSON);
+    admin.createTopics(List.of(new NewTopic(name + ".foreign", 1, (short) 1))).all().get();
+    assertThat(pipeline.destroy(true)).hasSize(8).contains(name + ".public.orders");
+    await(() -> pipeline.destroy(false).isEmpty());
+    assertThat(pipeline.exists()).isFalse();
+    assertThat(admin.listTopics().names().get())
+        .filteredOn(topic -> topic.startsWith(name + "."))
+        .containsExactly(name + ".foreign");
+  }
+}
