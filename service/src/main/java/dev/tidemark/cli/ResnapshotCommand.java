@@ -29,12 +29,12 @@ final class ResnapshotCommand implements Runnable {
 
   @Override
   public void run() {
+    if ((all || restoreCatalog) != request.tables().isEmpty()) {
+      throw new ConfigException("give either the tables' names or --all");
+    }
     if (restoreCatalog) {
       restore();
       return;
-    }
-    if (all != request.tables().isEmpty()) {
-      throw new ConfigException("give either the tables' names or --all");
     }
     try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());

@@ -84,12 +84,14 @@ public final class Checks {
   public static Optional<Source.Problem> otherSource(Config config, Pipeline pipeline) {
     Source source = Sources.open(config);
     Optional<Catalog.Binding> bound =
-        pipeline.exists() ? pipeline.catalog().binding() : Optional.empty();
+        pipeline.exists() && !pipeline.isCatalogLost()
+            ? pipeline.catalog().binding()
+            : Optional.empty();
     if (bound.isEmpty() || bound.get().address().equals(source.address())) {
       return Optional.empty();
     }
     try (Session session = source.connect(Source.COMMAND)) {
-      return session.identity().equals(bound.get().identity())
+      return bound.get().admits(source.address(), session.identity())
           ? Optional.empty()
           : Optional.of(
               new Source.Problem(

@@ -7,11 +7,14 @@ import static dev.tidemark.output.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.config.Config;
+import dev.tidemark.control.Checks;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
 import dev.tidemark.shard.ShardLog;
+import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
@@ -23,6 +26,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -69,6 +74,27 @@ class TopicsIT {
       assertThat(pipeline.catalog().routes())
           .map(Catalog.Route::placement)
           .containsExactly(lane.capture().placement());
+    }
+  }
+
+  @Test
+  void aLostCatalogDoesNotKeepUpFromStartingTheNodesThatRestoreIt(@TempDir Path data)
+      throws Exception {
+    pipeline.catalog().bind(new Catalog.Binding("elsewhere", "another", 1));
+    try (EmbeddedStore store = new EmbeddedStore(data)) {
+      Config config =
+          Config.parse(
+              "name = '%s'\nsource.url = '%s'\nkafka.bootstrap = '%s'"
+                  .formatted(name, store.url(), broker.bootstrap()));
+      assertThat(Checks.otherSource(config, pipeline)).isPresent();
+
+      TopicPartition catalog = new TopicPartition(name + "._catalog", 0);
+      admin.deleteRecords(Map.of(catalog, RecordsToDelete.beforeOffset(-1))).all().get();
+      assertThat(pipeline.isCatalogLost()).isTrue();
+      assertThat(Checks.otherSource(config, pipeline)).isEmpty();
+
+      pipeline.restoreCatalog();
+      assertThat(Checks.otherSource(config, pipeline)).isEmpty();
     }
   }
 
