@@ -24,15 +24,15 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
    * Stands in for a lost one. Output may have gone as far as the journal does, so it goes on from
    * there, and the truncates come at a position that no record has had.
    */
-  static Checkpoint salvaged(ShardLog.Remains remains) {
-    ShardProgress last = remains.report();
-    Bookmark at =
-        remains
-            .lastBatch()
-            .flatMap(Checkpoint::endOf)
-            .filter(end -> end.epoch() == last.epoch() && end.cursor().pos() >= last.pos())
-            .orElse(new Bookmark(-1, last.epoch(), 0, Cursor.after(last.pos())));
-    return new Checkpoint(at, at, MergerState.salvaged(last));
+  static Checkpoint salvaged(ShardProgress last, ShardLog log) {
+    Bookmark[] at = {new Bookmark(-1, last.epoch(), 0, Cursor.after(last.pos()))};
+    // The last batch need not be the furthest, as a relay that was replaced may write late.
+    log.scanJournal(batch ->
+        endOf(batch)
+            .filter(
+                end -> end.epoch() == last.epoch() && end.cursor().compareTo(at[0].cursor()) >= 0)
+            .ifPresent(end -> at[0] = end));
+    return new Checkpoint(at[0], at[0], MergerState.salvaged(last));
   }
 
   private static Optional<Bookmark> endOf(Slice bytes) {

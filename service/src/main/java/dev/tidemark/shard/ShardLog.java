@@ -6,6 +6,7 @@ import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.staging.StagingReader;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,14 @@ public interface ShardLog extends AutoCloseable {
   /** The latest saved state and the latest commit's place; empty if they are not both there. */
   Optional<Saved> recover();
 
-  /** For when nothing can be recovered. Empty only if there is no sign of an earlier commit. */
-  Optional<Remains> remains();
+  /**
+   * What the shard's reports add up to, for when nothing can be recovered. Empty only if there is
+   * no sign of an earlier commit.
+   */
+  Optional<ShardProgress> lastReport();
+
+  /** Gives each batch that the journal holds now. */
+  void scanJournal(Consumer<Slice> batches);
 
   /** Makes the next poll begin at this offset. A negative one means the oldest that is kept. */
   void seek(long offset);
@@ -70,7 +77,4 @@ public interface ShardLog extends AutoCloseable {
 
   /** What {@link #commit} was last given. */
   record Saved(Slice state, Slice place) {}
-
-  /** What the shard's reports add up to, and the last batch of its journal. */
-  record Remains(ShardProgress report, Optional<Slice> lastBatch) {}
 }

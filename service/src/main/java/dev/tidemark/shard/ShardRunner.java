@@ -1,6 +1,7 @@
 package dev.tidemark.shard;
 
 import dev.tidemark.merger.Merger;
+import dev.tidemark.progress.ShardProgress;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -82,12 +83,10 @@ public final class ShardRunner implements AutoCloseable {
   }
 
   private static Checkpoint afresh(ShardLog log) {
-    Optional<ShardLog.Remains> remains = log.remains();
-    remains.ifPresent(found ->
-        LOG.warn(
-            "Shard {} has lost its checkpoints; its tables are copied again",
-            found.report().shard()));
-    return remains.map(Checkpoint::salvaged).orElse(Checkpoint.FIRST);
+    Optional<ShardProgress> report = log.lastReport();
+    report.ifPresent(last ->
+        LOG.warn("Shard {} has lost its checkpoints; its tables are copied again", last.shard()));
+    return report.map(last -> Checkpoint.salvaged(last, log)).orElse(Checkpoint.FIRST);
   }
 
   /** Does a slice of work, waiting briefly if there is none. */

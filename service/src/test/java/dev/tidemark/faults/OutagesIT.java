@@ -83,6 +83,8 @@ class OutagesIT {
         Programs.signal(broker.process().pid(), "STOP");
         drill.awaitRecovery("one of three brokers frozen", began);
         Programs.signal(broker.process().pid(), "CONT");
+        // Until it has heard the news, the woken broker still says that it is in sync.
+        Programs.sleep(Duration.ofSeconds(5));
         new TopicAccess(drill.rig).awaitAllInSync();
       }
       drill.assertNothingWasReadAgain();

@@ -153,7 +153,7 @@ class ShardLogIT {
     pipeline.create();
     try (ShardLog log = pipeline.openShard(0, "b")) {
       assertThat(log.recover()).isEmpty();
-      assertThat(log.remains()).map(found -> found.report().pos()).contains(1L);
+      assertThat(log.lastReport()).map(found -> found.pos()).contains(1L);
     }
   }
 

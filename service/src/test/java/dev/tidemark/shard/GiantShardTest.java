@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -183,7 +184,10 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
-  public Optional<Remains> remains() {
+  public void scanJournal(Consumer<Slice> batches) {}
+
+  @Override
+  public Optional<ShardProgress> lastReport() {
     return Optional.empty();
   }
 

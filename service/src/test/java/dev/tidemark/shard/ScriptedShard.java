@@ -131,10 +131,13 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public Optional<Remains> remains() {
-    return progress
-        .shard(0)
-        .map(last -> new Remains(last, Optional.of(Slice.of(journal.getLast()))));
+  public Optional<ShardProgress> lastReport() {
+    return progress.shard(0);
+  }
+
+  @Override
+  public void scanJournal(Consumer<Slice> batches) {
+    journal.stream().skip(start).map(Slice::of).forEach(batches);
   }
 
   @Override

@@ -98,7 +98,10 @@ final class Faults {
           withPlacement(placement -> mark(new Mark.Pause(placement, world.chance(0.5))));
       case STRAY_READ -> withPlacement(this::strayRead);
       case RESTORE -> restore();
-      case LOSE_JOURNAL -> shard.journal.trim(Long.MAX_VALUE);
+      case LOSE_JOURNAL -> {
+        shard.journal.trim(Long.MAX_VALUE);
+        broker.oracle.journalWasLost = true;
+      }
       case LOSE_CHECKPOINTS -> {
         shard.state = null;
         shard.owner += world.chance(0.5) ? 1 : 0;

@@ -42,11 +42,8 @@ final class Oracle {
   private final Map<RecordId, Sent> everSent = new HashMap<>();
   private final Map<LaneId, Mirror> mirrors = new LinkedHashMap<>();
 
-  /**
-   * If the journal is damaged too, nothing says how far output had come, and pos may fall at the
-   * truncate.
-   */
   boolean checkpointsWereLost;
+  boolean journalWasLost;
 
   Oracle(World world, Database database) {
     this.world = world;
@@ -77,17 +74,20 @@ final class Oracle {
     Mirror mirror = mirror(sent.id());
     boolean truncate = row.op() == Op.TRUNCATE;
     boolean restored = database.histories.size() > 1;
+    boolean jump = truncate && row.seq() > mirror.seq + 1;
     require(row.seq() == mirror.seq + 1 || (truncate && row.seq() > mirror.seq), "seq: %s", sent);
     require(
         (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
-            || (truncate && (restored || checkpointsWereLost))
+            || (truncate && restored)
+            // Nothing is left to say how far output had come.
+            || (jump && checkpointsWereLost && journalWasLost)
             // The rest of a transaction that was committed in part has been lost with the journal.
-            || (truncate && row.seq() > mirror.seq + 1 && row.pos() > mirror.pos),
+            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData())),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
     world.count(row.origin() == null ? row.op().name() : row.origin() + " " + row.op());
-    if (row.seq() > mirror.seq + 1) {
+    if (jump) {
       world.count("seq jump");
     }
     mirror.records.add(sent);
@@ -111,7 +111,7 @@ final class Oracle {
       Mirror mirror = mirror(new LaneId(lane.placement().table(), lane.lane()));
       mirror.progress = lane;
       // A lane that has only ever been emptied can be forgotten when Kafka loses data.
-      boolean forgotten = lane.settings() == null && mirror.counts.isEmpty();
+      boolean forgotten = kafkaLostData() && lane.settings() == null && mirror.counts.isEmpty();
       require(lane.seq() >= mirror.seq || forgotten, "progress has gone back: %s", lane);
       world.count("state " + lane.state());
       if (lane.gap() != null) {
@@ -130,6 +130,10 @@ final class Oracle {
         compare(id, lane.placement().lanes(), report.pos(), lane.state() == TableState.LIVE);
       }
     });
+  }
+
+  private boolean kafkaLostData() {
+    return checkpointsWereLost || journalWasLost;
   }
 
   private void compare(LaneId id, int lanes, long pos, boolean whole) {

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** One owner's hold on a simulated shard. */
 final class SimulatedShardLog implements ShardLog, Output {
@@ -47,16 +48,17 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public Optional<Remains> remains() {
+  public Optional<ShardProgress> lastReport() {
     SimulatedPipeline pipeline = new SimulatedPipeline(broker, host);
-    return broker.call(
-        host,
-        () ->
-            pipeline
-                .shard(broker.shards.indexOf(topics))
-                .map(report ->
-                    new Remains(
-                        report, topics.journal.get(topics.journal.end() - 1).map(Slice::of))));
+    return broker.call(host, () -> pipeline.shard(broker.shards.indexOf(topics)));
+  }
+
+  @Override
+  public void scanJournal(Consumer<Slice> batches) {
+    broker.travel(host);
+    for (long at = topics.journal.start(); at < topics.journal.end(); at++) {
+      batches.accept(Slice.of(topics.journal.get(at).orElseThrow()));
+    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -37,6 +38,8 @@ public final class Fetches {
    */
   private static final short FETCH_VERSION = 10;
 
+  private static final int BULK_BYTES = 1 << 20;
+
   private final Link link;
   private final Runnable recreateTopics;
 
@@ -50,6 +53,29 @@ public final class Fetches {
 
   /** Above every write that was acknowledged before the call, even just after a new election. */
   public long end(TopicPartition partition) {
+    return offset(partition, ListOffsetsRequest.LATEST_TIMESTAMP);
+  }
+
+  public long start(TopicPartition partition) {
+    return offset(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+  }
+
+  /**
+   * Gives the value of each record that was there before the call, and is not trimmed meanwhile.
+   */
+  public void all(TopicPartition partition, Consumer<Slice> sink) {
+    long end = end(partition);
+    for (long offset = 0; offset < end; ) {
+      List<Fetched> records = from(partition, offset, BULK_BYTES);
+      records.stream().map(Fetched::value).filter(value -> value.length() > 0).forEach(sink);
+      offset =
+          records.isEmpty()
+              ? Math.max(offset + 1, start(partition))
+              : records.getLast().offset() + 1;
+    }
+  }
+
+  private long offset(TopicPartition partition, long timestamp) {
     var topic =
         new ListOffsetsRequestData.ListOffsetsTopic()
             .setName(partition.topic())
@@ -57,7 +83,7 @@ public final class Fetches {
                 List.of(
                     new ListOffsetsRequestData.ListOffsetsPartition()
                         .setPartitionIndex(partition.partition())
-                        .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
+                        .setTimestamp(timestamp)));
     Attempts attempts = attempts(partition);
     while (true) {
       var request =

@@ -28,6 +28,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 
@@ -204,6 +205,21 @@ public final class Link implements AutoCloseable {
     return broker.id() >= 0
         && !cluster.isBootstrapConfigured()
         && cluster.nodeById(broker.id()) == null;
+  }
+
+  /**
+   * What a broker says of the topic now. An admin client would do, but after a broker has died
+   * silently it can go on asking that one until its call times out.
+   */
+  public MetadataResponse.TopicMetadata describe(String topic) {
+    Attempts attempts = attempts("look up " + topic);
+    while (true) {
+      if (call(anyBroker(), new MetadataRequest.Builder(List.of(topic), false))
+          instanceof MetadataResponse answer) {
+        return answer.topicMetadata().iterator().next();
+      }
+      attempts.failed(Errors.NETWORK_EXCEPTION);
+    }
   }
 
   /** Whether Kafka has given up a broker that this link has used. Asks it afresh. */

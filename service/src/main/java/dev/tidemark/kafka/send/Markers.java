@@ -101,14 +101,17 @@ final class Markers {
             .setCoordinatorEpoch(open.coordinatorEpoch())
             .setTransactionResult(commit)
             .setTopics(List.of(topic));
-    AbstractResponse response =
-        link.call(
-            link.leaders(List.of(partition)).get(partition),
-            new WriteTxnMarkersRequest.Builder(
-                new WriteTxnMarkersRequestData().setMarkers(List.of(marker))));
-    Errors error = Attempts.cause(response);
-    if (error != Errors.NONE) {
-      throw link.attempts("end the transaction that Kafka left open in " + partition).fatal(error);
+    var request =
+        new WriteTxnMarkersRequest.Builder(
+            new WriteTxnMarkersRequestData().setMarkers(List.of(marker)));
+    Attempts attempts = link.attempts("end the transaction that Kafka left open in " + partition);
+    while (true) {
+      Errors error =
+          Attempts.cause(link.call(link.leaders(List.of(partition)).get(partition), request));
+      if (error == Errors.NONE) {
+        return;
+      }
+      attempts.failed(error);
     }
   }
 

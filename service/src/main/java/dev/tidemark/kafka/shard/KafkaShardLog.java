@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,7 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public Optional<Remains> remains() {
+  public Optional<ShardProgress> lastReport() {
     LatestProgress latest = new LatestProgress();
     reads.committed(
         partition(Topic.PROGRESS),
@@ -115,12 +116,15 @@ public final class KafkaShardLog implements ShardLog {
         });
     return latest
         .shard(shard)
-        .or(() -> hasRun() ? Optional.of(ShardProgress.none(shard)) : Optional.empty())
-        .map(report -> new Remains(report, lastBatch()));
+        .or(() -> hasRun() ? Optional.of(ShardProgress.none(shard)) : Optional.empty());
   }
 
-  private Optional<Slice> lastBatch() {
-    return links.use(link -> new Fetches(link, topics::createFixed).last(partition(Topic.JOURNAL)));
+  @Override
+  public void scanJournal(Consumer<Slice> batches) {
+    links.use(link -> {
+      new Fetches(link, topics::createFixed).all(partition(Topic.JOURNAL), batches);
+      return link;
+    });
   }
 
   private boolean hasRun() {

@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogSalvage {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogSalvage.class);
-  private static final int FETCH_BYTES = 1 << 20;
 
   private final Links links;
   private final Topics topics;
@@ -50,20 +49,8 @@ public final class CatalogSalvage {
       // An open transaction must not be waited for: no successor can end it without the catalog.
       TopicPartition partition = topics.names().partition(topic, shard);
       links.use(link -> {
-        Fetches fetches = new Fetches(link, topics::createFixed);
-        long end = fetches.end(partition);
-        for (long offset = 0; offset < end; ) {
-          List<Fetches.Fetched> records = fetches.from(partition, offset, FETCH_BYTES);
-          records.stream()
-              .map(Fetches.Fetched::value)
-              .filter(value -> value.length() > 0)
-              .forEach(sink);
-          offset =
-              records.isEmpty()
-                  ? Math.max(offset + 1, topics.extent(partition).start())
-                  : records.getLast().offset() + 1;
-        }
-        return end;
+        new Fetches(link, topics::createFixed).all(partition, sink);
+        return partition;
       });
     }
   }

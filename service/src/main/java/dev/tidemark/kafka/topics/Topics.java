@@ -3,7 +3,9 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.table.Placement;
 import java.util.Arrays;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, finds, trims and deletes a pipeline's topics. Safe to share between threads. */
@@ -85,12 +88,14 @@ public final class Topics {
 
   /** The id of a fixed topic, which is created anew if it has been deleted. */
   public Uuid id(String topic) {
-    TopicDescription found = new TopicMaker(clients.lookups()).describe(List.of(topic)).get(topic);
-    if (found == null || found.partitions().size() < shards()) {
-      createFixed();
-      found = requireNonNull(maker().awaitAll(List.of(topic)).get(topic));
+    var found = clients.links().use(link -> link.describe(topic));
+    if (found.error() == Errors.NONE
+        && found.partitionMetadata().size()
+            >= (topic.equals(names.of(Topic.CATALOG)) ? 1 : shards())) {
+      return found.topicId();
     }
-    return found.topicId();
+    createFixed();
+    return requireNonNull(maker().awaitAll(List.of(topic)).get(topic)).topicId();
   }
 
   /** Whether a broker knows no such topic, or another one. False if none answers. */
@@ -106,11 +111,18 @@ public final class Topics {
   }
 
   public Extent extent(TopicPartition partition) {
-    var start = clients.lookups().listOffsets(Map.of(partition, OffsetSpec.earliest()));
-    var end = clients.lookups().listOffsets(Map.of(partition, OffsetSpec.latest()));
-    return new Extent(
-        Futures.await("read " + partition, start.partitionResult(partition)).offset(),
-        Futures.await("read " + partition, end.partitionResult(partition)).offset());
+    return clients
+        .links()
+        .use(link -> {
+          Fetches fetches =
+              new Fetches(
+                  link,
+                  () -> {
+                    throw new PipelineException(
+                        "the topic " + partition.topic() + " does not exist");
+                  });
+          return new Extent(fetches.start(partition), fetches.end(partition));
+        });
   }
 
   /** Whether any partition of a fixed topic has ever held a record. */

@@ -102,7 +102,7 @@ class LostMarkersIT {
               .as("only an unknown outcome is given up")
               .isEqualTo(lane == 4);
           if (lane == 4) {
-            assertThat(log.remains()).isPresent();
+            assertThat(log.lastReport()).isPresent();
           }
           Lane own = new Lane(Samples.capture(placement, Format.JSON), lane);
           log.output().change(own, Samples.insert(1, 9, Samples.image("1")), Ending.LAST);
