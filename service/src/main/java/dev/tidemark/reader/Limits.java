@@ -22,7 +22,9 @@ public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
     return new Limits(Math.min(chunkBytes, share / 4), share, spillDirectory);
   }
 
+  /** It may take all of the budget that the chunk being staged does not need. */
   Tally newTally(Capture capture) {
-    return new Tally(new RowHasher(capture.shape().key()), budgetBytes / 2, spillDirectory);
+    long tallyBytes = Math.max(budgetBytes / 2, budgetBytes - 5 * chunkBytes);
+    return new Tally(new RowHasher(capture.shape().key()), tallyBytes, spillDirectory);
   }
 }

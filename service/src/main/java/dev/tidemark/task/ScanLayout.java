@@ -20,7 +20,8 @@ public record ScanLayout(int sourcePieces, boolean repair, int stretches) {
   public static ScanLayout of(long chunks, int slots, boolean repair) {
     long pieces = Math.max((long) Math.sqrt(4.0 * chunks), Math.min(2L * slots, chunks));
     // A last round of a few pieces would leave the other slots idle, and the output waiting.
-    long inWholeRounds = pieces > slots ? pieces - pieces % slots : pieces;
+    // More pieces rather than fewer, as one that outgrows its slot's memory is sorted on disk.
+    long inWholeRounds = pieces > slots ? Math.ceilDiv(pieces, slots) * slots : pieces;
     int sourcePieces = Math.clamp(inWholeRounds, 1, MAX_PIECES);
     int stretches = Math.clamp(chunks, 1, 4 * sourcePieces);
     return new ScanLayout(sourcePieces, repair, Integer.highestOneBit(stretches));
