@@ -1,44 +1,70 @@
 # The speed of a copy
 
 ## The problem
-The aims: one table to one partition at 1.2 million `json` rows a second, or 3.2 million as `arrow`;
-eight tables at 2.8 million; 75% of that under 60,000 writes/s; 70% with no index; and 4 s of node CPU
-for each million rows. **Only the one for tables with no index was met** in the runs below.
-In the later runs of [docs/benchmarks.md](../docs/benchmarks.md), it was narrowly missed.
+The aims: one table to one partition at 3.5 times Flink CDC as `json`, or 80% of eight bare `COPY`
+streams as `arrow`; eight tables at 4 times; 75% of that under 60,000 writes/s; 70% with no index; and
+4 s of node CPU for each million rows. [docs/benchmarks.md](../docs/benchmarks.md) says which are met.
+This file says where the time goes, and what was tried.
 
-## Where it stands
-`tidemark bench` at 497fb8a: PostgreSQL 18, one node, one broker that syncs, 32 virtual cores. Every
-figure in this file is a single run. One setting varied from 364k to 580k rows/s with the host's other
-work, so differences under a third are weak evidence. The late rate is that of a copy's second half.
-
-| | rows | rows/s | late rate | node CPU per million | note |
-|---|---|---|---|---|---|
-| `copy` | 12M | 536k | 550k | 8.0 s | busy host |
-| `copy` | 5M | 631k | 856k | 8.2 s | with the last JVM options below |
-| `copy-arrow` | 20M | 1,095k | 1,256k | 5.7 s | |
-| `copy-eight` | 16M | 1,480k | 1,975k | 7.1 s | 24 connections |
-| `copy-no-index` | 5M | 498k | 831k | 12.6 s | first row after 4.0 s |
-| `copy-loaded` | 5M | 282k | 321k | 13.6 s | the source used 113 s of CPU in 18 s |
-
-Before these changes (284ed4d): `copy` 416k and 580k, `copy-arrow` 973k (10M rows), `copy-eight` 1,292k
-(10M rows). The gain is therefore not established.
+The figures here are single runs on a shared machine, unless a count is given. One build gave 870k to
+1,280k rows/s on the same 16 cores within an hour, so only CPU times and traces are good evidence.
 
 ## Profiles
-async-profiler, on a machine with a load average over 100, which inflates each figure.
+async-profiler, PostgreSQL 18, 10 million rows, 16 cores, at 1f0da5d on a calm machine.
 
-- **A node, 5 million `json` rows: 78 s**, start-up included. The JIT took 31 s, readers 13, encoders 10,
-  fetchers 2, and the 16 shards' threads 14, nearly all of it for commits and polls and not for rows.
-  So a row costs about 5 µs, of which the two LZ4 passes are 1.5. For `arrow` it is 4 µs, of which
-  Zstandard is 1.0. The rest does not grow with the rows, but a copy of seconds pays it in full.
-- **The broker: 58 s.** The JIT took 22 s. Checking the records of batches took 0.4 µs a row, under the
-  partition's lock, as do the write and the sync.
-- **PostgreSQL: 2.3 µs a row**, spread over turning values into text. Nothing there is ours to remove.
+| a `json` row costs | µs | of which |
+|---|---|---|
+| PostgreSQL | 1.4 | turning values into text; 0.08 to find the chunk's bound |
+| Reader | 1.2 | LZ4 0.28, the socket 0.2, ordering and packing 0.28, hashes 0.1 |
+| Fetcher | 0.16 | |
+| Encoder | 0.83 | LZ4 0.43. For `arrow`, Zstandard is about 0.6 of 0.9 |
+| Broker | 0.9 | 0.29 under the output partition's lock |
 
-Source, node and broker together need about 8 µs a row when warm. 2.8 million rows a second would be 23
-cores, kept busy.
+That is 4.5 µs, so 16 cores could do 3.5 million rows a second. Four things keep a run below that.
+
+**One partition.** A broker opens, checks and writes a partition's batches one after another. A trace of
+the sender showed it never idle after the first second, with a batch of 17,000 rows stored every 10 ms,
+while readers waited. Once the readers had finished, a batch took 6 ms. So one `json` partition takes
+1.3 to 1.9 million rows a second here. `partitions = N` is the way past it.
+
+**One staging partition.** A lone broker syncs each staged chunk under that partition's lock. In a
+wall-clock profile of a busy machine it held the lock for 5.8 s of a 9.3 s copy. That is the next limit,
+and for `arrow` the first once there are cores to spare. Replicated brokers do not sync.
+
+**A cold start.** The first quarter of 5 million rows takes 1.9 s and each later one 0.65 s. The barrier
+and the survey take 0.2 s, and the first chunk needs 0.6 s to pass through interpreted code in reader,
+encoder and broker. The JIT compilers are 20 to 30% of the node's CPU and 36 to 43% of the broker's.
+With eight tables every core is busy, so that work comes straight off the rate. It is also why a node
+needs about 5 s for each of 5 million rows, and 2.3 s for each further million.
+
+**Writers.** 60,000 writes/s kept PostgreSQL and the load busy on about 4 cores of the 16, and added 5 s
+of node CPU and 4 s of the broker's to a copy of 6 s. The merger's thread was a quarter busy, so
+reconciling is no limit. Changes to the table go through the same partition as its rows. The
+first row came after 1.0 s and not 0.3 s.
+
+**With no index**, nothing can be emitted until the scan has ended. Warm, the scan takes 0.29 µs a row on
+eleven slots and the output 0.55, which allows 65% of the keyed rate. Cold, the scan took 2.9 s of 8.8.
 
 ## Attempts
-Rates are for `copy`, unless stated.
+Rates are for `copy`, unless stated. Rows marked * were tried outside the repository and have no commit.
+
+| attempt | result | kept |
+|---|---|---|
+| Leave the socket alone for 1 ms during a `COPY` (b805da5). | A bare reader, 116 chunks each way: the server's CPU fell from 1.49 to 1.33 µs a row, and the reader's from 0.41 to 0.15. | Yes |
+| Space overlapping batches apart, and go on with two after a refusal (b805da5). | Refusals fell from 9 in 5 million rows to between 2 and 7 in 10 million. Each had cost an estimated 45 ms. | Yes |
+| Three batches in flight.* | 150 refusals; 840k against 947k. Batches that wait for a lock do not keep their order. | No |
+| Read sorted rows ahead, 32 at a time (1cd60a3). | Walking a scan's piece: 0.30 to 0.16 µs a row. A chunk: 0.14 to 0.12. | Yes |
+| More pieces, and more of a slot's memory for them (7dcb19a). | A profile showed pieces of 56 MB spilling from 46 MB, for a fifth of the readers' time. | Yes |
+| Timestamps of the `debezium` format from bytes, not by patterns (0aa536c). | 606k to 851k; node CPU 52 s to 32. | Yes |
+| `tail` of `arrow` from bytes (0aa536c). | 280k to 565k. | Yes |
+| Staging not synced (`flush=none`, 71d1345). | 1,164k and 1,177k against 1,057k and 1,278k. | As a benchmark setting |
+| Batches of 1 MB.* | 1,038k and 1,167k, against the same. | No |
+| Heaps sized beforehand, huge pages, and the parallel collector in the broker.* | 854k and 1,087k, against the same. A virtual machine pays for each page that it touches first. | No |
+| The JVM's ahead-of-time cache, trained on a copy.* | Three pairs: 993k to 1,047k against 956k to 1,001k; node CPU 24.9 s against 28.0. | No: it needs a training run on each JDK. |
+| LZ4 at acceleration 4 for staging.* | 0.41 to 0.27 µs a row, and 4% more bytes. | No: only the native library has it, which a `noexec` temporary folder cannot load. |
+| Binary `COPY`.* | The server's CPU falls from 1.33 to 1.08 µs a row. | No: the node would have to print every type as the log does. |
+
+Earlier attempts, on 32 cores under a load average of up to 100:
 
 | attempt | result | kept |
 |---|---|---|
@@ -55,14 +81,31 @@ Rates are for `copy`, unless stated.
 | No optimizing compiler for Kafka's client, Jackson and the planner; huge pages; a fixed heap. | 631k; node CPU 41 s against 49. | No: three changes in one run, and it would slow following for good. |
 | No staging, and references to it. | See [staging.md](staging.md). | No |
 
+## Not built
+- *Several staging partitions for each shard.* It would lift `arrow`'s limit on a lone broker. It changes
+  marks and trimming, and lanes already do the same for the tables that need it.
+- *Two scans of a table with no index,* the first for a quarter of the hashes. Output would start a third
+  sooner, and the source would do twice the work.
+- *Running made-up rows through the code as a node starts.* It would only move the cold start off the clock.
+
+## The other commands
+Each was timed once with `tidemark bench` on 5 million rows, where `copy` did about a million a second.
+
+| | `json` | `arrow` | |
+|---|---|---|---|
+| `verify` | 509k | 711k | It has one connection, and one `COPY` stream gives about 700k. |
+| Repair of a right table | 709k | 675k | |
+| `tail` | 607k | 565k | |
+
+Rows of two integers copied at 2.7 million a second, and rows of 2,000 bytes at 290 MB/s. With 4,000
+tables, `status` took 1.7 s, `verify` 14 s and a repair of all 16 s. The two worst gaps were `debezium`
+and `tail` of `arrow`, both in the table above.
+
 ## Wrong guesses
 - *The disk is the limit.* A virtual machine's first touch of its memory is slow: `dd` with syncs gave
   323 MB/s at first and 1.4 GB/s after. But neither touching the memory first nor a RAM disk helped much.
-- *Only the broker's serial work is.* `arrow` spares it nearly all of that, and stops at 1.25 million
-  rows a second with the broker and most cores idle.
-
-## What is not explained
-Why `arrow` stops there. A wall-clock profile on the busy machine showed readers parked for two thirds
-of their time, start-up included, and staging as 44% of the rest. The sender spent 43% of the time
-writing and 28% waiting for the last commit's markers, but queues for the CPU stretch all such waits.
-The next step is that profile on a quiet machine. Keyless tables and the tie were not timed on one.
+- *`arrow` stalls somewhere, at 1.25 million rows a second.* On a calm machine the same code did 2.1
+  million, and 2.8 in its later quarters, with 13 of 16 cores busy. So there is no stall in
+  the code at that rate.
+- *The partition's lock is idle half of the time, so a third batch would fill it.* It did not. Batches
+  ended at even intervals, as behind a full lock; CPU samples probably miss its holder's waits.

@@ -48,4 +48,4 @@ table takes 2.5 s, the scan may take 1.1 s before the share falls below 70%.
 Two things that the trace and the broker's files showed:
 - The first scan waited 2 s for the `_runs` topic to be taken for missing. It is now made beforehand.
 - 23 pieces on 11 slots left one slot reading alone for a quarter of the scan. The number of pieces
-  is now a multiple of the slots. This was not timed again.
+  is now a multiple of the slots. [copy-speed.md](copy-speed.md) has later profiles.
