@@ -35,7 +35,11 @@ class ShortTrialIT {
                     Fault.FREEZE_COORDINATOR,
                     Fault.CRASH_SOURCE),
                 List.of(
-                    Fault.TRUNCATE, Fault.REWRITE_UNDER_READ, Fault.RESNAPSHOT, Fault.CRASH_BROKER))
+                    Fault.TRUNCATE,
+                    Fault.REWRITE_UNDER_READ,
+                    Fault.RESNAPSHOT,
+                    Fault.CRASH_BROKER,
+                    Fault.REWRITE_WITH_TRIGGERS_OFF))
             .run(folder);
   }
 

@@ -60,7 +60,7 @@ public final class RemoteTrial implements Callable<Integer> {
   int sourceCrashes;
 
   @Option(names = "--read-cap", description = "source.max_read_mb_s, which stretches the copy.")
-  double readCapMbS = 0.15;
+  double readCapMbS = 0.04;
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new RemoteTrial()).execute(arguments));
