@@ -24,6 +24,7 @@ public final class Bulletin {
   private volatile boolean settled;
   private volatile int borrowedSlots;
   private volatile long brakeBytesPerSecond;
+  private volatile int brakeSlots = Integer.MAX_VALUE;
   private volatile int readerSlots;
   private volatile int readerSessions;
   private volatile @Nullable Long headroomBytes;
@@ -115,8 +116,13 @@ public final class Bulletin {
     return brakeBytesPerSecond;
   }
 
-  public void setBrakeBytesPerSecond(long brakeBytesPerSecond) {
-    this.brakeBytesPerSecond = brakeBytesPerSecond;
+  public int brakeSlots() {
+    return brakeSlots;
+  }
+
+  public void setBrake(long bytesPerSecond, int slots) {
+    brakeBytesPerSecond = bytesPerSecond;
+    brakeSlots = slots;
   }
 
   /** How many connections all readers hold. */

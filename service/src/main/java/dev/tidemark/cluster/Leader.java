@@ -180,7 +180,8 @@ final class Leader {
     bulletin.setReaderSessions(sessions);
     List<Presence> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
-    int room = Math.max(0, quotas.readerSlots() - bulletin.borrowedSlots());
+    int room =
+        Math.clamp(quotas.readerSlots() - bulletin.borrowedSlots(), 0, bulletin.brakeSlots());
     slots.plan(workers, Math.min(room, bulletin.readerSlots()), sourceIsUp, balancer::load);
     slots.grant(nodes, number, bulletin.dismissed().isEmpty());
     sourceUsers.retainAll(known);

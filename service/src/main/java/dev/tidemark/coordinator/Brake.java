@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * application keeps its pace or waits for each commit.
  *
  * <p>The {@link Throttle} answers gross strain by taking reads away, which ends them. This acts all
- * the time, so it only makes them wait. For the guard's thread.
+ * the time, so it only makes them wait, and adds them slowly. For the guard's thread.
  */
 public final class Brake {
   private static final Logger LOG = LoggerFactory.getLogger(Brake.class);
@@ -20,14 +20,12 @@ public final class Brake {
   private static final long IDLE_MILLIS = 5000;
 
   /** The least that the copy gets. At this rate the source counts as undisturbed. */
-  private static final long FLOOR_BYTES = 10 << 20;
+  private static final long FLOOR_BYTES = 40 << 20;
 
-  private static final long START_BYTES = 50 << 20;
+  /** About what one read takes in a second. */
+  private static final long READ_BYTES = 64 << 20;
 
-  /** More than one read can take in a second. */
-  private static final long READ_BYTES = 128 << 20;
-
-  private static final double GROWTH = 1.12;
+  private static final double GROWTH = 1.08;
   private static final double CUT = 0.6;
   private static final int CUTS_UNTIL_DOUBT = 6;
   private static final int BASELINE_SAMPLES = 120;
@@ -50,7 +48,8 @@ public final class Brake {
   private Writing recent = Writing.NONE;
   private long roundEndsMillis = Long.MIN_VALUE;
   private long idleFromMillis = Long.MIN_VALUE;
-  private long bytesPerSecond = START_BYTES;
+  private long bytesPerSecond = FLOOR_BYTES;
+  private int reads;
   private int cuts;
   private double evidence;
 
@@ -75,7 +74,15 @@ public final class Brake {
       round = Writing.NONE;
     }
     long cap = usual.samples() < BASELINE_SAMPLES ? FLOOR_BYTES : bytesPerSecond;
-    bulletin.setBrakeBytesPerSecond(nowMillis >= idleFromMillis || cap == ceilingBytes ? 0 : cap);
+    boolean free = nowMillis >= idleFromMillis || cap == ceilingBytes;
+    // Reads that wait their turns still come in bursts, so there are no more than the rate needs.
+    // None is taken away during a copy, as it may be hours into a scan.
+    int needed = (int) Math.ceilDiv(free ? ceilingBytes : cap, READ_BYTES);
+    reads =
+        bulletin.readerSessions() > 0
+            ? Math.max(Math.max(reads, bulletin.readerSessions()), needed)
+            : needed;
+    bulletin.setBrake(free ? 0 : cap, reads);
   }
 
   private void endRound() {
@@ -89,7 +96,7 @@ public final class Brake {
       usual = recent;
     }
     if (!copying) {
-      bytesPerSecond = START_BYTES;
+      bytesPerSecond = FLOOR_BYTES;
     } else if (evidence > PROOF) {
       evidence = 0;
       bytesPerSecond = Math.max(FLOOR_BYTES, (long) (bytesPerSecond * CUT));

@@ -65,6 +65,15 @@ class BrakeTest {
   }
 
   @Test
+  void aCopyBesideWritersBeginsWithOneReadAndNeverLosesOne() {
+    run(30, false, _ -> 2);
+    assertThat(bulletin.brakeSlots()).isOne();
+    run(60, true, _ -> 2);
+    assertThat(run(20, true, rate -> 2 + rate / 10).getMin()).isLessThan(64);
+    assertThat(bulletin.brakeSlots()).isEqualTo(11);
+  }
+
+  @Test
   void zeroTurnsItOff() {
     brake = new Brake(0, bulletin);
     assertThat(run(30, true, rate -> 2 + rate).getMin()).isEqualTo(FULL_MB_S);
