@@ -51,7 +51,7 @@ final class ResnapshotCommand implements Runnable {
         throw new IllegalStateException("no node has found the catalog lost");
       }
       pipeline.restoreCatalog();
-      spec.commandLine().getOut().println("Restored the catalog. Every table is copied again.");
+      spec.commandLine().getOut().println("Restored the catalog. Every table is read again.");
     }
   }
 }

@@ -11,6 +11,9 @@ public final class Sequencer {
 
     /** The source has another history, which goes on from this position. */
     void restart(int epoch, long pos);
+
+    /** The history goes on from this position, but the routes of tables may have been lost. */
+    void renew(int epoch, long pos);
   }
 
   private int epoch;
@@ -38,6 +41,9 @@ public final class Sequencer {
 
   public void accept(Batch batch, Listener listener) {
     Batch.Lineage lineage = batch.lineage();
+    if (lineage.epoch() > epoch && Epochs.shareHistory(lineage.epoch(), epoch)) {
+      renew(lineage.epoch(), listener);
+    }
     // A relay that found the journal empty has compared nothing, and the next will trust its
     // batches.
     boolean blind = lineage.boot() != boot && lineage.headPos() == 0;
@@ -65,6 +71,15 @@ public final class Sequencer {
     if (batch.to().compareTo(cursor) > 0) {
       cursor = batch.to();
     }
+  }
+
+  private void renew(int newEpoch, Listener listener) {
+    if (!cursor.betweenTransactions()) {
+      listener.gap(cursor.pos() - 1, cursor.pos());
+      cursor = Cursor.after(cursor.pos());
+    }
+    listener.renew(newEpoch, cursor.pos());
+    epoch = newEpoch;
   }
 
   /** Moves over what lies before the batch, unless a relay can still send it. */

@@ -102,6 +102,12 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     interrupt(pos, LaneState.Damage.RESTORED);
   }
 
+  @Override
+  public void renew(int epoch, long pos) {
+    shard.epoch = epoch;
+    interrupt(pos, LaneState.Damage.NONE);
+  }
+
   /** Journal that was, or may have been, merged before is gone. */
   public void journalLost(int epoch) {
     shard.epoch = epoch;

@@ -11,10 +11,13 @@ import dev.tidemark.node.Worker.Run;
 final class CatalogWatch {
   private static final long INTERVAL_MILLIS = 2000;
 
+  /** A relay that is just connecting misses a restart, and one that follows needs time to bind. */
+  private static final long RESTART_MILLIS = 20_000;
+
   private final Config config;
   private final Pipeline pipeline;
   private final Runnable restartRelay;
-  private int restartedEpoch;
+  private long nextRestartMillis = Long.MIN_VALUE;
 
   CatalogWatch(Config config, Pipeline pipeline, Runnable restartRelay) {
     this.config = config;
@@ -36,9 +39,8 @@ final class CatalogWatch {
               + " list those under each table's present name, then run tidemark resnapshot --restore-catalog");
     }
     Catalog.Binding binding = pipeline.catalog().binding().orElse(null);
-    // Once is enough, and a relay may need longer to start than this takes to look again.
-    if (binding != null && binding.isUnknown() && binding.epoch() != restartedEpoch) {
-      restartedEpoch = binding.epoch();
+    if (binding != null && binding.isUnknown() && Clock.nowMillis() >= nextRestartMillis) {
+      nextRestartMillis = Clock.nowMillis() + RESTART_MILLIS;
       restartRelay.run();
     }
   }

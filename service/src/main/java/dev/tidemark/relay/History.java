@@ -6,6 +6,7 @@ import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.Entry;
+import dev.tidemark.journal.Epochs;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
@@ -70,7 +71,7 @@ final class History {
           journal
               .last(shard)
               .flatMap(History::parse)
-              .filter(batch -> batch.lineage().epoch() == epoch());
+              .filter(batch -> Epochs.shareHistory(batch.lineage().epoch(), epoch()));
       last.ifPresent(batch -> boots.add(batch.lineage().boot()));
       Head head = last.map(Head::of).orElse(Head.NONE);
       heads.add(head);
@@ -81,7 +82,9 @@ final class History {
   /** What each shard's batches are to say about their history. */
   List<Batch.Lineage> lineages(Catalog.Binding binding, LogTail tail) {
     return heads.stream()
-        .map(head -> (binding.epoch() == epoch() ? head : Head.NONE).lineage(binding.epoch(), tail))
+        .map(head ->
+            (Epochs.shareHistory(binding.epoch(), epoch()) ? head : Head.NONE)
+                .lineage(binding.epoch(), tail))
         .toList();
   }
 
@@ -93,14 +96,18 @@ final class History {
   /** Returns the binding under which this tail may be relayed. */
   Catalog.Binding open(String address, LogTail tail) {
     Catalog.Binding binding = bound.orElse(null);
-    boolean same = binding != null && binding.identity().equals(tail.identity());
+    boolean same =
+        binding != null && (binding.isUnknown() || binding.identity().equals(tail.identity()));
     if (binding != null && !binding.admits(address, tail.identity())) {
       throw new WrongSourceException(binding.address(), address);
     }
     if (binding != null && same && expectedStamps.higherKey(tail.end()) == null) {
       expectedStamps.headMap(tail.start(), true).clear();
       // A route that this relay missed would lose its table's changes without a trace.
-      return bind(binding);
+      return bind(
+          binding.isUnknown()
+              ? new Catalog.Binding(address, tail.identity(), Epochs.renewed(epoch()))
+              : binding);
     }
     expectedStamps.clear();
     return bind(new Catalog.Binding(address, tail.identity(), epoch() + 1));

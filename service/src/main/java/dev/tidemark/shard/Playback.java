@@ -237,5 +237,8 @@ final class Playback implements AutoCloseable {
 
     @Override
     public void restart(int epoch, long pos) {}
+
+    @Override
+    public void renew(int epoch, long pos) {}
   }
 }

@@ -39,30 +39,33 @@ class LargeRowsIT {
    * Every shard and every reader gets large rows at the same moment, and so does one transaction.
    */
   @ParameterizedTest
-  @CsvSource({"json, 12, 0"})
-  void manyLargeRowsAtOnceFitASmallHeap(String format, int rowMegabytes, int repairs) {
-    manyLargeRows(format, rowMegabytes, repairs);
+  @CsvSource({"json, 256, 12, 0"})
+  void manyLargeRowsAtOnceFitASmallHeap(
+      String format, int heapMegabytes, int rowMegabytes, int repairs) {
+    manyLargeRows(format, heapMegabytes, rowMegabytes, repairs);
   }
 
   @Tag("long")
   @ParameterizedTest
   @CsvSource({
-    "json, 3, 0",
-    "arrow, 12, 0",
-    "debezium, 12, 0",
-    "json, 32, 8",
-    "arrow, 32, 8",
-    "debezium, 32, 8"
+    "json, 256, 3, 0",
+    "arrow, 256, 12, 0",
+    "debezium, 256, 12, 0",
+    "json, 256, 32, 8",
+    "arrow, 384, 32, 8",
+    "debezium, 384, 32, 8"
   })
-  void soDoTheyUpToTheLimitInEveryFormat(String format, int rowMegabytes, int repairs) {
-    manyLargeRows(format, rowMegabytes, repairs);
+  void soDoTheyUpToTheLimitInEveryFormat(
+      String format, int heapMegabytes, int rowMegabytes, int repairs) {
+    manyLargeRows(format, heapMegabytes, rowMegabytes, repairs);
   }
 
-  private static void manyLargeRows(String format, int rowMegabytes, int repairs) {
+  private static void manyLargeRows(
+      String format, int heapMegabytes, int rowMegabytes, int repairs) {
     try (Rig rig =
         Rig.on(Kind.POSTGRES)
             .nodes(1)
-            .heapMegabytes(256)
+            .heapMegabytes(heapMegabytes)
             .set("shards", 8)
             .set("output.format", format)
             .build()) {

@@ -78,6 +78,21 @@ class TopicsIT {
   }
 
   @Test
+  void aCatalogIsNotRestoredWithoutTheReportsThatPlaceItsTables() throws Exception {
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().schema(test.lane("orders", Format.JSON), 1, 1);
+      commit(pipeline, log, 1);
+    }
+    for (String topic : List.of(".progress", "._catalog")) {
+      TopicPartition partition = new TopicPartition(name + topic, 0);
+      admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(-1))).all().get();
+    }
+    assertThat(pipeline.isCatalogLost()).isTrue();
+
+    assertThatThrownBy(pipeline::restoreCatalog).hasMessageContaining("use a new name");
+  }
+
+  @Test
   void aLostCatalogDoesNotKeepUpFromStartingTheNodesThatRestoreIt(@TempDir Path data)
       throws Exception {
     pipeline.catalog().bind(new Catalog.Binding("elsewhere", "another", 1));

@@ -7,6 +7,7 @@ import dev.tidemark.chunk.Chunk;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.Cursor;
+import dev.tidemark.journal.Epochs;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Samples;
@@ -250,6 +251,22 @@ class RecoveryTest {
     shard.settle();
 
     assertThat(shard.lane().placement()).isEqualTo(TWO_LANES);
+  }
+
+  @Test
+  void aRenewedEpochRepairsTheTableAndRepeatsNothing() {
+    goLive();
+    Cursor confirmed = shard.cursor;
+    shard.insert("a");
+    shard.cursor = confirmed;
+    shard.lineage = new Batch.Lineage(Epochs.renewed(1), 1, 0, 0, 0);
+    shard.insert("a");
+    heartbeat();
+    shard.settle();
+
+    assertThat(values()).containsExactly("a");
+    assertThat(shard.lane().earlySeq()).isZero();
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.Epochs;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.table.Placement;
 import java.util.ArrayList;
@@ -28,7 +30,8 @@ final class Faults {
     LOSE_JOURNAL,
     LOSE_STAGING,
     LOSE_OUTPUT,
-    LOSE_CHECKPOINTS
+    LOSE_CHECKPOINTS,
+    LOSE_BINDING
   }
 
   private static final Set<Kind> NEED_TRUNCATE =
@@ -107,7 +110,9 @@ final class Faults {
         shard.owner += world.chance(0.5) ? 1 : 0;
         broker.oracle.checkpointsWereLost = true;
       }
+      case LOSE_BINDING -> loseBinding();
       case LOSE_STAGING -> {
+        broker.oracle.stagingWasLost = true;
         shard.staging.recreate();
         shard.runs.recreate();
       }
@@ -124,6 +129,23 @@ final class Faults {
     simulation.application.repairAll();
     mark(new Mark.PauseAll(false));
     world.after(5000, this::heal);
+  }
+
+  /** What a lost catalog comes to once it has been restored, and its relay told to start over. */
+  private void loseBinding() {
+    if (broker.binding != null) {
+      broker.binding = Catalog.Binding.unknown(Epochs.renewed(broker.binding.epoch()));
+      restartRelayUntilBound();
+    }
+  }
+
+  private void restartRelayUntilBound() {
+    if (broker.binding.isUnknown()) {
+      List.copyOf(database.connections).stream()
+          .filter(one -> one.tailing)
+          .forEach(Connection::kill);
+      world.after(20_000, this::restartRelayUntilBound);
+    }
   }
 
   private void restore() {

@@ -44,6 +44,7 @@ final class Oracle {
 
   boolean checkpointsWereLost;
   boolean journalWasLost;
+  boolean stagingWasLost;
 
   Oracle(World world, Database database) {
     this.world = world;
@@ -81,7 +82,7 @@ final class Oracle {
             || (truncate && restored)
             // Nothing is left to say how far output had come.
             || (jump && checkpointsWereLost && journalWasLost)
-            // The rest of a transaction that was committed in part has been lost with the journal.
+            // The rest of a transaction that was committed in part has been given up after a loss.
             || (jump && row.pos() > mirror.pos && (restored || kafkaLostData())),
         "pos or last is wrong after %d: %s",
         mirror.pos,
@@ -133,7 +134,7 @@ final class Oracle {
   }
 
   private boolean kafkaLostData() {
-    return checkpointsWereLost || journalWasLost;
+    return checkpointsWereLost || journalWasLost || stagingWasLost;
   }
 
   private void compare(LaneId id, int lanes, long pos, boolean whole) {

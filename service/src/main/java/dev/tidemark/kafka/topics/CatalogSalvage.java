@@ -6,16 +6,19 @@ import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Catalog.Route;
 import dev.tidemark.journal.Entry;
+import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ProgressJson;
 import dev.tidemark.progress.ShardProgress;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,7 @@ public final class CatalogSalvage {
   private final Links links;
   private final Topics topics;
   private final Set<Route> routes = new LinkedHashSet<>();
+  private final Set<Integer> fullyReported = new HashSet<>();
   private int epoch;
 
   public CatalogSalvage(Links links, Topics topics) {
@@ -38,10 +42,20 @@ public final class CatalogSalvage {
   }
 
   public void restore(KafkaCatalog catalog) {
-    LOG.warn("The catalog has been lost; it is restored, and every table is copied again");
     readAll(Topic.JOURNAL, this::batch);
     readAll(Topic.PROGRESS, value -> report(ProgressJson.decode(value.toArray())));
+    if (IntStream.range(0, topics.shards()).anyMatch(this::hasUnknownTables)) {
+      // A table that was placed anew could end up with two shards writing to its topic.
+      throw new PipelineException(
+          "Kafka has lost both the catalog and the progress topic's reports, so the output cannot be continued; use a new name");
+    }
+    LOG.warn("The catalog has been lost; it is restored, and every table is repaired");
     catalog.restore(epoch, List.copyOf(routes));
+  }
+
+  private boolean hasUnknownTables(int shard) {
+    return !fullyReported.contains(shard)
+        && topics.extent(topics.names().partition(Topic.SCHEMAS, shard)).end() > 0;
   }
 
   private void readAll(Topic topic, Consumer<Slice> sink) {
@@ -72,6 +86,9 @@ public final class CatalogSalvage {
 
   private void report(ShardProgress report) {
     epoch = Math.max(epoch, report.epoch());
+    if (report.full()) {
+      fullyReported.add(report.shard());
+    }
     for (LaneProgress lane : report.lanes()) {
       if (lane.settings() != null) {
         routes.add(new Route(lane.relation(), lane.placement()));

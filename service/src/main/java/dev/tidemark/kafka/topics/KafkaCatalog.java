@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.Epochs;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.connection.Appends;
@@ -93,10 +94,10 @@ public final class KafkaCatalog implements Catalog {
     return lost;
   }
 
-  /** Routes may be missing, so every table has to start again: the source counts as replaced. */
+  /** Routes may be missing, so every table has to start again, in a new epoch. */
   synchronized void restore(int highestEpoch, List<Route> salvaged) {
     int epoch = Math.max(highestEpoch, binding == null ? 0 : binding.epoch());
-    append(new Addition(Binding.unknown(epoch + 1), salvaged));
+    append(new Addition(Binding.unknown(Epochs.renewed(epoch)), salvaged));
   }
 
   private void append(Addition addition) {
@@ -109,7 +110,8 @@ public final class KafkaCatalog implements Catalog {
   private void catchUp() {
     if (isLost()) {
       throw new PipelineException(
-          "records of %s were deleted, and are yet to be restored".formatted(partition.topic()));
+          "records of %s were deleted; a node restores them, or with exclude_columns logs what to do"
+              .formatted(partition.topic()));
     }
   }
 
