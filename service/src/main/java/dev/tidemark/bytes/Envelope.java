@@ -36,7 +36,10 @@ public final class Envelope {
     return out.array();
   }
 
-  /** Returns the body. {@code what} names the format in errors. */
+  /**
+   * Returns the body, if it is of this version or an earlier one. {@code what} names the format in
+   * errors.
+   */
   public static Slice open(String what, int version, Slice sealed) {
     ByteReader in = new ByteReader(sealed);
     Slice content = in.read(Math.max(1, sealed.length() - Integer.BYTES));
@@ -45,7 +48,7 @@ public final class Envelope {
     }
     ByteReader body = new ByteReader(content);
     int found = body.readByte();
-    if (found != version) {
+    if (found < 1 || found > version) {
       throw new IllegalStateException(
           "%s has format version %d and this release reads %d; upgrade Tidemark on this node"
               .formatted(what, found, version));

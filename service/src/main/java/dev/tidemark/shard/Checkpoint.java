@@ -18,7 +18,11 @@ import java.util.Optional;
 record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
   static final Checkpoint FIRST = new Checkpoint(Bookmark.START, Bookmark.START, MergerState.EMPTY);
 
-  private static final int VERSION = 1;
+  /**
+   * Version 1 is read alike. Its release knew no commit inside a transaction and no spare
+   * transactional id, so it must refuse a shard that has had either.
+   */
+  private static final int VERSION = 2;
 
   /**
    * Stands in for a lost one. Output may have gone as far as the journal does, so it goes on from

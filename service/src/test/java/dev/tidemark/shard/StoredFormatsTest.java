@@ -103,6 +103,16 @@ class StoredFormatsTest {
   }
 
   @Test
+  void aReleaseThatReadsVersionOneRefusesTheShard() throws IOException {
+    assertThat(Checkpoint.decode(sample("checkpoint-2.bin"))).isEqualTo(checkpoint());
+    for (byte[] sealed :
+        List.of(checkpoint().encode(), new Checkpoint.Place(Bookmark.START, 0).encode())) {
+      assertThatThrownBy(() -> Envelope.open("a checkpoint", 1, Slice.of(sealed)))
+          .hasMessageContaining("upgrade Tidemark");
+    }
+  }
+
+  @Test
   void everyFlippedOrMissingByteIsReported() {
     byte[] whole = batch();
     for (int index = 0; index < whole.length; index++) {
