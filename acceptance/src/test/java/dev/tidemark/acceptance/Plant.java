@@ -7,6 +7,7 @@ import dev.tidemark.acceptance.history.Event;
 import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Outcome;
+import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Step;
@@ -44,6 +45,7 @@ enum Plant {
   LINGERING_PUBLISHING_LOCK(Promise.HARMLESS),
   FAILED_WRITE(Promise.HARMLESS),
   EXACT_WITHHELD(Promise.EXACT),
+  REPAIR_TAKES_A_ROW_AWAY_FOR_A_WHILE(Promise.EXACT),
   HIDDEN_DDL_FOUND_LATE(Promise.EXACT),
   NEEDLESS_TRUNCATE(Promise.THRIFTY),
   NEEDLESS_REPAIR(Promise.THRIFTY),
@@ -127,6 +129,18 @@ enum Plant {
               events,
               last(events, Event::exact)::equals,
               e -> copy(e, e.pos(), e.count(), false, 0));
+      case REPAIR_TAKES_A_ROW_AWAY_FOR_A_WHILE -> {
+        Event read =
+            events.stream()
+                .filter(e ->
+                    e.lane().table() == Table.PARCELS
+                        && e.is("read")
+                        && "repair".equals(e.origin()))
+                .findFirst()
+                .orElseThrow();
+        events.add(correction(read, 0, read.pos(), "delete", read.after(), null));
+        events.add(correction(read, 0, read.pos() + 1, "read", null, read.after()));
+      }
       case HIDDEN_DDL_FOUND_LATE -> {
         // The lane is still live, with its old rows, when the excuse has run out.
         List<Step> rewrite =
@@ -183,17 +197,21 @@ enum Plant {
   }
 
   private static Event truncateAfter(Event e, int step) {
+    return correction(e, step, e.pos() + 1, "truncate", null, null);
+  }
+
+  private static Event correction(Event e, int step, long pos, String op, Row before, Row after) {
     return new Event(
         e.lane(),
         e.seq() + step,
         0,
-        e.pos() + 1,
-        "truncate",
-        0,
+        pos,
+        op,
+        1,
+        before,
+        after,
         null,
-        null,
-        null,
-        null,
+        "repair",
         true,
         false,
         null,

@@ -4,6 +4,15 @@ package dev.tidemark.acceptance.history;
 public sealed interface Step {
   Table table();
 
+  /** Whether it changes rows without logging them. */
+  default boolean altersRows() {
+    return switch (this) {
+      case Change _ -> false;
+      case AddColumn added -> added.fill() != null;
+      case Truncate _, Rewrite _ -> true;
+    };
+  }
+
   /** An insert has no before, and a delete no after. */
   record Change(Table table, Row before, Row after, int count) implements Step {}
 

@@ -80,6 +80,12 @@ final class Exactness {
     positions.addAll(live);
     long disturbedPos = history.disturbed.getOrDefault(lane.table(), Long.MAX_VALUE);
     Predicate<Long> steady = steadyPositions(history.claimsOf(lane));
+    // Debezium's format empties a table by corrections, which leave rows at zero until the copy.
+    boolean retracts =
+        history.setup.formatOf(lane.table()).equals("debezium")
+            && writes.values().stream()
+                .flatMap(sent -> sent.steps().stream())
+                .anyMatch(step -> step.table() == lane.table() && step.altersRows());
     boolean wasLive = false;
     for (long pos : positions) {
       if (writes.containsKey(pos)) {
@@ -100,6 +106,9 @@ final class Exactness {
           verdict.broken(Promise.EXACT, "a live lane does not say exact on %s", event);
         }
         exact |= event.exact();
+      }
+      if (!retracts) {
+        checkCorrections(here, replay, verdict);
       }
       // A repair leaves rows stale until it reaches them, but whatever it emits must be right.
       List<Row> due = new ArrayList<>(replay.emitted);
@@ -124,6 +133,19 @@ final class Exactness {
               pos,
               replay.differing.size(),
               replay.describe(replay.differing.iterator().next()));
+        }
+      }
+    }
+  }
+
+  /** Unlike a first copy, a repair may not leave a row that it has touched at zero. */
+  private static void checkCorrections(List<Event> events, Replay replay, Verdict verdict) {
+    for (Event event : events) {
+      Row row = event.before() != null ? event.before() : event.after();
+      if ("repair".equals(event.origin()) && row != null) {
+        verdict.count("corrections", 1);
+        if (replay.output.count(row) != replay.source.count(row)) {
+          verdict.broken(Promise.EXACT, "%s leaves %s", event, replay.describe(row));
         }
       }
     }

@@ -5,7 +5,6 @@ import dev.tidemark.acceptance.history.Event;
 import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Lane;
-import dev.tidemark.acceptance.history.Step;
 import java.util.List;
 
 /** A fault costs only time: nothing is emptied or read again without a cause. */
@@ -33,7 +32,7 @@ final class Thrift {
         history.log().entrySet().stream()
             .filter(sent ->
                 sent.getValue().steps().stream()
-                    .anyMatch(step -> step.table() == lane.table() && altersRows(step)))
+                    .anyMatch(step -> step.table() == lane.table() && step.altersRows()))
             .map(sent -> sent.getKey())
             .toList();
     int truncates = 0;
@@ -44,13 +43,5 @@ final class Thrift {
         verdict.broken(Promise.THRIFTY, "a truncate without a cause: %s", event);
       }
     }
-  }
-
-  private static boolean altersRows(Step step) {
-    return switch (step) {
-      case Step.Change _ -> false;
-      case Step.AddColumn added -> added.fill() != null;
-      case Step.Truncate _, Step.Rewrite _ -> true;
-    };
   }
 }
