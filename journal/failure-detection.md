@@ -43,6 +43,11 @@ Detection did not suffer, and no live node was suspected, but three of the nine 
 of the time went to the successor's start and catching up, on a machine with no core to spare. This
 run neither shows nor rules out the target on an idle one.
 
+With 16 cores to themselves, the same faults stayed under 2 s on the store. On PostgreSQL a relay's
+failure cost 2.6 to 4.1 s, even a clean stop, as the server decoded its log again from a restart point that
+it writes every 15 s. With one each second that fell to 1.1 to 2.0 s. A relay that was cut off cost
+2.9 s, and 2.5 s once a test connection got 0.7 s and not 1 s. [Faults](../docs/faults.md) has the table.
+
 ## Many nodes
 Processes started by `up` on one machine, with 100 tables and at most 1,000 writes/s. The second run
 had 40 nodes with 256 MB and the rest with 32 MB. It aimed at 1,000, but only 308 had started in the

@@ -27,6 +27,10 @@ fence under that id. With eight shards that each commit many times a second, one
   its commit is stuck and a broker is gone, it writes the markers itself and goes on under the spare.
   A minute later it starts over, to have a spare again. This costs each takeover one more fence.
 
-Three freezes then cost 12.6, 13.5 and 17.0 s. Two shards changed over to the spare in those;
+A shard that had to start over then still lost 15 s: Kafka's admin client went on asking the dead
+broker. Opening a shard now uses our own connections.
+
+On separate machines, three silent brokers cost 15.1, 16.5 and 18.0 s, of which Kafka needs about 9. The rest is
+not accounted for. On one machine, three freezes cost 12.6, 13.5 and 17.0 s. Two shards changed over to the spare in those;
 `SilentBrokerIT` brings that about at will. Writing markers needs the right to alter the cluster; without it the shard waits
 the 30 s.

@@ -47,8 +47,8 @@ final class ResnapshotCommand implements Runnable {
 
   private void restore() {
     try (Pipeline pipeline = Pipeline.open(config.loadRunning())) {
-      if (!pipeline.exists() || !pipeline.isCatalogLost()) {
-        throw new IllegalStateException("no node has found the catalog lost");
+      if (!pipeline.hasStartedTables() || !pipeline.isCatalogLost()) {
+        throw new IllegalStateException("the catalog has not been lost");
       }
       pipeline.restoreCatalog();
       spec.commandLine().getOut().println("Restored the catalog. Every table is read again.");

@@ -92,6 +92,11 @@ public final class Pipeline implements AutoCloseable {
     return topics.exists(names.of(Topic.CATALOG));
   }
 
+  /** Goes by another topic than {@link #exists}, so it holds also while the catalog is gone. */
+  public boolean hasStartedTables() {
+    return topics.isWritten(Topic.SCHEMAS);
+  }
+
   /** As fixed when the pipeline was created. */
   public int shards() {
     return topics.shards();

@@ -3,6 +3,7 @@ package dev.tidemark.output;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.table.Capture;
+import dev.tidemark.table.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,10 @@ public final class LaneReplay {
 
   private final Slice table;
   private final long firstSeq;
+
+  /** A change of key is several records with one seq. */
+  private final boolean sharesSeqs;
+
   private final Consumer<Emission> sink;
   private final Consumer<Slice> decoder;
   private final List<String> flaws = new ArrayList<>();
@@ -28,6 +33,7 @@ public final class LaneReplay {
   public LaneReplay(Capture capture, long firstSeq, Consumer<Emission> sink) {
     this.firstSeq = firstSeq;
     this.sink = sink;
+    sharesSeqs = capture.settings().format() == Format.DEBEZIUM;
     table = Slice.utf8(capture.name().toString());
     decoder = Codec.of(capture).decoder(this::emit);
     seq = firstSeq - 1;
@@ -47,6 +53,8 @@ public final class LaneReplay {
       // What lies before this record is of no concern either.
       skippedSeq = record.lastSeq();
       flaws.clear();
+      return;
+    } else if (sharesSeqs && record.lastSeq() == skippedSeq && seq < firstSeq) {
       return;
     } else if (record.lastSeq() <= seq && record.value() != null) {
       flaw("seq " + record.lastSeq() + " comes again at offset " + offset);

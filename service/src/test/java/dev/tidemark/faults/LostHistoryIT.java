@@ -159,7 +159,7 @@ class LostHistoryIT {
       rig.startLoad(2_000);
       rig.startNodes();
       rig.assertExact();
-      assertThat(rig.run("resnapshot", "--restore-catalog").err()).contains("no node has found");
+      assertThat(rig.run("resnapshot", "--restore-catalog").err()).contains("has not been lost");
       assertCopiedAgain(
           rig,
           "catalog emptied",

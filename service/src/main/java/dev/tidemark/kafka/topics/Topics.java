@@ -126,7 +126,7 @@ public final class Topics {
   }
 
   /** Whether any partition of a fixed topic has ever held a record. */
-  boolean isWritten(Topic topic) {
+  public boolean isWritten(Topic topic) {
     TopicDescription found = maker().describe(List.of(names.of(topic))).get(names.of(topic));
     if (found == null) {
       return false;

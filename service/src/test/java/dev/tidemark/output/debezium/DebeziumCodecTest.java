@@ -8,13 +8,16 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Ending;
+import dev.tidemark.output.LaneReplay;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
+import dev.tidemark.output.TopicReader;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.Settings;
 import java.util.List;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,5 +129,14 @@ class DebeziumCodecTest {
             "2 __debezium.oldkey {\"id\":1}");
     assertThat(out.decode())
         .containsExactly(new Emission(3, 9, Op.UPDATE, 1, image("1"), image("2"), 5, 5, null));
+
+    LaneReplay after =
+        new LaneReplay(
+            Samples.capture(TABLE, settings, List.of(column("id", "integer")), List.of(0)),
+            4,
+            Assertions::assertNull);
+    out.records.forEach(
+        record -> after.accept(new TopicReader.Stored(0, after.table(), 3, 9, record.value())));
+    assertThat(after.flaws()).as("its parts are no repeats to a reader that skips them").isEmpty();
   }
 }
