@@ -8,12 +8,22 @@ import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Description;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads what {@link BatchBuilder} wrote. Images are views of the given bytes. */
 public final class BatchParser {
   private static final Entry COMMIT = new Entry.Commit();
 
   private BatchParser() {}
+
+  /** Empty for a damaged batch. Only its merger deals with one, so that it stops no other shard. */
+  public static Optional<Batch> parseIfIntact(Slice bytes) {
+    try {
+      return Optional.of(parse(bytes));
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+  }
 
   public static Batch parse(Slice bytes) {
     ByteReader in = new ByteReader(Envelope.open("a journal batch", BatchBuilder.VERSION, bytes));

@@ -1,5 +1,8 @@
 package dev.tidemark.load;
 
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -80,6 +83,28 @@ final class PostgresSql {
       }
       case Write.Update update -> sql.append(update.value()).append(',').append(update.setValue());
       case Write.Delete delete -> sql.append(delete.value());
+    }
+  }
+
+  /** Adds the row in the text format of {@code COPY}. */
+  static void copyLine(Slice image, int columns, ByteWriter line) {
+    ByteReader cells = new ByteReader(image);
+    for (int column = 1; column <= columns; column++) {
+      Slice cell = cells.hasMore() ? cells.readSized() : null;
+      if (cell == null) {
+        line.writeByte('\\');
+        line.writeByte('N');
+      } else {
+        for (int index = cell.offset(); index < cell.end(); index++) {
+          byte next = cell.array()[index];
+          int escape = next < ' ' || next == '\\' ? "\\\t\n\r".indexOf(next) : -1;
+          if (escape >= 0) {
+            line.writeByte('\\');
+          }
+          line.writeByte(escape < 0 ? next : "\\tnr".charAt(escape));
+        }
+      }
+      line.writeByte(column < columns ? '\t' : '\n');
     }
   }
 

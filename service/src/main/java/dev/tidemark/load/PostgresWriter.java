@@ -1,6 +1,5 @@
 package dev.tidemark.load;
 
-import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
@@ -128,7 +127,7 @@ final class PostgresWriter implements Client {
                   .copyIn("COPY " + PostgresSql.name(table) + " FROM STDIN");
           ByteWriter lines = new ByteWriter(1024);
           for (long number = from; number < to; number++) {
-            writeLine(rows.apply(number), table.shape().fields().size(), lines);
+            PostgresSql.copyLine(rows.apply(number), table.shape().fields().size(), lines);
             if (lines.length() >= COPY_BYTES || number == to - 1) {
               copy.writeToCopy(lines.array(), 0, lines.length());
               lines.setLength(0);
@@ -235,27 +234,6 @@ final class PostgresWriter implements Client {
       prepared.put(form, name);
     }
     return name;
-  }
-
-  private static void writeLine(Slice image, int columns, ByteWriter line) {
-    ByteReader cells = new ByteReader(image);
-    for (int column = 1; column <= columns; column++) {
-      Slice cell = cells.hasMore() ? cells.readSized() : null;
-      if (cell == null) {
-        line.writeByte('\\');
-        line.writeByte('N');
-      } else {
-        for (int index = cell.offset(); index < cell.end(); index++) {
-          byte next = cell.array()[index];
-          int escape = next < ' ' || next == '\\' ? "\\\t\n\r".indexOf(next) : -1;
-          if (escape >= 0) {
-            line.writeByte('\\');
-          }
-          line.writeByte(escape < 0 ? next : "\\tnr".charAt(escape));
-        }
-      }
-      line.writeByte(column < columns ? '\t' : '\n');
-    }
   }
 
   private static void attempt(String what, Work work) {

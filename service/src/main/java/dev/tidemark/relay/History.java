@@ -1,7 +1,5 @@
 package dev.tidemark.relay;
 
-import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Catalog;
@@ -70,7 +68,7 @@ final class History {
       Optional<Batch> last =
           journal
               .last(shard)
-              .flatMap(History::parse)
+              .flatMap(BatchParser::parseIfIntact)
               .filter(batch -> Epochs.shareHistory(batch.lineage().epoch(), epoch()));
       last.ifPresent(batch -> boots.add(batch.lineage().boot()));
       Head head = last.map(Head::of).orElse(Head.NONE);
@@ -148,14 +146,5 @@ final class History {
 
   private int epoch() {
     return bound.map(Catalog.Binding::epoch).orElse(0);
-  }
-
-  /** A damaged batch is the merger's to deal with, and must not stop the other shards. */
-  private static Optional<Batch> parse(Slice bytes) {
-    try {
-      return Optional.of(BatchParser.parse(bytes));
-    } catch (DamagedDataException e) {
-      return Optional.empty();
-    }
   }
 }

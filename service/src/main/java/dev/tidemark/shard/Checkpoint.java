@@ -1,6 +1,5 @@
 package dev.tidemark.shard;
 
-import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Batch;
@@ -8,7 +7,6 @@ import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.merger.MergerState;
 import dev.tidemark.progress.ShardProgress;
-import java.util.Optional;
 
 /**
  * A merger's saved state.
@@ -32,22 +30,18 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
     Bookmark[] at = {new Bookmark(-1, last.epoch(), 0, Cursor.after(last.pos()))};
     // The last batch need not be the furthest, as a relay that was replaced may write late.
     log.scanJournal(batch ->
-        endOf(batch)
+        BatchParser.parseIfIntact(batch)
+            .map(Checkpoint::endOf)
             .filter(
                 end -> end.epoch() == last.epoch() && end.cursor().compareTo(at[0].cursor()) >= 0)
             .ifPresent(end -> at[0] = end));
     return new Checkpoint(at[0], at[0], MergerState.salvaged(last));
   }
 
-  private static Optional<Bookmark> endOf(Slice bytes) {
-    try {
-      Batch batch = BatchParser.parse(bytes);
-      Batch.Lineage lineage = batch.lineage();
-      Cursor end = Cursor.after(Math.max(batch.to().pos(), lineage.headPos()));
-      return Optional.of(new Bookmark(-1, lineage.epoch(), lineage.boot(), end));
-    } catch (DamagedDataException e) {
-      return Optional.empty();
-    }
+  private static Bookmark endOf(Batch batch) {
+    Batch.Lineage lineage = batch.lineage();
+    Cursor end = Cursor.after(Math.max(batch.to().pos(), lineage.headPos()));
+    return new Bookmark(-1, lineage.epoch(), lineage.boot(), end);
   }
 
   byte[] encode() {

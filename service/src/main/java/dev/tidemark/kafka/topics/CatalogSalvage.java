@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchParser;
@@ -42,7 +41,7 @@ public final class CatalogSalvage {
   }
 
   public void restore(KafkaCatalog catalog) {
-    readAll(Topic.JOURNAL, this::batch);
+    readAll(Topic.JOURNAL, value -> BatchParser.parseIfIntact(value).ifPresent(this::batch));
     readAll(Topic.PROGRESS, value -> report(ProgressJson.decode(value.toArray())));
     if (IntStream.range(0, topics.shards()).anyMatch(this::hasUnknownTables)) {
       // A table that was placed anew could end up with two shards writing to its topic.
@@ -69,13 +68,7 @@ public final class CatalogSalvage {
     }
   }
 
-  private void batch(Slice value) {
-    Batch batch;
-    try {
-      batch = BatchParser.parse(value);
-    } catch (DamagedDataException e) {
-      return; // No merger can read it either.
-    }
+  private void batch(Batch batch) {
     epoch = Math.max(epoch, batch.lineage().epoch());
     for (Entry entry : batch.entries()) {
       if (entry instanceof Entry.Marked(long _, Mark.Start start)) {

@@ -12,6 +12,7 @@ import dev.tidemark.source.postgres.connection.Backends;
 import dev.tidemark.source.postgres.connection.BlockingReads;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.log.Messages;
 import dev.tidemark.source.postgres.read.Copier;
 import dev.tidemark.source.postgres.read.Snapshots;
@@ -133,7 +134,7 @@ final class PostgresSession implements Session {
       return Optional.of(snapshots().begin(shape, adopt));
     } catch (SourceException e) {
       // The ways in which the supported versions say that its transaction has ended.
-      if (Set.of("22023", "42704", "55000").contains(Database.state(e))) {
+      if (Set.of("22023", "42704", "55000").contains(ServerErrors.state(e))) {
         return Optional.empty();
       }
       throw e;

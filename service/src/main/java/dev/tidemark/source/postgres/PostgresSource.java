@@ -10,7 +10,7 @@ import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
-import dev.tidemark.source.postgres.connection.Wire;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.log.PostgresTail;
 import dev.tidemark.source.postgres.log.Rollbacks;
 import dev.tidemark.source.postgres.setup.Installation;
@@ -98,7 +98,7 @@ public final class PostgresSource implements Source {
         problems.addAll(Inventory.take(database, options, url.user()).problems());
       } catch (SourceException e) {
         // A name that cannot be read is among the problems already.
-        if (!Wire.isBadText(e)) {
+        if (!ServerErrors.isBadText(e)) {
           throw e;
         }
       }

@@ -118,7 +118,7 @@ class SchemaChangeIT {
     database.client().execute(Names.of(database.name).sql(ddl));
 
     Outcome outcome = Outcome.KEPT;
-    for (Altered altered : alterations(shape)) {
+    for (Altered altered : database.alterations(shape)) {
       switch (altered.now()) {
         case Description.Dropped _ -> outcome = Outcome.DROPPED;
         case Description.Refused _ -> outcome = Outcome.REFUSED;
@@ -167,7 +167,7 @@ class SchemaChangeIT {
 
     old.execute("ALTER TABLE t REPLICA IDENTITY DEFAULT", "DELETE FROM t", "COMMIT");
 
-    assertThat(alterations(shape).getLast().now()).isInstanceOf(Description.Refused.class);
+    assertThat(database.alterations(shape).getLast().now()).isInstanceOf(Description.Refused.class);
   }
 
   @Test
@@ -210,7 +210,7 @@ class SchemaChangeIT {
             new LogRecorder.Truncated(one.relation()),
             new LogRecorder.Truncated(two.relation()));
     database.execute("ALTER TABLE whole ADD c int DEFAULT 1");
-    assertThat(alterations(two)).anyMatch(Altered::imagesChanged);
+    assertThat(database.alterations(two)).anyMatch(Altered::imagesChanged);
   }
 
   @Test
@@ -232,7 +232,8 @@ class SchemaChangeIT {
     assertThat(database.source().check()).hasSize(logged ? 0 : 1);
 
     database.execute("ALTER TABLE t ALTER twice DROP EXPRESSION");
-    assertThat(alterations(shape).stream().anyMatch(Altered::imagesChanged)).isEqualTo(!logged);
+    assertThat(database.alterations(shape).stream().anyMatch(Altered::imagesChanged))
+        .isEqualTo(!logged);
     if (logged) {
       database.execute(
           "ALTER TABLE t ADD thrice int GENERATED ALWAYS AS (id * 3) VIRTUAL",
@@ -265,59 +266,7 @@ class SchemaChangeIT {
         .containsOnlyKeys(Image.of(List.of("1", "2")));
 
     database.execute("ALTER TABLE t RENAME phone TO mobile");
-    assertThat(alterations(shape).getLast().now()).isInstanceOf(Description.Refused.class);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          ALTER EVENT TRIGGER @name@_rewrite DISABLE      | SELECT 1
-          ALTER EVENT TRIGGER @name@_rewrite DISABLE      | ALTER EVENT TRIGGER @name@_rewrite ENABLE ALWAYS
-          DROP EVENT TRIGGER @name@_rewrite               | SELECT 1
-          DROP SCHEMA @name@ CASCADE                      | SELECT 1
-          DROP PUBLICATION @name@                         | SELECT 1
-          ALTER PUBLICATION @name@ SET (publish = insert) | SELECT 1
-          """)
-  void passesOverALogThatWasWrittenUnguarded(String tamper, String restore) {
-    database.execute("CREATE TABLE t AS SELECT 1 AS id");
-    database.capture("t");
-    database.disconnect();
-    Names names = Names.of(database.name);
-    database.execute(
-        names.sql(tamper),
-        "ALTER TABLE t ALTER id TYPE int USING 2",
-        "UPDATE t SET id = 3",
-        names.sql(restore));
-    long written = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
-
-    assertThat(database.log().tail().start()).isGreaterThanOrEqualTo(written);
-    Shape shape = database.capture("t");
-    database.execute("ALTER TABLE t ALTER id TYPE int USING 4");
-    assertThat(alterations(shape)).anyMatch(Altered::imagesChanged);
-  }
-
-  @Test
-  void aRunningTailStopsAtTheFirstMarkAfterATriggerIsDisabled() {
-    database.events();
-    database.execute(Names.of(database.name).sql("ALTER EVENT TRIGGER @name@_end DISABLE"));
-    assertThatThrownBy(database::events).hasMessageContaining("tampered");
-  }
-
-  @Test
-  void aFailingTriggerLetsTheDdlThroughAndDistrustsEveryTable() throws java.sql.SQLException {
-    database.execute("CREATE TABLE t (id int)", "CREATE TABLE u (id int)");
-    database.capture("t");
-    Shape other = database.capture("u");
-    database.execute(Names.of(database.name).sql("ALTER FUNCTION @name@.spread RENAME TO gone"));
-
-    try (var statement = database.client().connection().createStatement()) {
-      statement.execute("ALTER TABLE t ADD c int DEFAULT 1");
-      assertThat((Throwable) statement.getWarnings()).hasMessageContaining("could not follow");
-    }
-    assertThat(alterations(other)).singleElement().matches(Altered::imagesChanged);
+    assertThat(database.alterations(shape).getLast().now()).isInstanceOf(Description.Refused.class);
   }
 
   @ParameterizedTest
@@ -353,12 +302,5 @@ class SchemaChangeIT {
 
   private String reason(String table) {
     return ((Description.Refused) database.describe(table)).reason();
-  }
-
-  private List<Altered> alterations(Shape shape) {
-    return database.events().stream()
-        .filter(event -> event instanceof Altered altered && altered.relation() == shape.relation())
-        .map(Altered.class::cast)
-        .toList();
   }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
@@ -156,6 +157,13 @@ final class TestDatabase implements AutoCloseable {
 
   void await(String condition) {
     await(() -> "t".equals(query("SELECT " + condition)));
+  }
+
+  List<Altered> alterations(Shape shape) {
+    return events().stream()
+        .filter(event -> event instanceof Altered altered && altered.relation() == shape.relation())
+        .map(Altered.class::cast)
+        .toList();
   }
 
   static void await(BooleanSupplier condition) {

@@ -173,13 +173,6 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** The server's SQLSTATE, or the empty string. */
-  public static String state(SourceException failure) {
-    return failure.getCause() instanceof SQLException cause && cause.getSQLState() != null
-        ? cause.getSQLState()
-        : "";
-  }
-
   @Override
   public void close() {
     try {

@@ -15,7 +15,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import javax.net.SocketFactory;
 import org.postgresql.core.BaseConnection;
@@ -225,16 +224,6 @@ public final class Wire {
     for (int left = count; left > 0; left -= BUFFER_BYTES) {
       take(Math.min(left, BUFFER_BYTES));
     }
-  }
-
-  public static boolean isBadText(SourceException error) {
-    return Set.of("22021", "22P05").contains(Database.state(error));
-  }
-
-  /** PostgreSQL can store a row whose text would pass 1 GB, but cannot print it. */
-  public static boolean isTooLarge(SourceException error) {
-    return Database.state(error).equals("54000")
-        || String.valueOf(error.getMessage()).contains("invalid memory alloc request size");
   }
 
   public SourceException readError() {

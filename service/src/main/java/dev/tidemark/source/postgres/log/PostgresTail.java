@@ -7,6 +7,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
@@ -188,7 +189,7 @@ public final class PostgresTail implements LogTail {
    * The server would fail at the same change after every restart, and no table would move again.
    */
   private SourceException passOverIfLasting(SourceException error) {
-    if (!Wire.isBadText(error) && !Wire.isTooLarge(error)) {
+    if (!ServerErrors.isBadText(error) && !ServerErrors.isTooLarge(error)) {
       return error;
     }
     wire.awaitReady();
@@ -196,7 +197,7 @@ public final class PostgresTail implements LogTail {
     return new SourceException(
         "PostgreSQL cannot send a change (%s), so the log is passed over and every table repaired"
             .formatted(
-                Wire.isBadText(error)
+                ServerErrors.isBadText(error)
                     ? "its text has no UTF-8 equivalent"
                     : "it is over 1 GB as text"),
         error);

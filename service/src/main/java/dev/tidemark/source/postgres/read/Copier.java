@@ -6,6 +6,7 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.table.TableName;
 import java.util.function.Consumer;
@@ -60,10 +61,10 @@ public final class Copier {
   }
 
   private static RuntimeException blame(SourceException error, TableName table) {
-    if (Wire.isBadText(error)) {
+    if (ServerErrors.isBadText(error)) {
       return new TableException(Obstacles.reason(Obstacles.badText(table)));
     }
-    return Wire.isTooLarge(error)
+    return ServerErrors.isTooLarge(error)
         ? new TableException(Obstacles.reason(Obstacles.rowTooLarge(table)))
         : error;
   }

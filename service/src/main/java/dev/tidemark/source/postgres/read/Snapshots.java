@@ -11,6 +11,7 @@ import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
 import java.util.Arrays;
@@ -59,7 +60,7 @@ public record Snapshots(Database database, Copier copier, Names names, SourceOpt
           found.token());
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
-      throw switch (Database.state(e)) {
+      throw switch (ServerErrors.state(e)) {
         case "42P01", "3F000", "42809" -> new ShapeChangedException(shape.name());
         case "42501" -> refusal(shape, false);
         default -> e;

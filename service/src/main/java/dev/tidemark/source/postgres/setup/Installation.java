@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -98,7 +99,7 @@ public record Installation(Names names, String role) {
   }
 
   private static SourceException needsSuperuser(SourceException failure, String message) {
-    return Database.state(failure).equals(INSUFFICIENT_PRIVILEGE)
+    return ServerErrors.state(failure).equals(INSUFFICIENT_PRIVILEGE)
         ? new SourceException(message, failure)
         : failure;
   }

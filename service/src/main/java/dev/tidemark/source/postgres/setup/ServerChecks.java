@@ -7,7 +7,7 @@ import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.source.postgres.connection.Wire;
+import dev.tidemark.source.postgres.connection.ServerErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -161,7 +161,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
             UNION ALL SELECT enumlabel FROM pg_enum) names (name)
           """);
     } catch (SourceException e) {
-      if (!Wire.isBadText(e)) {
+      if (!ServerErrors.isBadText(e)) {
         throw e;
       }
       problems.add(

@@ -1,0 +1,73 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.table.Shape;
+import dev.tidemark.testing.PostgresServer;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What becomes of the log when the event triggers or the publication have been interfered with. */
+class TamperingIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ALTER EVENT TRIGGER @name@_rewrite DISABLE      | SELECT 1
+          ALTER EVENT TRIGGER @name@_rewrite DISABLE      | ALTER EVENT TRIGGER @name@_rewrite ENABLE ALWAYS
+          DROP EVENT TRIGGER @name@_rewrite               | SELECT 1
+          DROP SCHEMA @name@ CASCADE                      | SELECT 1
+          DROP PUBLICATION @name@                         | SELECT 1
+          ALTER PUBLICATION @name@ SET (publish = insert) | SELECT 1
+          """)
+  void passesOverALogThatWasWrittenUnguarded(String tamper, String restore) {
+    database.execute("CREATE TABLE t AS SELECT 1 AS id");
+    database.capture("t");
+    database.disconnect();
+    Names names = Names.of(database.name);
+    database.execute(
+        names.sql(tamper),
+        "ALTER TABLE t ALTER id TYPE int USING 2",
+        "UPDATE t SET id = 3",
+        names.sql(restore));
+    long written = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
+
+    assertThat(database.log().tail().start()).isGreaterThanOrEqualTo(written);
+    Shape shape = database.capture("t");
+    database.execute("ALTER TABLE t ALTER id TYPE int USING 4");
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
+  @Test
+  void aRunningTailStopsAtTheFirstMarkAfterATriggerIsDisabled() {
+    database.events();
+    database.execute(Names.of(database.name).sql("ALTER EVENT TRIGGER @name@_end DISABLE"));
+    assertThatThrownBy(database::events).hasMessageContaining("tampered");
+  }
+
+  @Test
+  void aFailingTriggerLetsTheDdlThroughAndDistrustsEveryTable() throws SQLException {
+    database.execute("CREATE TABLE t (id int)", "CREATE TABLE u (id int)");
+    database.capture("t");
+    Shape other = database.capture("u");
+    database.execute(Names.of(database.name).sql("ALTER FUNCTION @name@.spread RENAME TO gone"));
+
+    try (var statement = database.client().connection().createStatement()) {
+      statement.execute("ALTER TABLE t ADD c int DEFAULT 1");
+      assertThat((Throwable) statement.getWarnings()).hasMessageContaining("could not follow");
+    }
+    assertThat(database.alterations(other)).singleElement().matches(Altered::imagesChanged);
+  }
+}
