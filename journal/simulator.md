@@ -35,6 +35,7 @@ Each of these had passed review, and the tests on real processes that existed th
 | 227447 | Rows counted too often | A checkpoint said to refill windows from "the oldest batch", and the journal's head had been lost since. | Name the offset. |
 | 204582 | A negative count | The journal was lost and the source restored. A second relay compared histories against the first one's new batches. | Batches of a relay that found no journal, after a restart of the source, mean a gap. |
 | 4211051 | Rows counted twice | After a restore, a lagging lane's report of the old history had the same generation as the new repair, which then did not subtract that lane's rows. | Compare the epoch too. |
+| 3115, 6054133 | `pos` fell or repeated at a truncate | After lost checkpoints, the journal's last batch was taken for its furthest. | Look at every batch of the history. |
 
 A seed's course changes with the code, so the saved ones soon test something else. `RecoveryTest`,
 `HistoryTest` and `GenerationTest` therefore play each of these faults directly, but for 401254, which

@@ -5,6 +5,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Cursor;
+import dev.tidemark.journal.Epochs;
 import dev.tidemark.merger.MergerState;
 import dev.tidemark.progress.ShardProgress;
 
@@ -32,9 +33,10 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
     log.scanJournal(batch ->
         BatchParser.parseIfIntact(batch)
             .map(Checkpoint::endOf)
-            .filter(
-                end -> end.epoch() == last.epoch() && end.cursor().compareTo(at[0].cursor()) >= 0)
-            .ifPresent(end -> at[0] = end));
+            .filter(end ->
+                Epochs.shareHistory(end.epoch(), last.epoch())
+                    && end.cursor().compareTo(at[0].cursor()) >= 0)
+            .ifPresent(end -> at[0] = new Bookmark(-1, last.epoch(), end.boot(), end.cursor())));
     return new Checkpoint(at[0], at[0], MergerState.salvaged(last));
   }
 

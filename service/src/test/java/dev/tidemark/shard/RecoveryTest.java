@@ -226,6 +226,25 @@ class RecoveryTest {
   }
 
   @Test
+  void lostCheckpointsAreAnsweredAboveTheFurthestBatchOfTheHistory() {
+    goLive();
+    Cursor early = shard.cursor;
+    shard.lineage = new Batch.Lineage(Epochs.renewed(1), 1, 0, 0, 0);
+    heartbeat();
+    heartbeat();
+    Cursor furthest = shard.cursor;
+    shard.cursor = early;
+    heartbeat();
+    shard.loseCheckpoints();
+    shard.takeOver();
+    shard.cursor = furthest;
+    heartbeat();
+    shard.settle();
+
+    assertThat(shard.committed).map(Sent::pos).containsExactly(furthest.pos() + 1);
+  }
+
+  @Test
   void aLaneWithNoRowsJoinsTheRepairOfOneThatHasSome() {
     start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
     start(capture(TWO_LANES, Format.DEBEZIUM, "c"), true);
