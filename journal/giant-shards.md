@@ -50,3 +50,20 @@ turns in one process, after a cold run, at a load average of 147 to 176:
 
 Here a cap of 8 nearly halves the wait and costs the copy nothing. It also limits a lane to 8 reads
 at once, which would slow a copy from a slow or distant source. That case was not measured.
+
+Those figures say more about the machine's load than about the cap. On 16 cores of their own, 1f0da5d gave the giant's shard a p50 of 557 to 647 ms
+and a p99 of 790 to 1,015. [Steering by added lag](scale.md#steering-by-the-lag-that-is-added) makes that wait a setting;
+the [sizing guide](../docs/sizing.md#neighbours) has it at the default.
+
+## Why a table moves only with its shard
+Moving one table to another shard would free its neighbours altogether. It was designed, and not built: a mark at which the old
+merger saves the lane, and the new one waits for that commit and goes on from it.
+
+- Under `shared` topics a table must stay in one partition. A second writer there would hide the first one's records behind its own
+  open transaction, which ties the two shards together again.
+- Under a topic for each table, its `early`, `schemas` and `progress` records would change partition. A consumer that skips
+  by `seq`, as the manual tells it to, could read the new partition first and drop the old one's events.
+- A gap can hide the mark from one of the two shards, so that both or neither would own the table.
+
+Instead a table that is huge or hot when it is placed gets shards of its own, and a hot shard sheds the other shards of its node.
+A table that turns hot later stays where it is. At 30,000 writes/s that made no difference to its neighbours that could be measured.

@@ -33,5 +33,5 @@ of 150 billion rows reads nothing, and a replica copies only the real writes.
 
 The generator makes about 660 MB/s on a core. At db3ec86 the store spent 55 CPU-seconds to serve
 120 million rows, or about 430 MB/s a core, so 2.1 GB/s should take about five cores. One process
-served 8.8 to 10.3 million rows/s over loopback, on a busy machine. Replicas have not been measured
-across machines.
+served 8.8 to 10.3 million rows/s over loopback, on a busy machine. Across machines, ten replicas served
+2.1 GB/s. Each used about 1.6 cores, most of it to apply 60,000 writes/s.
