@@ -45,6 +45,14 @@ which is one packet of loopback, and `nstat` counted a dropped packet in 18 of 2
 With `replica.socket.receive.buffer.bytes=-1` (`01a46e7`) it counted none in two runs, and p99 was
 73 ms over 30 s. This mends the benchmark's brokers, not Tidemark.
 
+Alone, `d1d3763` gave 293, 114 and 114 ms, on a host so short of CPU that the cores waited for 2 to 16
+minutes in all in each run. The last two had no stall (at most 157 ms) but a p50 of 72 to 76 ms. So the target
+has been met once, and not yet on a machine of its own.
+
+On PostgreSQL, p99 was 172 ms (`525e3ed`, with the decoding process 75% busy), and 765 ms on that starved
+host. During a copy it was 1,252 ms alone before the buffer was changed, and 612 ms after; only the
+copied table's shard was regularly over 250 ms.
+
 ## Lag with a topic per table: the brokers walk over every partition
 p99 was 5.4 s, with little CPU used in the node. Timers in the sender showed one fault of ours. Drafts
 of 64 KB were encoded at once and could then not be joined, so a busy table made a batch every 20 ms,
@@ -116,6 +124,10 @@ rate (`1fec691`) had no such check, and was four times slower. The whole pipelin
 | With the buffer fixed once the pause fails to work | 172, 190 | 124, 156 | 4.9, 4.1 |
 | With the buffer fixed from the start (chosen) | 220, 209 | 132, 153 | 4.3, 4.2 |
 
+Alone, in turn, `1f0da5d` gave 76, 87 and 93 and `d1d3763` gave 165, 155 and 174, at 5.5 to 6.3 µs of the
+server's time a change instead of 10.7 to 12.9. That time is still the whole run's, so the decoding process
+remains the limit, now at the cost that Flink CDC has.
+
 All of this is loopback, where the sender also pays for receiving. No real network was measured.
 
 Turned down:
@@ -137,6 +149,10 @@ each partition's writes one after another. Timers showed the journal's sender wa
 all the time, and the shard's for 70% of it; the merger's thread was half busy. Three unsynced brokers
 on the same machine were slower (331,000 changes/s against 429,000). The journal is not compressed,
 because the size of a fetch would then no longer bound a merger's memory.
+
+Alone, in turn, `1f0da5d` gave 375,000, 525,000 and 467,000 changes/s, and `d1d3763` gave 507,000, 477,000 and
+528,000: no difference. Those runs last four seconds in a cold JVM, where compiling takes 40% of the node's
+samples. Twice the backlog gave 777,000 once (`fe0b1b1`), and three times gave 363,000 on a starved host.
 
 ## Huge transactions
 The relay wrote a huge transaction to its shard's journal before it read on, so every table waited
