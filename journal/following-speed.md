@@ -160,4 +160,5 @@ for one Kafka partition. It now puts the transaction on disk and feeds it in fro
 so that only the same shard's tables wait for that part. The time that PostgreSQL takes to decode it
 still delays every table ([postgresql-large-transactions.md](postgresql-large-transactions.md)), and
 the longer pause cuts that. With 3 million rows in one `COPY` (`lag-huge`, `c2e8e7e`), the longest lag
-was 3.8 s in other shards, and 8.0 s in the same shard, whose output is in log order.
+was 3.8 s in other shards, and 8.0 s in the same shard, whose output is in log order. With three brokers
+(`177af8e`) it was 4.3 and 10.8 s.
