@@ -22,7 +22,9 @@ Neither of the first two was built. Taking turns was not enough by itself:
 
 `LargeRowsIT` runs eight tables in eight shards through one node, in each format. At 256 MB, rows of
 32 MiB passed three times of three as `json`. As `arrow` and `debezium` the node ran out of memory in three
-runs of six, while it repaired them. That is not traced, and those two cases now run with 384 MB.
+runs of six, while it repaired them. Heap dumps showed two idle connections that each kept their last
+answer of 32 MB, and a batch's buffer that was taken while the `arrow` codec still held its copies. With
+both mended, six runs of six passed.
 
 ## A transaction that takes too long
 Kafka aborts a transaction after 15 minutes, so a source transaction that took longer was emitted

@@ -52,8 +52,8 @@ class LargeRowsIT {
     "arrow, 256, 12, 0",
     "debezium, 256, 12, 0",
     "json, 256, 32, 8",
-    "arrow, 384, 32, 8",
-    "debezium, 384, 32, 8"
+    "arrow, 256, 32, 8",
+    "debezium, 256, 32, 8"
   })
   void soDoTheyUpToTheLimitInEveryFormat(
       String format, int heapMegabytes, int rowMegabytes, int repairs) {

@@ -27,6 +27,7 @@ public final class BatchBuilder implements RecordSink {
   private static final int FLUSH_BYTES = 32 << 10;
 
   private final Compression compression;
+  private final int expectedBytes;
   private final ByteBufferOutputStream batch;
   private final OutputStream compressor;
   private final ByteWriter pending = new ByteWriter(256);
@@ -39,8 +40,9 @@ public final class BatchBuilder implements RecordSink {
 
   public BatchBuilder(Compression compression, int expectedBytes) {
     this.compression = compression;
-    batch =
-        new ByteBufferOutputStream(expectedBytes + 2 * DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    this.expectedBytes = expectedBytes + 2 * DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    // The rest is taken at the first write, when a codec has let go of its copies of a large row.
+    batch = new ByteBufferOutputStream(Math.min(this.expectedBytes, FLUSH_BYTES));
     batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
     compressor = compression.wrapForOutput(batch, RecordBatch.MAGIC_VALUE_V2);
   }
@@ -144,7 +146,7 @@ public final class BatchBuilder implements RecordSink {
   private void compress(Slice bytes) {
     // Left to itself the stream grows by a tenth at a time, and copies everything each time.
     if (batch.remaining() < Math.min(bytes.length(), FLUSH_BYTES)) {
-      batch.ensureRemaining(batch.position() / 2);
+      batch.ensureRemaining(Math.max(expectedBytes - batch.position(), batch.position() / 2));
     }
     try {
       compressor.write(bytes.array(), bytes.offset(), bytes.length());

@@ -249,6 +249,11 @@ public final class Link implements AutoCloseable {
     }
   }
 
+  /** Kafka's client keeps each answer, which may be megabytes, until it next polls. */
+  void forgetAnswers() {
+    poll(0);
+  }
+
   @Override
   public void close() {
     client.close();

@@ -21,6 +21,7 @@ public final class Links implements AutoCloseable {
     Link link = spare != null ? spare : connect.get();
     try {
       T result = work.apply(link);
+      link.forgetAnswers();
       idle.push(link);
       return result;
     } catch (RuntimeException e) {
