@@ -70,7 +70,7 @@ socket in TCP's fifth back-off. A proxy that stalls and then delivers cannot sho
 a client of their own that asks again after 1.5 s. In six cases since, lag after healing stayed under 1.3 s.
 
 A broker's machine that dies sends no reset, unlike a killed broker. Lag reached 46 s, in steps of 15 s,
-our request timeout. `kafka.Link` now drops a connection to a broker that Kafka no longer lists. That did not cure
+our request timeout. `Link` now drops a connection to a broker that Kafka no longer lists. That did not cure
 it: 31 and 46 s before, 31 and 47 s after, for the two pipelines. A broker's log shows one of its own requests to the
 dead one failing only after 30 s. Where the last 15 s go is not known; the consumers keep the long timeout.
 
