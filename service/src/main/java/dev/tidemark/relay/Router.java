@@ -17,6 +17,7 @@ final class Router implements LogListener {
   private final Routes routes = new Routes();
   private final int[] allShards;
   private long number;
+  private boolean starts;
 
   Router(Batcher batcher, int shards, List<Catalog.Route> known) {
     this.batcher = batcher;
@@ -61,6 +62,7 @@ final class Router implements LogListener {
     Mark mark = Mark.decode(bytes);
     if (mark instanceof Mark.Start start) {
       routes.add(start.capture().shape().relation(), start.placement());
+      starts = true;
     }
     int[] shards = mark instanceof Mark.ForTable one ? Routes.lanes(one.placement()) : allShards;
     for (int shard : shards) {
@@ -71,5 +73,10 @@ final class Router implements LogListener {
   @Override
   public void commit() {
     batcher.commit();
+    if (starts) {
+      // A merger saves a new table only between batches, and must do so before it emits any of it.
+      batcher.flush(false);
+      starts = false;
+    }
   }
 }

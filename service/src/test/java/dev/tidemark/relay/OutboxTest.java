@@ -3,8 +3,13 @@ package dev.tidemark.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.output.Samples;
+import dev.tidemark.table.Capture;
+import dev.tidemark.table.Format;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +80,26 @@ class OutboxTest {
       appendHuge(outbox, 11, HUGE);
 
       assertThat(journal.shards.get(0)).isSorted().contains(HUGE - 1);
+    }
+  }
+
+  @Test
+  void aTablesStartEndsItsBatchSoThatItsMergerCanSaveIt() {
+    Capture capture = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
+    Batch.Lineage lineage = new Batch.Lineage(1, 2, 3, 4, 5);
+    try (Outbox outbox = new Outbox(journal, spills)) {
+      Router router =
+          new Router(new Batcher(outbox, List.of(lineage, lineage), 0, 1 << 20), 2, List.of());
+      List<Mark> marks =
+          List.of(new Mark.PauseAll(false), new Mark.Start(capture, 1, 0, false, 0, 0));
+      List<Integer> batches = new ArrayList<>();
+      for (Mark mark : marks) {
+        router.begin(10 + batches.size(), 5, 0);
+        router.mark(Slice.of(mark.encode()));
+        router.commit();
+        batches.add(journal.shards.get(0).size());
+      }
+      assertThat(batches).containsExactly(0, 1);
     }
   }
 

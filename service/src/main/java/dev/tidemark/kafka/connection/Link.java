@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,6 +103,23 @@ public final class Link implements AutoCloseable {
       }
     }
     return leaders;
+  }
+
+  /**
+   * A broker that has been cut off still claims what it led, and answers reads from its old copy.
+   * Kafka's client keeps the later of two leaders, so a second broker's word exposes it.
+   */
+  public void confirmLeaders(Collection<TopicPartition> partitions) {
+    leaders(partitions);
+    List<Node> brokers = metadata.fetch().nodes();
+    Iterator<Node> unasked = brokers.iterator();
+    for (int answers = 0; brokers.size() > 1 && answers < 2 && unasked.hasNext(); ) {
+      var question = metadata.newMetadataRequestAndVersion(now());
+      if (call(unasked.next(), question.requestBuilder) instanceof MetadataResponse answer) {
+        metadata.update(question.requestVersion, answer, question.isPartialUpdate, now());
+        answers++;
+      }
+    }
   }
 
   /** Why {@link #leaders} left this partition out. */

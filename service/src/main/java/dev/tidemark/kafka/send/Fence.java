@@ -121,7 +121,14 @@ public final class Fence {
   }
 
   private Set<Markers.Open> leftOpen(long producerId) {
-    return markers.missing(past.partitions().get(), producerId);
+    List<TopicPartition> suspects =
+        markers.missing(past.partitions().get(), producerId).stream()
+            .map(Markers.Open::partition)
+            .toList();
+    if (!suspects.isEmpty()) {
+      link.confirmLeaders(suspects);
+    }
+    return markers.missing(suspects, producerId);
   }
 
   private void end(Markers.Open open, boolean commit) {

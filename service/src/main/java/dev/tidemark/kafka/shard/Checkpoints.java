@@ -46,11 +46,12 @@ final class Checkpoints {
   }
 
   /** Call only after fencing, as an open transaction would be waited for. */
-  static Optional<Found> read(CommittedReads reads, TopicPartition partition) {
+  static Optional<Found> read(CommittedReads reads, TopicPartition partition, long endOffset) {
     Map<Slice, Slice> latest = new HashMap<>();
     reads.committed(
         partition,
         0,
+        endOffset,
         record -> {
           latest.put(Slice.of(record.key()), Slice.of(record.value()));
           return true;

@@ -1,5 +1,7 @@
 package dev.tidemark.kafka.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.PipelineException;
@@ -11,6 +13,7 @@ import dev.tidemark.shard.ShardLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
@@ -27,6 +30,7 @@ final class JournalReader implements AutoCloseable {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final TopicPartition partition;
   private final Topics topics;
+  private final LongPredicate leaderHas;
 
   /** The topic that offsets refer to. */
   private Uuid journal;
@@ -35,7 +39,8 @@ final class JournalReader implements AutoCloseable {
   private long checkedNanos = System.nanoTime();
   private @Nullable CompletableFuture<Boolean> check;
 
-  JournalReader(Clients clients, Topics topics, TopicPartition partition) {
+  JournalReader(Clients clients, Topics topics, TopicPartition partition, LongPredicate leaderHas) {
+    this.leaderHas = leaderHas;
     this.partition = partition;
     this.topics = topics;
     present = topics.id(partition.topic());
@@ -80,9 +85,13 @@ final class JournalReader implements AutoCloseable {
           .map(record -> new ShardLog.Stored(record.offset(), Slice.of(record.value())))
           .toList();
     } catch (OffsetOutOfRangeException e) {
+      // A deposed leader, or a follower that is behind, gives the same answer.
+      long offset = requireNonNull(e.offsetOutOfRangePartitions().get(partition));
+      if (leaderHas.test(offset)) {
+        throw new PipelineException("a broker that is behind answered for " + partition, e);
+      }
       throw new JournalLostException(
-          "Kafka does not have offset %d of %s"
-              .formatted(e.offsetOutOfRangePartitions().get(partition), partition));
+          "Kafka does not have offset %d of %s".formatted(offset, partition));
     } catch (KafkaException e) {
       throw PipelineException.of("read " + partition, e);
     }

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ public final class KafkaShardLog implements ShardLog {
               clients.settings().transactionTimeoutMillis(),
               new Fence.Past(
                   () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
-      journal = new JournalReader(clients, topics, partition(Topic.JOURNAL));
+      journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
       sender =
           new Sender(
               "sender-" + shard,
@@ -99,7 +100,10 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public Optional<Saved> recover() {
-    Optional<Checkpoints.Found> found = Checkpoints.read(reads, partition(Topic.CHECKPOINTS));
+    // An earlier checkpoint than the last would have committed records emitted again.
+    TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
+    long end = fromLeader(checkpoints, fetches -> fetches.end(checkpoints));
+    Optional<Checkpoints.Found> found = Checkpoints.read(reads, checkpoints, end);
     found.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
     return found.map(Checkpoints.Found::saved);
   }
@@ -121,10 +125,29 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public void scanJournal(Consumer<Slice> batches) {
-    links.use(link -> {
-      new Fetches(link, topics::createFixed).all(partition(Topic.JOURNAL), batches);
-      return link;
+    TopicPartition partition = partition(Topic.JOURNAL);
+    fromLeader(
+        partition,
+        fetches -> {
+          fetches.all(partition, batches);
+          return fetches;
+        });
+  }
+
+  /** For reads on which a loss, or the place to go on from, is decided. */
+  private <T> T fromLeader(TopicPartition partition, Function<Fetches, T> read) {
+    return links.use(link -> {
+      link.confirmLeaders(List.of(partition));
+      return read.apply(new Fetches(link, topics::createFixed));
     });
+  }
+
+  private boolean journalHas(long offset) {
+    TopicPartition partition = partition(Topic.JOURNAL);
+    return fromLeader(
+        partition,
+        fetches ->
+            offset == fetches.end(partition) || !fetches.from(partition, offset, 1).isEmpty());
   }
 
   private boolean hasRun() {

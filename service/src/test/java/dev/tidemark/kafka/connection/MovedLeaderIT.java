@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.connection;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -123,6 +124,50 @@ class MovedLeaderIT {
     } finally {
       brokers.forEach(Broker::close);
     }
+  }
+
+  @Test
+  void aDeposedLeaderThatWakesDoesNotPassOffAnOldCheckpoint(@TempDir Path directory)
+      throws Exception {
+    List<Broker> brokers = Broker.startCluster(directory, 3);
+    String bootstrap = brokers.getFirst().bootstrap();
+    try (Pipeline late = open(bootstrap, 60_000);
+        Pipeline busy = open(bootstrap, 2_000);
+        Admin admin = Admin.create(late.clientProperties())) {
+      late.create();
+      int leader = leaders(admin, "p._checkpoints").getFirst();
+      commit(late, "old");
+      try (ShardLog log = late.openShard(0, "a")) {
+        assertThat(place(log)).isEqualTo("old");
+        long pid = brokers.get(leader).process().pid();
+        Programs.signal(pid, "STOP");
+        CompletableFuture<String> recovered;
+        try {
+          retry(() -> commit(busy, "new"));
+          recovered =
+              CompletableFuture.supplyAsync(
+                  () -> retry(() -> place(log)), Thread::startVirtualThread);
+          Thread.sleep(200);
+        } finally {
+          Programs.signal(pid, "CONT");
+        }
+        assertThat(recovered.get()).isEqualTo("new");
+      }
+    } finally {
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  private static String commit(Pipeline pipeline, String place) {
+    try (ShardLog log = pipeline.openShard(0, "b")) {
+      log.commit(place.getBytes(UTF_8), new byte[1], null);
+      Observe.await(() -> place(log).equals(place));
+      return place;
+    }
+  }
+
+  private static String place(ShardLog log) {
+    return log.recover().map(saved -> saved.place().text()).orElse("");
   }
 
   private static Pipeline open(String bootstrap, int requestMillis) {
