@@ -18,30 +18,45 @@ else than the code, would pass both. So the module `acceptance` was written from
 Writers own disjoint ids, so each knows its before-images without a query. At the end their model
 must equal the source, which checks the check.
 
+On several machines the trial does not know when a fault strikes. So it is told only how often the
+source will crash, and each writer must fail exactly that often. Nothing else is excused: a gap, a
+jump in `seq` or a needless copy fails the trial.
+
+## Two changes that followed failures
+
+**The lock for publishing.** The check first allowed only `ACCESS SHARE`, and failed on the `SHARE
+UPDATE EXCLUSIVE` of `ALTER PUBLICATION`. That lock conflicts with no write, and the only way round it is
+a publication of all tables, which breaks deletes from keyless ones. So allowing it was right. But it was
+allowed for any length of time, and it holds up DDL and vacuum. It must now be gone within a second, even
+if every node is frozen as it is granted. The longest seen is 38 ms.
+
+**Halving the trials.** At load averages of 150 to 290, no trial had ended after 15 minutes. 85b4333
+then gave each trial half the faults in each phase, doubled the chunks and raised both caps on reads. The
+cause of the time-out was never shown, and a format no longer met every fault in both phases. All of that
+is undone. A whole trial takes about six minutes at a load average of 80.
+
 ## What it found in the service
 
-- After a rewriting `ADD COLUMN`, a `debezium` table dropped its changes until it started again: they
-  were not in `early`, and no gap was announced. The rows still ended exact. It showed on both sources,
-  and b6be211 fixed it.
-- A peak of 11 connections with a limit of 10, in two of twelve long trials on PostgreSQL. The second
-  time, the trial showed who held them: the successor of a frozen coordinator had opened two at once.
-  This is not fixed.
+| found | fixed by |
+|---|---|
+| After a rewriting `ADD COLUMN`, a `debezium` table dropped its changes until it started again. They were not in `early`, and no gap was announced. | b6be211 |
+| 11 and 12 connections against a limit of 10, in three of twenty trials on PostgreSQL. A frozen coordinator's successor opened two at once, which was not the only cause. | 92327c5, then aa95f43, since which the server enforces the limit |
+| After a lost catalog, mergers emitted the last second's events again, 265 commits in one trial, and `pos` fell. | ebd526a |
+| A repair of a `debezium` table logged that its output was damaged, when it was whole. | 03b34e9 |
+
+A review of the simulator's oracle found that it let `pos` fall after any lost checkpoint. Once it did
+not, one seed in 4,000 failed, and f5dc1c5 fixed that.
 
 ## What it found in the docs
 
-- Guarantees said that Tidemark takes only a `SELECT`'s lock. Publishing a table takes `SHARE UPDATE
-  EXCLUSIVE`, which blocks no write.
+- Guarantees said that Tidemark takes only a `SELECT`'s lock.
 - `destroy` exits 1 for a role that is no superuser, and `down` forgets the number of nodes.
 
 ## Wrong guesses
 
 - That Debezium's decimal keeps `1.00`. It does not, and `source.after_text` does, as documented.
 - That a cap of 0.3 MiB/s would stretch the copy over its faults. Nine of ten tables were live at the
-  first. The cap is now a tenth of that, and is raised by a restart once those faults are over.
-- That each trial could have every fault twice. At load averages of 150 to 290 none had ended after
-  15 minutes, as the tables grow while a trial runs. Pairs of trials now share the faults.
+  first. The cap is now a tenth of that or less, and is raised by a restart once those faults are over.
+- That `status` works while the catalog is lost. It exits 1 until the operator restores it.
 
-## The connection limit is still open
-At `ccaf62f` a frozen coordinator's successor opened two connections before it had ended the old ones
-(11 of 10). It now opens one, and waits until the old ones are gone. The next long run still failed
-one trial, with 12 of 10, so that was not the only cause. We have not traced this one.
+## Results

@@ -13,7 +13,11 @@ public record Claim(
     String digest,
     Stretch gap) {
 
-  public boolean live() {
+  public Claim with(Stretch otherGap) {
+ return new Claim(lane, pos, state, generation, seq, firstSeq, earlySeq, rows, digest, otherGap);
+}
+
+public boolean live() {
     return state.equals("live");
   }
 }

@@ -19,7 +19,11 @@ public record Event(
 
   public static final String TOMBSTONE = "tombstone";
 
-  public boolean is(String operation) {
+  public Event at(long otherPos) {
+ return new Event(lane, seq, part, otherPos, op, count, before, after, txid, origin, last, exact, key, arrivalMillis);
+}
+
+public boolean is(String operation) {
     return op.equals(operation);
   }
 

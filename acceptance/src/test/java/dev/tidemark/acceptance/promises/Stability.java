@@ -1,4 +1,6 @@
 package dev.tidemark.acceptance.promises;
+import java.util.stream.IntStream;
+import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_CHECKPOINTS_AND_JOURNAL;
 
 import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_TOPIC;
 
@@ -42,24 +44,31 @@ final class Stability {
     verdict.count("events", history.events.size());
   }
 
-  /** Its seq may jump once for each jump of the table's own. */
-  private static void checkEarlyOrder(
-      History history, Lane lane, List<Event> own, Verdict verdict) {
+  /** Its seq may jump only where the table's own does. */
+  private static void checkEarlyOrder(History history, Lane lane, List<Event> own, Verdict verdict) {
     List<Event> early = history.early.stream().filter(e -> e.lane().equals(lane)).toList();
-    Set<Event> afterJumps = new HashSet<>();
-    for (int i = 0; i < own.size(); i++) {
-      Event event = own.get(i);
-      if (event.seq() > (i == 0 ? 0 : own.get(i - 1).seq()) + 1) {
-        early.stream()
-            .filter(next -> next.pos() >= event.pos())
-            .findFirst()
-            .ifPresent(afterJumps::add);
-      }
+    List<Event> earlyJumps = jumps(early);
+    Set<Event> excused = new HashSet<>();
+    for (Event truncate : jumps(own)) {
+      // A truncate that fell does not say where the loss was, but the jump must still follow it.
+      boolean fell = history.excuses(LOST_CHECKPOINTS_AND_JOURNAL, lane.table(), truncate.pos());
+      earlyJumps.stream()
+          .filter(jump -> jump.pos() >= truncate.pos())
+          .findFirst()
+          .filter(jump -> fell || early.stream().noneMatch(e -> e.seq() < jump.seq() && e.pos() > truncate.pos()))
+          .ifPresent(excused::add);
     }
-    checkOrder(early, afterJumps::contains, Promise.EARLY, verdict);
+    checkOrder(early, excused::contains, Promise.EARLY, verdict);
   }
 
-  /** No trial restores the source, so not even at a truncate may pos fall. */
+  private static List<Event> jumps(List<Event> events) {
+    return IntStream.range(0, events.size())
+        .filter(i -> events.get(i).seq() > (i == 0 ? 0 : events.get(i - 1).seq()) + 1)
+        .mapToObj(events::get)
+        .toList();
+  }
+
+  /** No trial restores the source, so not even at a truncate may pos fall. See {@link Amnesia}. */
   private static void checkOrder(
       List<Event> events, Predicate<Event> mayJump, Promise promise, Verdict verdict) {
     Event previous = null;

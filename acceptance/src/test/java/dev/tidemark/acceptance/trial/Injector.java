@@ -1,4 +1,7 @@
 package dev.tidemark.acceptance.trial;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
 
 import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
@@ -34,7 +37,10 @@ final class Injector {
   private final Database database;
   private final Writers writers;
   private final History history;
-  private int definitions;
+  /** The topics deleted since every table was last live, and how far output had come by then. */
+private final Map<String, Long> lostTopics = new HashMap<>();
+
+private int definitions;
   private int sourceCrashes;
 
   Injector(Cluster cluster, Server server, Database database, Writers writers) {
@@ -159,7 +165,11 @@ final class Injector {
             admin.deleteTopics(List.of(history.setup.topic(suffix))).all().get();
           }
         });
-    if (suffix.equals("_catalog")) {
+    lostTopics.put(suffix, Operator.reachedPos(status));
+if (lostTopics.containsKey("_checkpoints") && lostTopics.containsKey("_journal")) {
+ excuse(Excuse.Cause.LOST_CHECKPOINTS_AND_JOURNAL, Collections.min(lostTopics.values()), Long.MAX_VALUE, Table.values());
+}
+if (suffix.equals("_catalog")) {
       operator.expect(0, "", "resnapshot", "--restore-catalog");
     }
   }
@@ -210,6 +220,7 @@ final class Injector {
   /** Once every table is live again, nothing is excused any longer. */
   void recover() throws Exception {
     operator.awaitLive();
+lostTopics.clear();
     long pos = database.position();
     history.excuses.replaceAll(open ->
         new Excuse(
