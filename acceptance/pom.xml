@@ -83,7 +83,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx8g -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dorg.slf4j.simpleLogger.defaultLogLevel=error</argLine>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <properties>
             <!-- The long trials run side by side, about one for each four cores. -->

@@ -50,7 +50,7 @@ enum Plant {
   NEEDLESS_TRUNCATE(Promise.THRIFTY),
   NEEDLESS_REPAIR(Promise.THRIFTY),
   NEEDLESS_JUMP(Promise.STABLE),
-POS_FALLS_AFTER_ONE_LOST_TOPIC(Promise.STABLE),
+  POS_FALLS_AFTER_ONE_LOST_TOPIC(Promise.STABLE),
   ABANDONED_RECORD(Promise.STABLE),
   FIRST_SEQ_TOO_HIGH(Promise.PROGRESS);
 
@@ -95,10 +95,7 @@ POS_FALLS_AFTER_ONE_LOST_TOPIC(Promise.STABLE),
             s -> new Sent(s.receipt(), s.steps(), Sent.Answer.ROLLED_BACK, s.answerMillis(), null));
       }
       case NEEDLESS_GAP ->
-          replace(
-              history.claims,
-              Claim::live,
-              c -> c.with(new Stretch(0, c.pos())));
+          replace(history.claims, Claim::live, c -> c.with(new Stretch(0, c.pos())));
       case SWAPPED_RECORDS -> events.add(events.removeFirst());
       case DIFFERENT_RESEND -> {
         Delivery sent = history.committed.getFirst();
@@ -161,11 +158,12 @@ POS_FALLS_AFTER_ONE_LOST_TOPIC(Promise.STABLE),
       case NEEDLESS_JUMP ->
           events.add(truncateAfter(last(events, e -> e.lane().table() == Table.ORDERS), 2));
       case POS_FALLS_AFTER_ONE_LOST_TOPIC -> {
- Event end = last(events, e -> e.lane().table() == Table.ORDERS);
- history.excuses.add(new Excuse(Excuse.Cause.LOST_TOPIC, Set.of(Table.ORDERS), new Stretch(0, end.pos())));
- events.add(truncateAfter(end, 2).at(end.pos() - 1));
-}
-case ABANDONED_RECORD -> {
+        Event end = last(events, e -> e.lane().table() == Table.ORDERS);
+        history.excuses.add(
+            new Excuse(Excuse.Cause.LOST_TOPIC, Set.of(Table.ORDERS), new Stretch(0, end.pos())));
+        events.add(truncateAfter(end, 2).at(end.pos() - 1));
+      }
+      case ABANDONED_RECORD -> {
         Delivery sent = history.committed.getFirst();
         history.uncommitted.add(
             new Delivery(new Delivery.Id(sent.id().lane(), false, 0, 0), sent.topic(), 0, 0));

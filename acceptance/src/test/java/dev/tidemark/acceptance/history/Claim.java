@@ -14,10 +14,10 @@ public record Claim(
     Stretch gap) {
 
   public Claim with(Stretch otherGap) {
- return new Claim(lane, pos, state, generation, seq, firstSeq, earlySeq, rows, digest, otherGap);
-}
+    return new Claim(lane, pos, state, generation, seq, firstSeq, earlySeq, rows, digest, otherGap);
+  }
 
-public boolean live() {
+  public boolean live() {
     return state.equals("live");
   }
 }

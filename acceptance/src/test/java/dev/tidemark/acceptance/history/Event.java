@@ -20,10 +20,24 @@ public record Event(
   public static final String TOMBSTONE = "tombstone";
 
   public Event at(long otherPos) {
- return new Event(lane, seq, part, otherPos, op, count, before, after, txid, origin, last, exact, key, arrivalMillis);
-}
+    return new Event(
+        lane,
+        seq,
+        part,
+        otherPos,
+        op,
+        count,
+        before,
+        after,
+        txid,
+        origin,
+        last,
+        exact,
+        key,
+        arrivalMillis);
+  }
 
-public boolean is(String operation) {
+  public boolean is(String operation) {
     return op.equals(operation);
   }
 

@@ -24,8 +24,12 @@ final class Amnesia {
     Map<Lane, Event> latest = new HashMap<>();
     history.events.replaceAll(event -> {
       Event previous = latest.put(event.lane(), event);
-      boolean falls = previous != null && event.is("truncate") && event.seq() > previous.seq() + 1 && event.pos() <= previous.pos()
-          && history.excuses(LOST_CHECKPOINTS_AND_JOURNAL, event.lane().table(), event.pos());
+      boolean falls =
+          previous != null
+              && event.is("truncate")
+              && event.seq() > previous.seq() + 1
+              && event.pos() <= previous.pos()
+              && history.excuses(LOST_CHECKPOINTS_AND_JOURNAL, event.lane().table(), event.pos());
       if (!falls) {
         return event;
       }
@@ -43,6 +47,8 @@ final class Amnesia {
 
   private static Claim bounded(Claim claim, Stretch loss) {
     Stretch gap = claim.gap();
-    return gap != null && gap.from() == 0 && loss.holds(gap.to()) ? claim.with(new Stretch(loss.from(), gap.to())) : claim;
+    return gap != null && gap.from() == 0 && loss.holds(gap.to())
+        ? claim.with(new Stretch(loss.from(), gap.to()))
+        : claim;
   }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.acceptance.promises;
-import java.util.stream.IntStream;
-import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_CHECKPOINTS_AND_JOURNAL;
 
+import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_CHECKPOINTS_AND_JOURNAL;
 import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_TOPIC;
 
 import dev.tidemark.acceptance.history.Delivery;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** P3: ids, order, flags and keys, and that a resend is the same record. */
 final class Stability {
@@ -45,7 +45,8 @@ final class Stability {
   }
 
   /** Its seq may jump only where the table's own does. */
-  private static void checkEarlyOrder(History history, Lane lane, List<Event> own, Verdict verdict) {
+  private static void checkEarlyOrder(
+      History history, Lane lane, List<Event> own, Verdict verdict) {
     List<Event> early = history.early.stream().filter(e -> e.lane().equals(lane)).toList();
     List<Event> earlyJumps = jumps(early);
     Set<Event> excused = new HashSet<>();
@@ -55,7 +56,10 @@ final class Stability {
       earlyJumps.stream()
           .filter(jump -> jump.pos() >= truncate.pos())
           .findFirst()
-          .filter(jump -> fell || early.stream().noneMatch(e -> e.seq() < jump.seq() && e.pos() > truncate.pos()))
+          .filter(jump ->
+              fell
+                  || early.stream()
+                      .noneMatch(e -> e.seq() < jump.seq() && e.pos() > truncate.pos()))
           .ifPresent(excused::add);
     }
     checkOrder(early, excused::contains, Promise.EARLY, verdict);

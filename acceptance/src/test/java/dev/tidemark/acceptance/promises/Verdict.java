@@ -19,8 +19,8 @@ public final class Verdict {
   private Verdict() {}
 
   public static Verdict on(History recorded) {
-Verdict verdict = new Verdict();
-History history = Amnesia.mend(recorded, verdict);
+    Verdict verdict = new Verdict();
+    History history = Amnesia.mend(recorded, verdict);
     Exactness.check(history, verdict);
     Completeness.check(history, verdict);
     Stability.check(history, verdict);
@@ -44,8 +44,8 @@ History history = Amnesia.mend(recorded, verdict);
 
   /** Runs just the check that is in charge of the promise, which is much quicker. */
   public static boolean breaks(History recorded, Promise promise) {
-Verdict verdict = new Verdict();
-History history = Amnesia.mend(recorded, verdict);
+    Verdict verdict = new Verdict();
+    History history = Amnesia.mend(recorded, verdict);
     switch (promise) {
       case EXACT -> Exactness.check(history, verdict);
       case NOTHING_LOST, SOUND_TRIAL -> Completeness.check(history, verdict);

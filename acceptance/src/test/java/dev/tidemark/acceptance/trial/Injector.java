@@ -1,7 +1,4 @@
 package dev.tidemark.acceptance.trial;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
 
 import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
@@ -16,7 +13,10 @@ import dev.tidemark.acceptance.source.Server;
 import java.io.IOException;
 import java.sql.Connection;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,10 +37,11 @@ final class Injector {
   private final Database database;
   private final Writers writers;
   private final History history;
-  /** The topics deleted since every table was last live, and how far output had come by then. */
-private final Map<String, Long> lostTopics = new HashMap<>();
 
-private int definitions;
+  /** The topics deleted since every table was last live, and how far output had come by then. */
+  private final Map<String, Long> lostTopics = new HashMap<>();
+
+  private int definitions;
   private int sourceCrashes;
 
   Injector(Cluster cluster, Server server, Database database, Writers writers) {
@@ -166,10 +167,14 @@ private int definitions;
           }
         });
     lostTopics.put(suffix, Operator.reachedPos(status));
-if (lostTopics.containsKey("_checkpoints") && lostTopics.containsKey("_journal")) {
- excuse(Excuse.Cause.LOST_CHECKPOINTS_AND_JOURNAL, Collections.min(lostTopics.values()), Long.MAX_VALUE, Table.values());
-}
-if (suffix.equals("_catalog")) {
+    if (lostTopics.containsKey("_checkpoints") && lostTopics.containsKey("_journal")) {
+      excuse(
+          Excuse.Cause.LOST_CHECKPOINTS_AND_JOURNAL,
+          Collections.min(lostTopics.values()),
+          Long.MAX_VALUE,
+          Table.values());
+    }
+    if (suffix.equals("_catalog")) {
       operator.expect(0, "", "resnapshot", "--restore-catalog");
     }
   }
@@ -220,7 +225,7 @@ if (suffix.equals("_catalog")) {
   /** Once every table is live again, nothing is excused any longer. */
   void recover() throws Exception {
     operator.awaitLive();
-lostTopics.clear();
+    lostTopics.clear();
     long pos = database.position();
     history.excuses.replaceAll(open ->
         new Excuse(
