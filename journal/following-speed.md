@@ -154,6 +154,18 @@ Alone, in turn, `1f0da5d` gave 375,000, 525,000 and 467,000 changes/s, and `d1d3
 528,000: no difference. Those runs last four seconds in a cold JVM, where compiling takes 40% of the node's
 samples. Twice the backlog gave 777,000 once (`fe0b1b1`), and three times gave 363,000 on a starved host.
 
+Three changes to the journal were then tried in turn on five machines of eight cores, outside the repository
+(on `78c0e01`; thousands of changes a second, all exact). Every range overlaps the first, so none was kept.
+
+| | runs | median | range |
+|---|---|---|---|
+| As it is | 10 | 259 | 224 to 344 |
+| Compressed with LZ4 | 10 | 289 | 238 to 394 |
+| Not synced, as an upper bound | 9 | 285 | 243 to 398 |
+| Fetches of 8 MB, not 1 | 8 | 322 | 218 to 404 |
+
+Larger fetches look the best lead. They would have to follow the heap, as each shard holds one.
+
 ## Huge transactions
 The relay wrote a huge transaction to its shard's journal before it read on, so every table waited
 for one Kafka partition. It now puts the transaction on disk and feeds it in from there (`b263ecc`),

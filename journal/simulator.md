@@ -53,9 +53,15 @@ for `debezium` when output was read back (3274, 4648, 6580).
 | `367f428` | 999,990 | 3 | 7 |
 | `eb2d908` | 999,996 | 2 | 2 |
 | `02acdaa` | 999,995 | the same 2 | 3 |
+| `4a1ede2` | 999,999 | 0, and 1 wrong report | 0 |
+| `78c0e01` | 1,000,000, and 300,000 others | 0 | 0 |
 
 The five wrong ones are in the table above. Each was traced on the commit where it failed, and passes
-there with its fix (the fix for 401254 and 233696 adds a log entry, which also changes their course). The million has not been run again since the last two fixes (`ccaf62f`).
+there with its fix (the fix for 401254 and 233696 adds a log entry, which also changes their course).
+
+In seed 25781 a table's progress went back to zero. Its merger had committed rows inside a long transaction
+before it had ever saved the table, and then the journal was lost. A merger saves only where a batch ends
+between transactions, and none had since the table's start. The relay now ends a batch there.
 
 The stops (such as 683474, 801263 and 955994 at `02acdaa`) emitted no wrong row. Each was a `debezium`
 table with several partitions, where a gap hid a schema change from only some of them. That format has
