@@ -22,27 +22,35 @@ On several machines the trial does not know when a fault strikes. So it is told 
 source will crash, and each writer must fail exactly that often. Nothing else is excused: a gap, a
 jump in `seq` or a needless copy fails the trial.
 
-## Two changes that followed failures
+## Three changes that followed failures
 
 **The lock for publishing.** The check first allowed only `ACCESS SHARE`, and failed on the `SHARE
 UPDATE EXCLUSIVE` of `ALTER PUBLICATION`. That lock conflicts with no write, and the only way round it is
 a publication of all tables, which breaks deletes from keyless ones. So allowing it was right. But it was
 allowed for any length of time, and it holds up DDL and vacuum. It must now be gone within a second, even
-if every node is frozen as it is granted. The longest seen is 38 ms.
+if every node is frozen as it is granted. The longest seen is 46 ms.
 
 **Halving the trials.** At load averages of 150 to 290, no trial had ended after 15 minutes. 85b4333
 then gave each trial half the faults in each phase, doubled the chunks and raised both caps on reads. The
 cause of the time-out was never shown, and a format no longer met every fault in both phases. All of that
 is undone. A whole trial takes about six minutes at a load average of 80.
 
+**Losing checkpoints and journal together.** On a quick machine, both trials with lost topics failed at
+b3ccf3f: the second deletion came before the mergers had recovered from the first. The truncate's `pos`
+then fell, and the gap began at 0. No event was lost or repeated. [Formats](../docs/formats.md) allows that
+fall, and we kept it, so **the judge is now looser than it was**: between those two deletions and the
+next time that all is live, `Amnesia` puts that truncate back in order and gives the gap a beginning. The
+trial's timing is unchanged, and a planted fault shows that one loss alone is judged as before.
+
 ## What it found in the service
 
 | found | fixed by |
 |---|---|
 | After a rewriting `ADD COLUMN`, a `debezium` table dropped its changes until it started again. They were not in `early`, and no gap was announced. | b6be211 |
-| 11 and 12 connections against a limit of 10, in three of twenty trials on PostgreSQL. A frozen coordinator's successor opened two at once, which was not the only cause. | 92327c5, then aa95f43, since which the server enforces the limit |
+| 11 and 12 connections against a limit of 10, in three long trials on PostgreSQL. A frozen coordinator's successor opened two at once, which was not the only cause. | 92327c5, then aa95f43, since which the server enforces the limit |
 | After a lost catalog, mergers emitted the last second's events again, 265 commits in one trial, and `pos` fell. | ebd526a |
 | A repair of a `debezium` table logged that its output was damaged, when it was whole. | 03b34e9 |
+| On separate machines, six seconds after a cut-off broker came back, a shard took its journal for lost, and its live tables got a `truncate`. A `debezium` table would have failed. A deposed leader could answer with an old checkpoint, as `MovedLeaderIT` shows. | 78c0e01 |
 
 A review of the simulator's oracle found that it let `pos` fall after any lost checkpoint. Once it did
 not, one seed in 4,000 failed, and f5dc1c5 fixed that.
@@ -60,3 +68,38 @@ not, one seed in 4,000 failed, and f5dc1c5 fixed that.
 - That `status` works while the catalog is lost. It exits 1 until the operator restores it.
 
 ## Results
+
+The service's code was that of 78c0e01 in every run marked final. No final run failed or was repeated.
+
+| commit | where | trials | passed |
+|---|---|---|---|
+| 4dfb5dc | One machine | Lost topics, PostgreSQL | 0 of 1: the lost catalog |
+| b3ccf3f | One machine | Lost topics | 0 of 2: checkpoints and journal together |
+| b3ccf3f | Nine machines | Each source in each format, with 16 faults | 5 of 6: the deposed leader |
+| b3ccf3f | Nine machines | The same, with five cuts of a broker, each with a frozen node | 6 of 6, so this did not reproduce it |
+| 7ca742d, final | Nine machines | Each source in each format, with the 16 faults and six more | **6 of 6** |
+| 0e2a4a2, final | One machine | All of `LongTrialsIT`, in ten minutes on 32 cores | **13 of 13** |
+| 7ca742d, final | One machine | Lost topics on the store, with one fallen truncate | 1 of 1 |
+
+| final runs | one machine | nine machines |
+|---|---|---|
+| Commits matched to their events, for each table that they touched | 1,272,024 | 821,122 |
+| Comparisons of a whole lane with the source | 777,553 | 655,638 |
+| Most connections, of 10 allowed | 10 | 10 |
+| Longest wait of a writer behind Tidemark | 193 ms | none seen |
+| Worst lag in the calm at the end | 558 ms | 1,031 ms |
+| Worst lag at the consumer, faults included | 25 s | 34 s |
+
+The nine were virtual machines of 4 cores: two for the six trials, one for their six sources, three for
+brokers, and three with a node of each pipeline. Over eight minutes:
+
+| struck | by |
+|---|---|
+| A node's machine | Three kills, four freezes and a power loss. Cuts from the source, both ways and one way, and one way from Kafka. Two at once were cut off from both. |
+| A broker's machine | Two power losses and a freeze. Two cuts of 25 s from everything, and two from only the other brokers. |
+| The sources' machine | Two power losses and a freeze. |
+
+No node exited by itself, and no node's log had a password or a row's value. The consumer has stock
+time-outs, so the 34 s may be its own wait for a silent broker; we did not trace it. The deposed leader
+showed once in 36 cuts of a broker under a pipeline, so a passing run says little about it, and
+`MovedLeaderIT` is the evidence for its fix.
