@@ -101,6 +101,7 @@ final class LaneState {
   Damage damage;
   @Nullable Failure failure;
   LaneProgress.@Nullable Gap gap;
+  boolean gapIsUnreported;
   @Nullable Copy copy;
   @Nullable Next next;
 
@@ -143,10 +144,18 @@ final class LaneState {
     }
   }
 
+  /** A report has room for one gap, which must cover all since the report before. */
+  void noteGap(long from, long to) {
+    gap =
+        new LaneProgress.Gap(
+            gapIsUnreported && gap != null ? Math.min(gap.from(), from) : from, to);
+    gapIsUnreported = true;
+  }
+
   /** Tells consumers of a gap if changes under this name went by unseen, as in a swap of tables. */
   void follow() {
     if (followedToPos != 0) {
-      gap = new LaneProgress.Gap(followedToPos, shard.pos());
+      noteGap(followedToPos, shard.pos());
     }
     following = true;
     next = null;

@@ -93,7 +93,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   @Override
   public void gap(long from, long to) {
     interrupt(to, LaneState.Damage.NONE);
-    lanes.all().forEach(lane -> lane.gap = new LaneProgress.Gap(from, to));
+    lanes.all().forEach(lane -> lane.noteGap(from, to));
   }
 
   @Override
@@ -136,6 +136,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       if (full || lane.unreported) {
         reported.add(lane.progress());
         lane.unreported = false;
+        lane.gapIsUnreported = false;
       }
     }
     long commitMicros = shard.transaction.commitMicros();

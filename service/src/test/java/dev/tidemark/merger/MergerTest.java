@@ -168,6 +168,18 @@ class MergerTest {
   }
 
   @Test
+  void aReportCoversEveryGapSinceTheOneBefore() {
+    merger.gap(200, 300);
+    merger.gap(400, 500);
+    assertThat(merger.report(500, false).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(200, 500));
+
+    merger.gap(600, 700);
+    assertThat(merger.report(700, false).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(600, 700));
+  }
+
+  @Test
   void aChangeOfAnotherLayoutIsAnnouncedAsAGap() {
     Capture capture = merger.copies().getFirst().capture();
     commit(new Entry.Row(1, RELATION, LAYOUT + 1, null, row(1, 0)));
