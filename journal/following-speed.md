@@ -46,8 +46,8 @@ With `replica.socket.receive.buffer.bytes=-1` (`01a46e7`) it counted none in two
 73 ms over 30 s. This mends the benchmark's brokers, not Tidemark.
 
 Alone, `d1d3763` gave 293, 114 and 114 ms, on a host so short of CPU that the cores waited for 2 to 16
-minutes in all in each run. The last two had no stall (at most 157 ms) but a p50 of 72 to 76 ms. So the target
-has been met once, and not yet on a machine of its own.
+minutes in all in each run. The last two had no stall (at most 157 ms) but a p50 of 72 to 76 ms. On a calm
+host, `dc41e95` gave 71, 74 and 79 ms.
 
 On PostgreSQL, p99 was 172 ms (`525e3ed`, with the decoding process 75% busy), and 765 ms on that starved
 host. During a copy it was 1,252 ms alone before the buffer was changed, and 612 ms after; only the
