@@ -70,6 +70,10 @@ class MigrationIT {
       rig.checker()
           .rebase(() -> inEachSchema(server, index -> "CREATE SCHEMA s" + index + ";" + TABLES));
       rig.set("source.max_read_mb_s", when == When.COPYING ? 0.7 : 1000);
+      if (when == When.COPYING) {
+        // Most tables are under way at once only with many readers, which the brake can withhold.
+        rig.set("source.max_slowdown_percent", 0);
+      }
       try (Writer writer =
           new Writer(
               server,
