@@ -12,6 +12,10 @@ average of 340. Six of 48 failed. Overload may cost time but never an answer, so
 | The same on PostgreSQL; 32 MiB rows as `debezium` | Not done in time. | Put down to the load. |
 | Three brokers frozen, PostgreSQL | A broker did not start. | Put down to the load. |
 
+At `e7b3d41` those tests were run once more, under a third of that load, and 11 of their 12 cases passed. With
+frozen brokers on the store, Kafka's replicas did not rejoin in time, so that output was not judged. The long
+form of the [outside check](outside-check.md) passed 13 of 13 at that commit, on one machine.
+
 ## The claim that came too early
 The likely cause is the checker. Its consumer can wait on a frozen broker for longer than `progress` is
 kept, and then goes on from the oldest report. That can be a partial one, which a consumer must skip, and
