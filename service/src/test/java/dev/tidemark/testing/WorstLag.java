@@ -2,7 +2,9 @@ package dev.tidemark.testing;
 
 import dev.tidemark.bench.LagProbe;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.table.Placement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -11,17 +13,21 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-/** The longest that a change took from its commit to a consumer, in each partition of a topic. */
+/** The longest that a change took from its commit to a consumer, in each shard. */
 final class WorstLag implements AutoCloseable {
   private static final long CAUGHT_UP_MILLIS = 500;
 
+  private final Map<TopicPartition, Integer> shards = new HashMap<>();
   private final AtomicLongArray worstMillis;
   private final AtomicLongArray committedMillis;
   private volatile boolean closed;
 
-  WorstLag(Pipeline pipeline, String topic, int partitions) {
-    worstMillis = new AtomicLongArray(partitions);
-    committedMillis = new AtomicLongArray(partitions);
+  WorstLag(Pipeline pipeline, List<Placement> tables) {
+    worstMillis = new AtomicLongArray(pipeline.shards());
+    committedMillis = new AtomicLongArray(pipeline.shards());
+    for (Placement table : tables) {
+      shards.put(new TopicPartition(table.topic(), table.partition(0)), table.shards().getFirst());
+    }
     Map<String, Object> properties = pipeline.clientProperties();
     properties.put("isolation.level", "read_committed");
     properties.put("max.poll.records", 10_000);
@@ -29,10 +35,10 @@ final class WorstLag implements AutoCloseable {
     properties.put("request.timeout.ms", 1500);
     properties.put("socket.connection.setup.timeout.ms", 1000);
     properties.put("socket.connection.setup.timeout.max.ms", 1000);
-    Thread.ofPlatform().daemon().start(() -> consume(properties, topic));
+    Thread.ofPlatform().daemon().start(() -> consume(properties));
   }
 
-  /** By partition, in milliseconds, since the last call. */
+  /** By shard, in milliseconds, since the last call. */
   List<Long> take() {
     return IntStream.range(0, worstMillis.length())
         .mapToObj(index -> worstMillis.getAndSet(index, 0))
@@ -50,21 +56,21 @@ final class WorstLag implements AutoCloseable {
     closed = true;
   }
 
-  private void consume(Map<String, Object> properties, String topic) {
+  private void consume(Map<String, Object> properties) {
     try (var consumer =
         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-      consumer.assign(
-          IntStream.range(0, worstMillis.length())
-              .mapToObj(index -> new TopicPartition(topic, index))
-              .toList());
+      consumer.assign(shards.keySet());
       while (!closed) {
         var records = consumer.poll(Duration.ofMillis(50));
         long arrivalMillis = System.currentTimeMillis();
-        for (var record : records) {
-          long millis = LagProbe.commitMicros(record.value()) / 1000;
-          if (millis > 0) {
-            committedMillis.set(record.partition(), millis);
-            worstMillis.accumulateAndGet(record.partition(), arrivalMillis - millis, Math::max);
+        for (TopicPartition partition : records.partitions()) {
+          int shard = shards.get(partition);
+          for (var record : records.records(partition)) {
+            long millis = LagProbe.commitMicros(record.value()) / 1000;
+            if (millis > 0) {
+              committedMillis.set(shard, millis);
+              worstMillis.accumulateAndGet(shard, arrivalMillis - millis, Math::max);
+            }
           }
         }
       }

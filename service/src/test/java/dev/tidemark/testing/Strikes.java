@@ -1,0 +1,120 @@
+package dev.tidemark.testing;
+
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.ClusterView;
+import dev.tidemark.kafka.ClusterWatch;
+import dev.tidemark.local.Broker;
+import dev.tidemark.local.JavaProcess;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Inflicts and heals {@link FailoverBenchmark}'s faults, and prints the lag that each causes.
+ *
+ * <pre>
+ * FAULT = (kill | freeze | stop | cut | mute | isolate) - (relay | coordinator | merger)
+ *       | freeze-broker0 to 2
+ * </pre>
+ *
+ * {@code cut} parts a node from the source, {@code mute} does so only for what the node sends, and
+ * {@code isolate} parts it from Kafka. A frozen broker stands for one whose machine has died: it
+ * closes no connection.
+ */
+record Strikes(
+    List<TestNode> nodes,
+    List<Broker> brokers,
+    ClusterWatch cluster,
+    WorstLag lag,
+    LongSupplier copiedBytes) {
+  private static final Duration SETTLE = Duration.ofSeconds(3);
+
+  void strike(String fault) {
+    String how = fault.substring(0, fault.indexOf('-'));
+    String whom = fault.substring(how.length() + 1);
+    if (whom.startsWith("broker")) {
+      JavaProcess broker = brokers.get(Integer.parseInt(whom.substring(6))).process();
+      measure(fault, List.of(), () -> Programs.signal(broker.pid(), "STOP"));
+      measure("  its return", List.of(), () -> Programs.signal(broker.pid(), "CONT"));
+      Programs.sleep(SETTLE.multipliedBy(5));
+      return;
+    }
+    ClusterView view = cluster.view();
+    Assignment roles = view.assignment().orElseThrow();
+    String id =
+        switch (whom) {
+          case "relay" -> roles.relay();
+          case "coordinator" -> roles.coordinator();
+          default ->
+              roles.mergers().stream()
+                  .filter(node -> !node.equals(roles.relay()) && !node.equals(roles.coordinator()))
+                  .findFirst()
+                  .orElseThrow();
+        };
+    long pid =
+        view.nodes().stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow().pid();
+    TestNode node =
+        nodes.stream().filter(one -> one.process().pid() == pid).findFirst().orElseThrow();
+    List<Integer> spared =
+        new ArrayList<>(IntStream.range(0, roles.mergers().size()).boxed().toList());
+    spared.removeIf(shard -> id.equals(roles.relay()) || id.equals(roles.mergers().get(shard)));
+    measure(
+        fault,
+        spared,
+        switch (how) {
+          case "kill" -> node::kill;
+          case "freeze" -> node::freeze;
+          case "stop" -> node::beginStop;
+          case "cut" -> () -> node.toSource().cut(TcpProxy.Cut.BOTH);
+          case "mute" -> () -> node.toSource().cut(TcpProxy.Cut.REQUESTS);
+          case "isolate" -> () -> node.toKafka().cut(TcpProxy.Cut.BOTH);
+          default -> throw new IllegalArgumentException("there is no fault " + fault);
+        });
+    measure("  its return", List.of(), () -> heal(how, node));
+  }
+
+  private void heal(String how, TestNode node) {
+    switch (how) {
+      case "freeze" -> node.wake();
+      case "cut", "mute" -> node.toSource().cut(TcpProxy.Cut.NONE);
+      case "isolate" -> node.toKafka().cut(TcpProxy.Cut.NONE);
+      default -> {
+        node.close();
+        node.start();
+      }
+    }
+    Programs.await(
+        "the node has a role again",
+        () ->
+            cluster.view().nodes().stream()
+                .anyMatch(one -> one.pid() == node.process().pid() && !one.roles().isEmpty()));
+  }
+
+  /** {@code spared} are the shards that do not depend on the victim. */
+  void measure(String what, List<Integer> spared, Runnable action) {
+    lag.take();
+    Instant began = Instant.now();
+    long copiedBefore = copiedBytes.getAsLong();
+    action.run();
+    Programs.sleep(SETTLE);
+    Programs.await("every shard has caught up", lag::isCaughtUp);
+    List<Long> worst = lag.take();
+    System.out.printf(
+        "%s at %s: worst %d ms, spared shards %s, all %s, %d MB/s copied%n",
+        what,
+        began,
+        worst.stream().max(Long::compare).orElseThrow(),
+        spared.stream()
+            .map(worst::get)
+            .max(Long::compare)
+            .map(millis -> millis + " ms")
+            .orElse("none"),
+        worst,
+        (copiedBytes.getAsLong() - copiedBefore)
+            / Duration.between(began, Instant.now()).toMillis()
+            / 1000);
+  }
+}
