@@ -140,7 +140,7 @@ public final class Checker implements AutoCloseable {
       List<String> findings = foundWhileReading.list();
       findings.add("not finished after " + patience.toSeconds() + " s: " + e.getMessage());
       return new Verdict(
-          findings, columns.size(), 0, earlierChanges + recorder.changes(), 0, 0, 0, 0, 0);
+          findings, columns.size(), 0, earlierChanges + recorder.changes(), 0, 0, 0, 0, 0, 0);
     }
   }
 
@@ -177,7 +177,8 @@ public final class Checker implements AutoCloseable {
           tables.stream()
               .flatMap(table -> table.lanes().stream())
               .mapToInt(Timeline::recopies)
-              .sum());
+              .sum(),
+          progress.skips());
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Locale;
  * @param resends records that a {@code read_uncommitted} consumer got more than once
  * @param gaps tables whose consumers were told of a gap
  * @param recopies copies and repairs after a lane's first copy
+ * @param skips how often a shard's reports were deleted before the checker had read them
  */
 public record Verdict(
     List<String> findings,
@@ -22,7 +23,8 @@ public record Verdict(
     long positions,
     long resends,
     int gaps,
-    int recopies) {
+    int recopies,
+    int skips) {
 
   @JsonProperty
   public boolean exact() {
@@ -32,13 +34,14 @@ public record Verdict(
   public String summary() {
     return String.format(
         Locale.ROOT,
-        "%s: %,d tables, %,d rows, %,d source changes, %,d records, %,d comparisons, %,d resends",
+        "%s: %,d tables, %,d rows, %,d source changes, %,d records, %,d comparisons, %,d resends%s",
         exact() ? "exact" : "NOT EXACT",
         tables,
         rows,
         sourceChanges,
         records,
         positions,
-        resends);
+        resends,
+        skips == 0 ? "" : ", " + skips + " skips in progress");
   }
 }

@@ -4,14 +4,17 @@ import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Folds each shard's reports, given in order, into its latest state. */
 public final class LatestProgress implements ProgressView {
   private final Map<Integer, Shard> shards = new HashMap<>();
+  private final Set<Integer> skipped = new HashSet<>();
 
   private record Shard(ShardProgress latest, Map<TableName, LaneProgress> lanes) {}
 
@@ -19,13 +22,19 @@ public final class LatestProgress implements ProgressView {
     Shard known = shards.get(report.shard());
     if (report.full()) {
       known = new Shard(report, new LinkedHashMap<>());
-    } else if (known == null) {
+      skipped.remove(report.shard());
+    } else if (known == null || skipped.contains(report.shard())) {
       return;
     }
     for (LaneProgress lane : report.lanes()) {
       known.lanes().put(lane.placement().table(), lane);
     }
     shards.put(report.shard(), new Shard(report, known.lanes()));
+  }
+
+  /** Reports were missed. What is known stays true of its own position, until a full report. */
+  public synchronized void skipped(int shard) {
+    skipped.add(shard);
   }
 
   @Override

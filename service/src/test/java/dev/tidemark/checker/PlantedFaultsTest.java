@@ -101,6 +101,11 @@ class PlantedFaultsTest {
           an aborted record runs ahead | aborted 5 50 | aborted 6 50 | had passed seq 5
           progress claims a seq too many | report 100 live 95 10 | report 100 live 95 11 | claims seq 11
           progress claims a pos too soon | report 40 live | report 50 live | had claimed pos 50
+          a report is lost | report 55 live 10 6 4 | silent 57 | claimed pos 57 before seq 5 came at pos 50
+          a report is lost after a skip | report 55 live 10 6 4 | skip;report 45 live 10 4 5;silent 57 | claimed pos 57 before seq 5
+          the last report is lost | report 100 live 95 10 1 55 65 | silent 100 | claimed pos 100 before seq 9
+          a partial report lies after a skip | report 55 live 10 6 4 | skip;partial 55 live 10 4 5 | claimed pos 55 before seq 5
+          progress falls at a skip | report 55 live 10 6 4 | skip;silent 39 | progress falls
           progress miscounts rows | report 55 live 10 6 4 | report 55 live 10 6 5 | and 5 rows
           progress falls | report 80 | report 69 | progress falls
           an early event is lost | early 3 35 insert 1 - y | '' | in neither
@@ -122,6 +127,14 @@ class PlantedFaultsTest {
     assertThat(Story.findings(new FullEvidence(directory), story))
         .as(fault)
         .anyMatch(found -> found.contains(finding));
+  }
+
+  @Test
+  void aReportThatWasDeletedUnreadIsNotLost() {
+    String story = RIGHT.replace("report 55 live 10 6 4", "skip\nsilent 52\nreport 55 live 10 6 4");
+    assertThat(Story.findings(new FullEvidence(directory), story)).isEmpty();
+    assertThat(Story.findings(new FullEvidence(directory), story.replace("skip", "")))
+        .containsExactly("public.t: progress had claimed pos 52 before seq 5 came at pos 50");
   }
 
   @Test

@@ -24,6 +24,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * aborted ...                    a record that only read_uncommitted gets
  * early   ...
  * report  pos state generation seq rows [gap-from gap-to]
+ * partial ...                    a report that is not full
+ * silent  pos                    a report that is not full, and leaves the table out
+ * skip                           Kafka says that reports were deleted unread
  * </pre>
  *
  * A line that ends in {@code @1} belongs to the second of two lanes.
@@ -60,7 +63,11 @@ final class Story {
     List<String> words = List.of(line.replace("@1", "").trim().split(" +"));
     switch (words.getFirst()) {
       case "source" -> source(Long.parseLong(words.get(1)), row(words.get(2)), row(words.get(3)));
-      case "report" -> report(words, lane);
+      case "report", "partial" -> report(words, lane);
+      case "silent" ->
+          progress.add(
+              json("{'shard':0,'epoch':0,'pos':" + words.get(1) + ",'full':false,'lanes':[]}"));
+      case "skip" -> progress.skipped(lane);
       case "aborted" -> uncommitted.add(List.of(record("p.public.t", words, lane)));
       default -> {
         var record =
@@ -91,10 +98,11 @@ final class Story {
         words.size() > 6 ? ",'gap':{'from':" + words.get(6) + ",'to':" + words.get(7) + "}" : "";
     progress.add(
         json(
-            "{'shard':%d,'epoch':0,'pos':%s,'full':true,'lanes':[{'table':'public.t','lane':%1$d,'shards':%s,'state':'%s','generation':%s,'seq':%s,'early_seq':0,'rows':%s%s}]}"
+            "{'shard':%d,'epoch':0,'pos':%s,'full':%s,'lanes':[{'table':'public.t','lane':%1$d,'shards':%s,'state':'%s','generation':%s,'seq':%s,'early_seq':0,'rows':%s%s}]}"
                 .formatted(
                     lane,
                     words.get(1),
+                    words.getFirst().equals("report"),
                     laned ? "[0,1]" : "[0]",
                     words.get(2),
                     words.get(3),

@@ -127,16 +127,23 @@ public record TopicAccess(Rig rig) {
   /** Waits until another broker may die: every replica of every topic is in sync. */
   public void awaitAllInSync() {
     try (Admin admin = admin()) {
-      Programs.await("all replicas are in sync", () -> allInSync(admin));
+      try {
+        Programs.await("all replicas are in sync", () -> outOfSync(admin).isEmpty());
+      } catch (AssertionError e) {
+        throw new AssertionError(e.getMessage() + "\n" + String.join("\n", outOfSync(admin)), e);
+      }
     }
   }
 
-  private static boolean allInSync(Admin admin) {
+  private static List<String> outOfSync(Admin admin) {
     try {
       var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
       return admin.describeTopics(names).allTopicNames().get().values().stream()
-          .flatMap(topic -> topic.partitions().stream())
-          .allMatch(partition -> partition.isr().size() == partition.replicas().size());
+          .flatMap(topic ->
+              topic.partitions().stream()
+                  .filter(partition -> partition.isr().size() < partition.replicas().size())
+                  .map(partition -> topic.name() + " " + partition))
+          .toList();
     } catch (ExecutionException | InterruptedException e) {
       throw new IllegalStateException(e);
     }

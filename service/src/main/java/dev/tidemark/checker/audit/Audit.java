@@ -103,12 +103,7 @@ public final class Audit implements AutoCloseable {
    */
   public Verdict finish(Duration quiet, boolean delete, Consumer<String> status) {
     Progress progress = new Progress(new DigestEvidence(), findings);
-    try (Subscription reports =
-        new Subscription(
-            connection,
-            true,
-            (config.name() + ".progress")::equals,
-            batch -> batch.forEach(record -> progress.add(record.value())))) {
+    try (Subscription reports = Subscription.toReports(connection, config.name(), progress)) {
       AuditedSource.Latest latest;
       Optional<String> obstacle;
       do {
@@ -179,7 +174,7 @@ public final class Audit implements AutoCloseable {
     long rows = total.tables().values().stream().mapToLong(Balances.Balance::outputRows).sum();
     long records = shares.values().stream().mapToLong(Share::records).sum();
     int tables = columns.size();
-    return new Verdict(all.list(), tables, rows, latest.changes(), records, tables, 0, 0, 0);
+    return new Verdict(all.list(), tables, rows, latest.changes(), records, tables, 0, 0, 0, 0);
   }
 
   private void hear(String from, Slice content) {

@@ -41,14 +41,8 @@ public final class Consumers implements AutoCloseable {
     connection.putAll(config.kafka().properties());
     connection.put("bootstrap.servers", config.kafka().bootstrap());
     String name = config.name();
-    Predicate<String> isProgress = (name + ".progress")::equals;
     Predicate<String> isOutput = outputOf(name);
-    progress =
-        new Subscription(
-            connection,
-            true,
-            isProgress,
-            batch -> batch.forEach(record -> reports.add(record.value())));
+    progress = Subscription.toReports(connection, name, reports);
     decoded = new Deliveries(name, true, columns, evidence, findings);
     outputs.add(new Subscription(connection, true, isOutput, decoded::add));
     if (bothLevels) {

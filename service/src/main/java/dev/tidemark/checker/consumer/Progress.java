@@ -7,6 +7,7 @@ import dev.tidemark.checker.evidence.Stretch;
 import dev.tidemark.checker.evidence.Timeline;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,13 @@ public final class Progress {
   private final Map<Integer, Place> shards = new HashMap<>();
   private final Map<String, Lanes> tables = new TreeMap<>();
 
-  private record Place(int epoch, long pos) {}
+  /** The shards of which no report has been missed since a full one. */
+  private final Set<Integer> whole = new HashSet<>();
+
+  private int skips;
+
+  /** At {@code wholePos}, every lane of the shard is known to have stood as last reported. */
+  private record Place(int epoch, long pos, long wholePos) {}
 
   private record Lanes(List<Integer> shards, List<Timeline> timelines) {}
 
@@ -34,24 +41,28 @@ public final class Progress {
   public synchronized void add(byte[] json) {
     JsonNode report = JsonMapper.shared().readTree(json);
     int shard = report.required("shard").asInt();
-    if (!shards.containsKey(shard) && !report.required("full").asBoolean()) {
-      // A trimmed topic may begin with reports that mean nothing without the full one before them.
-      return;
+    int epoch = report.required("epoch").asInt();
+    long pos = report.required("pos").asLong();
+    Place previous = shards.get(shard);
+    if (previous == null || previous.epoch() != epoch) {
+      previous = new Place(epoch, 0, 0);
     }
-    Place place = new Place(report.required("epoch").asInt(), report.required("pos").asLong());
-    Place previous = shards.put(shard, place);
-    long previousPos = previous != null && previous.epoch() == place.epoch() ? previous.pos() : 0;
-    if (place.pos() < previousPos) {
-      findings.add("shard " + shard, "progress falls from " + previousPos + " to " + place.pos());
+    if (pos < previous.pos()) {
+      findings.add("shard " + shard, "progress falls from " + previous.pos() + " to " + pos);
     }
+    if (report.required("full").asBoolean()) {
+      whole.add(shard);
+    }
+    // Until the next full report, a partial one vouches only for the lanes that it lists.
+    shards.put(shard, new Place(epoch, pos, whole.contains(shard) ? pos : previous.wholePos()));
     for (JsonNode lane : report.required("lanes")) {
       String table = lane.required("table").asString();
       int index = lane.required("lane").asInt();
       Report said =
           new Report(
-              place.epoch(),
-              place.pos(),
-              previousPos,
+              epoch,
+              pos,
+              previous.wholePos(),
               lane.required("state").asString(),
               lane.required("generation").asLong(),
               lane.required("seq").asLong(),
@@ -63,6 +74,15 @@ public final class Progress {
       tables.computeIfAbsent(table, _ -> lanesOf(lane)).timelines().get(index).add(said);
       evidence.reported(new Evidence.LaneName(table, index), said);
     }
+  }
+
+  /** Kafka has deleted reports of this shard that were yet to be read. */
+  public synchronized void skipped(int shard) {
+    skips += whole.remove(shard) ? 1 : 0;
+  }
+
+  public synchronized int skips() {
+    return skips;
   }
 
   private static Lanes lanesOf(JsonNode lane) {
@@ -81,8 +101,11 @@ public final class Progress {
       for (int lane = 0; lane == 0 || (lanes != null && lane < lanes.shards().size()); lane++) {
         Report latest = lanes == null ? null : lanes.timelines().get(lane).latest();
         Place place = lanes == null ? null : shards.get(lanes.shards().get(lane));
-        if (latest == null || place == null) {
+        if (lanes == null || latest == null || place == null) {
           return Optional.of(name + " is not in the progress topic");
+        }
+        if (!whole.contains(lanes.shards().get(lane))) {
+          return Optional.of(name + " awaits a full report");
         }
         if (!latest.live() || place.epoch() < leastEpoch || place.pos() < pos) {
           return Optional.of(
@@ -100,7 +123,7 @@ public final class Progress {
     tables.forEach((name, lanes) -> {
       List<Long> reached =
           lanes.shards().stream()
-              .map(shard -> shards.getOrDefault(shard, new Place(0, 0)).pos())
+              .map(shard -> shards.getOrDefault(shard, new Place(0, 0, 0)).wholePos())
               .toList();
       all.add(
           new Evidence.Table(

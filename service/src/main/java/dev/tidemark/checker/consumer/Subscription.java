@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -34,6 +35,7 @@ public final class Subscription implements AutoCloseable {
   private final Predicate<String> topics;
   private volatile Predicate<TopicPartition> share = _ -> true;
   private final Consumer<List<ConsumerRecord<byte[], byte[]>>> sink;
+  private volatile Consumer<TopicPartition> skipped = _ -> {};
   private final Thread thread = Thread.ofPlatform().name("checker-kafka").unstarted(this::run);
   private final ReentrantLock sinkLock = new ReentrantLock(true);
   private final Map<TopicPartition, Long> awaited = new ConcurrentHashMap<>();
@@ -62,6 +64,20 @@ public final class Subscription implements AutoCloseable {
     this.topics = topics;
     this.sink = sink;
     thread.setDaemon(true);
+  }
+
+  /** Reads a pipeline's reports, and tells {@code progress} of any that are deleted unread. */
+  public static Subscription toReports(
+      Map<String, Object> connection, String pipeline, Progress progress) {
+    Subscription reports =
+        new Subscription(
+            connection,
+            true,
+            (pipeline + ".progress")::equals,
+            batch -> batch.forEach(record -> progress.add(record.value())));
+    reports.properties.put("auto.offset.reset", "none");
+    reports.skipped = partition -> progress.skipped(partition.partition());
+    return reports;
   }
 
   /** Leaves the other partitions to other consumers. Call it before {@link #start}. */
@@ -115,6 +131,9 @@ public final class Subscription implements AutoCloseable {
             assign(consumer);
           }
           poll(consumer);
+        } catch (OffsetOutOfRangeException gone) {
+          consumer.seekToBeginning(gone.partitions());
+          handOver(() -> gone.partitions().forEach(skipped));
         } catch (RetriableException passing) {
           Deadline.nap();
         }
@@ -139,8 +158,11 @@ public final class Subscription implements AutoCloseable {
           }
         });
     partitions.removeIf(share.negate());
-    if (!partitions.equals(consumer.assignment())) {
+    Set<TopicPartition> added = new HashSet<>(partitions);
+    added.removeAll(consumer.assignment());
+    if (!added.isEmpty()) {
       consumer.assign(partitions);
+      consumer.seekToBeginning(added);
     }
   }
 
@@ -152,20 +174,27 @@ public final class Subscription implements AutoCloseable {
     }
     List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
     consumer.poll(Duration.ofMillis(50)).forEach(batch::add);
+    // First, as asking for a position can time out.
+    handOver(() -> sink.accept(batch));
     Map<TopicPartition, Long> reached = new HashMap<>(awaited);
     reached
         .entrySet()
         .removeIf(end ->
             !assigned.contains(end.getKey())
                 || consumer.position(end.getKey(), CALL) < end.getValue());
+    if (!reached.isEmpty()) {
+      handOver(() -> reached.forEach(awaited::remove));
+    }
+  }
+
+  private void handOver(Runnable delivery) {
     sinking.join();
     sinking =
         CompletableFuture.runAsync(
             () -> {
               try (Hold _ = hold()) {
-                sink.accept(batch);
+                delivery.run();
               }
-              reached.forEach(awaited::remove);
             },
             sinkThread);
   }

@@ -4,7 +4,7 @@ package dev.tidemark.checker.evidence;
  * What the progress topic says about one lane.
  *
  * @param pos the shard's position in this report
- * @param previousPos the shard's position in its report before, when the lane had not yet changed
+ * @param previousPos the shard's last position at which the lane is known not to have changed yet
  * @param gapTo zero if there has been no gap
  */
 public record Report(

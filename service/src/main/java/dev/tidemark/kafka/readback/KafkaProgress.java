@@ -96,8 +96,7 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
         consumer = clients.consumer("progress", FETCH_BYTES, Duration.ofMillis(500));
         follow(consumer);
       } catch (RuntimeException e) {
-        // The next call starts from the oldest report again, which also deals with a trim that
-        // overtook this reader.
+        // The next call starts from the oldest report again.
         if (!caughtUp.completeExceptionally(e) && !Thread.interrupted()) {
           LOG.warn("reading progress anew: {}", e.getMessage());
         }
@@ -127,7 +126,7 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
             latest.add(ProgressJson.decode(record.value()));
           }
         } catch (OffsetOutOfRangeException e) {
-          // What a trim leaves has a full report at or near its start, which makes up for the rest.
+          e.partitions().forEach(partition -> latest.skipped(partition.partition()));
           consumer.seekToBeginning(e.partitions());
         }
       }

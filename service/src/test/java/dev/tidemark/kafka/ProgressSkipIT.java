@@ -1,0 +1,124 @@
+package dev.tidemark.kafka;
+
+import static dev.tidemark.kafka.Observe.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.checker.consumer.Progress;
+import dev.tidemark.checker.consumer.Subscription;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.rules.DigestEvidence;
+import dev.tidemark.local.Broker;
+import dev.tidemark.progress.ProgressView;
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A trim overtakes a reader of progress, and the oldest report that it leaves is a partial one. */
+class ProgressSkipIT {
+  private static final String REPORT =
+      """
+      {"version":1,"shard":0,"epoch":0,"pos":%d,"ts":0,"changes":0,"full":%b,"lanes":[%s]}\
+      """;
+  private static final String LANE =
+      """
+      {"table":"public.t","schema":"public","name":"t","topic":"p.public.t","partition":0,"lane":0,\
+      "shards":[0],"state":"live","seq":%d,"first_seq":1,"early_seq":0,"rows":0,\
+      "digest":"00000000000000000000000000000000","relation":7,"layout":1,"generation":1,\
+      "copied_rows":0,"copied_bytes":0,"estimated_rows":0}\
+      """;
+
+  private static Broker broker;
+
+  @AutoClose private final TestPipeline test = new TestPipeline(broker);
+  @AutoClose private final KafkaProducer<byte[], byte[]> producer = producer();
+  private final TopicPartition partition = new TopicPartition(test.name() + ".progress", 0);
+
+  @BeforeAll
+  static void start(@TempDir Path directory) {
+    broker = TestPipeline.startBroker(directory);
+  }
+
+  @AfterAll
+  static void stop() {
+    broker.close();
+  }
+
+  @Test
+  void nodesAndCommandsDoNotPairANewPositionWithOldLanes() throws Exception {
+    ProgressView progress = test.pipeline().progress();
+    reportInFull(10, 1);
+    await(() -> progress.pos(0) == 10);
+    skipAChange();
+    Programs.sleep(Duration.ofSeconds(3));
+    assertThat(progress.pos(0)).isEqualTo(10);
+    reportInFull(40, 2);
+    await(() -> progress.pos(0) == 40);
+    assertThat(progress.shard(0).orElseThrow().lanes().getFirst().seq()).isEqualTo(2);
+  }
+
+  @Test
+  void theCheckerCountsTheSkipAndWaitsForAFullReport() throws Exception {
+    Progress progress = new Progress(new DigestEvidence(), new Findings());
+    Set<String> table = Set.of("public.t");
+    try (Subscription reports =
+        Subscription.toReports(test.pipeline().clientProperties(), test.name(), progress)) {
+      reports.start();
+      reportInFull(10, 1);
+      await(() -> progress.unfinished(table, 0, 10).isEmpty());
+      assertThat(progress.skips()).isZero();
+      skipAChange();
+      await(() -> progress.skips() == 1);
+      assertThat(progress.unfinished(table, 0, 10)).contains("public.t awaits a full report");
+      reportInFull(40, 2);
+      await(() -> progress.unfinished(table, 0, 40).isEmpty());
+      assertThat(progress.tables(table, List.of()).getFirst().lanes().getFirst().latest())
+          .extracting("pos", "previousPos")
+          .containsExactly(40L, 10L);
+    }
+  }
+
+  /** The open transaction keeps readers back until its first report is gone. */
+  private void skipAChange() throws Exception {
+    producer.beginTransaction();
+    send(REPORT.formatted(20, false, LANE.formatted(2)));
+    long kept = send(REPORT.formatted(30, false, ""));
+    test.admin().deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(kept))).all().get();
+    producer.commitTransaction();
+  }
+
+  private void reportInFull(long pos, long seq) throws Exception {
+    producer.beginTransaction();
+    send(REPORT.formatted(pos, true, LANE.formatted(seq)));
+    producer.commitTransaction();
+  }
+
+  private long send(String report) throws Exception {
+    return producer
+        .send(new ProducerRecord<>(partition.topic(), 0, null, report.getBytes(UTF_8)))
+        .get()
+        .offset();
+  }
+
+  private KafkaProducer<byte[], byte[]> producer() {
+    Map<String, Object> properties = test.pipeline().clientProperties();
+    properties.put("transactional.id", test.name());
+    var made =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    made.initTransactions();
+    return made;
+  }
+}
