@@ -17,7 +17,7 @@ a time. An old node that took such a shard could have dropped rows.
 - *A step in the changelog.* It prevents nothing.
 - *A new version only on the commits that 0.1.0 would misread.* Built. It stops an old node rarely, and
   so at a moment that nobody expects.
-- *A new version on every checkpoint.* Chosen (1b4978f), which leaves the guard above needless. There is no
+- *A new version on every checkpoint.* Chosen (1b4978f), and the guard above was removed. There is no
   way back to 0.1.0.
 
 On PostgreSQL 18 at 2,000 writes/s, three old nodes were replaced one at a time, and `verify` found 33 tables

@@ -11,7 +11,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.local.Broker;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Ending;
@@ -29,35 +28,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Output on its way into Kafka and back, in every format and at the largest sizes. */
-class OutputIT {
-  private static Broker broker;
-
-  @AutoClose private final TestPipeline test = new TestPipeline(broker);
-  private final String name = test.name();
-  private final Pipeline pipeline = test.pipeline();
-  private final Admin admin = test.admin();
-
-  @BeforeAll
-  static void start(@TempDir Path directory) {
-    broker = TestPipeline.startBroker(directory);
-  }
-
-  @AfterAll
-  static void stop() {
-    broker.close();
-  }
-
+class OutputIT extends OnOneBroker {
   @Test
   void aStockConsumerReadsKeysHeadersAndValues() {
-    Lane lane = test.lane("orders", Format.JSON);
+    Lane lane = lane("orders", Format.JSON);
     try (ShardLog log = pipeline.openShard(0, "a")) {
       log.output().schema(lane, 1, 40);
       log.output().change(lane, insert(1, 40, image("7", "é", "t")), Ending.EXACT);
@@ -81,7 +58,7 @@ class OutputIT {
   void everyFormatIsReadBackFromAnySeq() {
     List<Slice> images = Samples.images(30_000);
     for (Format format : Format.values()) {
-      Lane lane = test.lane("t_" + format, format);
+      Lane lane = lane("t_" + format, format);
       try (ShardLog log = pipeline.openShard(0, "a")) {
         long seq = 1;
         for (Segment segment : Samples.segments(1, images)) {
@@ -110,7 +87,7 @@ class OutputIT {
 
   @Test
   void aDeletedTableTopicDoesNotStopItsShard() throws Exception {
-    Lane lane = test.lane("orders", Format.JSON);
+    Lane lane = lane("orders", Format.JSON);
     try (ShardLog log = pipeline.openShard(0, "a")) {
       log.output().change(lane, insert(1, 10, image("1")), Ending.LAST);
       commit(pipeline, log, 10);
@@ -126,7 +103,7 @@ class OutputIT {
 
   @Test
   void theLargestUpdateFits() {
-    Lane lane = test.lane("large", Format.JSON);
+    Lane lane = lane("large", Format.JSON);
     byte[] noise = new byte[Image.MAX_BYTES - 16];
     Random random = new Random(1);
     for (int index = 0; index < noise.length; index++) {
@@ -149,7 +126,7 @@ class OutputIT {
         IntStream.range(0, 1500)
             .mapToObj(_ -> Samples.column(new BigInteger(200, random).toString(36), "text"))
             .toList();
-    Capture narrow = test.lane("wide", Format.JSON).capture();
+    Capture narrow = lane("wide", Format.JSON).capture();
     Lane lane =
         new Lane(Samples.capture(narrow.placement(), narrow.settings(), columns, List.of()), 0);
     List<Slice> images = IntStream.range(0, 2500).mapToObj(row -> image("" + row)).toList();

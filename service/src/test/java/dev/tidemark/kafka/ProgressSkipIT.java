@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A trim overtakes a reader of progress, and the oldest report that it leaves is a partial one. */
-class ProgressSkipIT {
+class ProgressSkipIT extends OnOneBroker {
   private static final String REPORT =
       """
       {"version":1,"shard":0,"epoch":0,"pos":%d,"ts":0,"changes":0,"full":%b,"lanes":[%s]}\
@@ -41,25 +41,12 @@ class ProgressSkipIT {
       "copied_rows":0,"copied_bytes":0,"estimated_rows":0}\
       """;
 
-  private static Broker broker;
-
-  @AutoClose private final TestPipeline test = new TestPipeline(broker);
   @AutoClose private final KafkaProducer<byte[], byte[]> producer = producer();
-  private final TopicPartition partition = new TopicPartition(test.name() + ".progress", 0);
-
-  @BeforeAll
-  static void start(@TempDir Path directory) {
-    broker = TestPipeline.startBroker(directory);
-  }
-
-  @AfterAll
-  static void stop() {
-    broker.close();
-  }
+  private final TopicPartition partition = new TopicPartition(name + ".progress", 0);
 
   @Test
   void nodesAndCommandsDoNotPairANewPositionWithOldLanes() throws Exception {
-    ProgressView progress = test.pipeline().progress();
+    ProgressView progress = pipeline.progress();
     reportInFull(10, 1);
     await(() -> progress.pos(0) == 10);
     skipAChange();
@@ -75,7 +62,7 @@ class ProgressSkipIT {
     Progress progress = new Progress(new DigestEvidence(), new Findings());
     Set<String> table = Set.of("public.t");
     try (Subscription reports =
-        Subscription.toReports(test.pipeline().clientProperties(), test.name(), progress)) {
+        Subscription.toReports(pipeline.clientProperties(), name, progress)) {
       reports.start();
       reportInFull(10, 1);
       await(() -> progress.unfinished(table, 0, 10).isEmpty());
@@ -96,7 +83,7 @@ class ProgressSkipIT {
     producer.beginTransaction();
     send(REPORT.formatted(20, false, LANE.formatted(2)));
     long kept = send(REPORT.formatted(30, false, ""));
-    test.admin().deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(kept))).all().get();
+    admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(kept))).all().get();
     producer.commitTransaction();
   }
 
@@ -114,8 +101,8 @@ class ProgressSkipIT {
   }
 
   private KafkaProducer<byte[], byte[]> producer() {
-    Map<String, Object> properties = test.pipeline().clientProperties();
-    properties.put("transactional.id", test.name());
+    Map<String, Object> properties = pipeline.clientProperties();
+    properties.put("transactional.id", name);
     var made =
         new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     made.initTransactions();

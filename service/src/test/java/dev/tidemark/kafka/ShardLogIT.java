@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.kafka.connection.Futures;
-import dev.tidemark.local.Broker;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
@@ -27,42 +26,23 @@ import dev.tidemark.staging.Staged;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A shard's journal, checkpoints and staged chunks, also when they are lost. */
-class ShardLogIT {
-  private static Broker broker;
-
-  @AutoClose private final TestPipeline test = new TestPipeline(broker);
-  private final String name = test.name();
-  private final Pipeline pipeline = test.pipeline();
-  private final Admin admin = test.admin();
-
-  @BeforeAll
-  static void start(@TempDir Path directory) {
-    broker = TestPipeline.startBroker(directory);
-  }
-
-  @AfterAll
-  static void stop() {
-    broker.close();
-  }
-
+class ShardLogIT extends OnOneBroker {
   @Test
   void aSuccessorFencesTheOwnerAndDropsItsOpenTransaction() {
-    Lane lane = test.lane("orders", Format.JSON);
+    Lane lane = lane("orders", Format.JSON);
     try (ShardLog old = pipeline.openShard(0, "a")) {
       assertThat(old.recover()).isEmpty();
       old.output().change(lane, insert(1, 10, image("1")), Ending.LAST);
@@ -130,17 +110,21 @@ class ShardLogIT {
   }
 
   @Test
-  void aPlaceInsideATransactionHasAVersionThatOlderNodesStopAt() {
+  void checkpointsOfEitherEnvelopeVersionAreRecovered() throws Exception {
     try (ShardLog log = pipeline.openShard(0, "a")) {
       commit(pipeline, log, 1);
-      log.commitPart("part".getBytes(UTF_8), null);
-      await(() -> committed(pipeline, name + "._checkpoints", 0).size() == 3);
     }
-    assertThat(committed(pipeline, name + "._checkpoints", 0))
-        .map(record -> (int) record.value()[0])
-        .containsExactly(1, 1, 2);
+    var stored = committed(pipeline, name + "._checkpoints", 0);
+    assertThat(stored).map(record -> (int) record.value()[0]).containsExactly(1, 1);
+    // The place "part" as 0.2.0 seals it inside a transaction, for a journal whose id is zero.
+    byte[] part = HexFormat.of().parseHex("020000000000000000000000000000000070617274ecd7afd2");
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
+      var place = new ProducerRecord<>(name + "._checkpoints", 0, "place".getBytes(UTF_8), part);
+      producer.send(place).get();
+    }
     try (ShardLog log = pipeline.openShard(0, "b")) {
-      assertThat(log.recover().orElseThrow().place().text()).isEqualTo("part");
+      assertThat(log.recover()).contains(new ShardLog.Saved(Slice.utf8("1"), Slice.utf8("part")));
     }
   }
 

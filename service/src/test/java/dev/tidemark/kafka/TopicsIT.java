@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
 import dev.tidemark.journal.Catalog;
-import dev.tidemark.local.Broker;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
 import dev.tidemark.shard.ShardLog;
@@ -22,41 +21,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The catalog, and the making, checking and removing of topics. */
-class TopicsIT {
-  private static Broker broker;
-
-  @AutoClose private final TestPipeline test = new TestPipeline(broker);
-  private final String name = test.name();
-  private final Pipeline pipeline = test.pipeline();
-  private final Admin admin = test.admin();
-
-  @BeforeAll
-  static void start(@TempDir Path directory) {
-    broker = TestPipeline.startBroker(directory);
-  }
-
-  @AfterAll
-  static void stop() {
-    broker.close();
-  }
-
+class TopicsIT extends OnOneBroker {
   @Test
   void aCatalogMadeAnewIsNotTakenForANewPipeline() throws Exception {
-    Lane lane = test.lane("orders", Format.JSON);
+    Lane lane = lane("orders", Format.JSON);
     try (ShardLog log = pipeline.openShard(0, "a")) {
       log.output().schema(lane, 1, 1);
       commit(pipeline, log, 1, Samples.live(lane.capture(), 1));
@@ -80,7 +58,7 @@ class TopicsIT {
   @Test
   void aCatalogIsNotRestoredWithoutTheReportsThatPlaceItsTables() throws Exception {
     try (ShardLog log = pipeline.openShard(0, "a")) {
-      log.output().schema(test.lane("orders", Format.JSON), 1, 1);
+      log.output().schema(lane("orders", Format.JSON), 1, 1);
       commit(pipeline, log, 1);
     }
     for (String topic : List.of(".progress", "._catalog")) {
@@ -167,7 +145,7 @@ class TopicsIT {
 
   @Test
   void destroyRemovesOnlyThePipelinesTopics() throws Exception {
-    test.lane("orders", Format.JSON);
+    lane("orders", Format.JSON);
     admin.createTopics(List.of(new NewTopic(name + ".foreign", 1, (short) 1))).all().get();
     assertThat(pipeline.destroy(true)).hasSize(8).contains(name + ".public.orders");
     await(() -> pipeline.destroy(false).isEmpty());

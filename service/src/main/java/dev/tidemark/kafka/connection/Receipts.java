@@ -3,8 +3,10 @@ package dev.tidemark.kafka.connection;
 import dev.tidemark.bytes.LargeBuffers;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.memory.MemoryPool;
@@ -27,12 +29,18 @@ public final class Receipts implements MemoryPool {
     install(client, List.of("selector"));
   }
 
-  /** A consumer keeps its last answer until the next, which may have to wait for another turn. */
-  public static void letGo(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
-    long position = consumer.position(partition);
-    consumer.unsubscribe();
-    consumer.assign(List.of(partition));
-    consumer.seek(partition, position);
+  /** Polls a consumer that is assigned just this partition. */
+  public static List<ConsumerRecord<byte[], byte[]>> poll(
+      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, Duration wait) {
+    List<ConsumerRecord<byte[], byte[]>> records = consumer.poll(wait).records(partition);
+    if (!records.isEmpty() && LargeBuffers.hasTurn()) {
+      // A consumer keeps its last answer until the next, which may have to wait for another turn.
+      long position = consumer.position(partition);
+      consumer.unsubscribe();
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, position);
+    }
+    return records;
   }
 
   private static void install(Object client, List<String> pathToSelector) {

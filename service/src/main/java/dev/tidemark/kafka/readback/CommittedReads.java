@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -106,10 +105,7 @@ public final class CommittedReads implements AutoCloseable {
       KafkaConsumer<byte[], byte[]> consumer,
       TopicPartition partition,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-    if (!records.isEmpty() && LargeBuffers.hasTurn()) {
-      Receipts.letGo(consumer, partition);
-    }
+    var records = Receipts.poll(consumer, partition, POLL);
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (!visitor.test(record)) {
         return false;

@@ -85,10 +85,6 @@ public final class Transactions {
     return own.id();
   }
 
-  public boolean isOnSpare() {
-    return id().endsWith(SPARE);
-  }
-
   /** Whether nobody has fenced it. May be called from any thread, with a link of that thread's. */
   public boolean isCurrent(Link other) {
     ProducerEpoch mine = own;

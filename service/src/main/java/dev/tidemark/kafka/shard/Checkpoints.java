@@ -21,11 +21,8 @@ import org.apache.kafka.common.Uuid;
 final class Checkpoints {
   private static final int VERSION = 1;
 
-  /**
-   * The same bytes, for a place that 0.1.0 would misread and must stop at: one inside a
-   * transaction, or one committed under the spare id.
-   */
-  private static final int GUARDED_VERSION = 2;
+  /** Version 2, which 0.2.0 gave some places, has the same bytes. */
+  private static final int LATEST_READ = 2;
 
   private static final Slice STATE = Slice.utf8("state");
   private static final Slice PLACE = Slice.utf8("place");
@@ -38,11 +35,11 @@ final class Checkpoints {
   private Checkpoints() {}
 
   static void writeState(BatchBuilder batch, Uuid journal, byte[] state) {
-    batch.add(STATE, seal(VERSION, journal, state));
+    batch.add(STATE, seal(journal, state));
   }
 
-  static void writePlace(BatchBuilder batch, Uuid journal, byte[] place, boolean guarded) {
-    batch.add(PLACE, seal(guarded ? GUARDED_VERSION : VERSION, journal, place));
+  static void writePlace(BatchBuilder batch, Uuid journal, byte[] place) {
+    batch.add(PLACE, seal(journal, place));
   }
 
   /** Call only after fencing, as an open transaction would be waited for. */
@@ -69,16 +66,15 @@ final class Checkpoints {
             state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID));
   }
 
-  private static Slice seal(int version, Uuid journal, byte[] body) {
+  private static Slice seal(Uuid journal, byte[] body) {
     ByteWriter id = new ByteWriter(2 * Long.BYTES);
     id.writeLong(journal.getMostSignificantBits());
     id.writeLong(journal.getLeastSignificantBits());
-    return Slice.of(Envelope.seal(version, id.slice(), Slice.of(body)));
+    return Slice.of(Envelope.seal(VERSION, id.slice(), Slice.of(body)));
   }
 
   private static Opened open(Slice sealed) {
-    int version = new ByteReader(sealed).readByte() == GUARDED_VERSION ? GUARDED_VERSION : VERSION;
-    ByteReader in = new ByteReader(Envelope.open("a checkpoint", version, sealed));
+    ByteReader in = new ByteReader(Envelope.open("a checkpoint", LATEST_READ, sealed));
     return new Opened(new Uuid(in.readLong(), in.readLong()), in.rest());
   }
 }

@@ -4,7 +4,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.send.Draft;
 import dev.tidemark.kafka.send.Drafts;
-import dev.tidemark.kafka.send.Transactions;
 import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.progress.ProgressJson;
@@ -24,7 +23,6 @@ final class Commits {
 
   private final int shard;
   private final Topics topics;
-  private final Transactions transactions;
   private final Drafts drafts;
   private Map<TopicPartition, Long> trims = Map.of();
 
@@ -34,20 +32,14 @@ final class Commits {
   private long fullReportOffset = NONE;
   private long earlierFullReportOffset = NONE;
 
-  Commits(int shard, Topics topics, Transactions transactions, Drafts drafts) {
+  Commits(int shard, Topics topics, Drafts drafts) {
     this.shard = shard;
     this.topics = topics;
-    this.transactions = transactions;
     this.drafts = drafts;
   }
 
-  /** {@code part} says that it comes inside a source transaction. */
   void commit(
-      Uuid journalId,
-      byte[] place,
-      byte @Nullable [] state,
-      @Nullable ShardProgress progress,
-      boolean part) {
+      Uuid journalId, byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {
       drafts
@@ -62,7 +54,7 @@ final class Commits {
         checkpoints,
         place.length + 64L,
         true,
-        batch -> Checkpoints.writePlace(batch, journalId, place, part || transactions.isOnSpare()));
+        batch -> Checkpoints.writePlace(batch, journalId, place));
     if (progress != null) {
       report(progress);
     }

@@ -73,15 +73,12 @@ final class JournalReader implements AutoCloseable {
   List<ShardLog.Stored> poll(int waitMillis) {
     checkIdentity();
     try {
-      var records = consumer.poll(Duration.ofMillis(waitMillis));
+      var records = Receipts.poll(consumer, partition, Duration.ofMillis(waitMillis));
       if (records.isEmpty() && LargeBuffers.hasTurn()) {
         // A large batch has begun to arrive, and must be merged within this turn.
-        records = consumer.poll(LARGE_BATCH_WAIT);
+        records = Receipts.poll(consumer, partition, LARGE_BATCH_WAIT);
       }
-      if (!records.isEmpty() && LargeBuffers.hasTurn()) {
-        Receipts.letGo(consumer, partition);
-      }
-      return records.records(partition).stream()
+      return records.stream()
           .map(record -> new ShardLog.Stored(record.offset(), Slice.of(record.value())))
           .toList();
     } catch (OffsetOutOfRangeException e) {

@@ -89,7 +89,7 @@ public final class KafkaShardLog implements ShardLog {
             clients.settings().compression(),
             clients.encoders(),
             clients.buffers().batchBytes());
-    commits = new Commits(shard, topics, transactions, drafts);
+    commits = new Commits(shard, topics, drafts);
     output = new KafkaOutput(drafts, partition(Topic.EARLY), partition(Topic.SCHEMAS));
     staging =
         new Prefetcher(
@@ -189,12 +189,12 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
-    commits.commit(journal.journal(), place, state, progress, false);
+    commits.commit(journal.journal(), place, state, progress);
   }
 
   @Override
   public void commitPart(byte[] place, byte @Nullable [] state) {
-    commits.commit(journal.journal(), place, state, null, true);
+    commits.commit(journal.journal(), place, state, null);
   }
 
   @Override

@@ -14,48 +14,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
 
-/** One test's pipeline, of two shards, on a broker that other tests use too. */
-final class TestPipeline implements AutoCloseable {
+/** Gives a class's tests one broker, and each of them a pipeline of two shards. */
+abstract class OnOneBroker {
   private static final AtomicInteger NAMES = new AtomicInteger();
 
-  private final Pipeline pipeline;
-  private final Admin admin;
+  static Broker broker;
 
-  TestPipeline(Broker broker) {
-    pipeline = Observe.create(broker.bootstrap(), "p" + NAMES.incrementAndGet(), Map.of());
-    admin = Admin.create(pipeline.clientProperties());
-  }
+  final String name = "p" + NAMES.incrementAndGet();
+  @AutoClose final Pipeline pipeline = Observe.create(broker.bootstrap(), name, Map.of());
+  @AutoClose final Admin admin = Admin.create(pipeline.clientProperties());
 
   /** It makes topics by itself, as a stock one does. */
-  static Broker startBroker(Path directory) {
-    return Broker.start(
-        directory, Ports.freeAddress(), Map.of("auto.create.topics.enable", "true"));
+  @BeforeAll
+  static void startBroker(@TempDir Path directory) {
+    broker =
+        Broker.start(directory, Ports.freeAddress(), Map.of("auto.create.topics.enable", "true"));
   }
 
-  String name() {
-    return pipeline.name();
-  }
-
-  Pipeline pipeline() {
-    return pipeline;
-  }
-
-  Admin admin() {
-    return admin;
+  @AfterAll
+  static void stopBroker() {
+    broker.close();
   }
 
   /** Places a table in shard 0, and creates its topic. */
   Lane lane(String table, Format format) {
-    Placement placement = placement(name(), table, 0);
+    Placement placement = placement(name, table, 0);
     pipeline.catalog().add(List.of(new Catalog.Route(7, placement)));
     pipeline.createTopics(List.of(placement));
     return new Lane(Samples.capture(placement, format), 0);
-  }
-
-  @Override
-  public void close() {
-    admin.close();
-    pipeline.close();
   }
 }
