@@ -8,10 +8,8 @@ import dev.tidemark.checker.consumer.Progress;
 import dev.tidemark.checker.consumer.Subscription;
 import dev.tidemark.checker.evidence.Findings;
 import dev.tidemark.checker.rules.DigestEvidence;
-import dev.tidemark.local.Broker;
 import dev.tidemark.progress.ProgressView;
 import dev.tidemark.testing.Programs;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +19,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A trim overtakes a reader of progress, and the oldest report that it leaves is a partial one. */
 class ProgressSkipIT extends OnOneBroker {
