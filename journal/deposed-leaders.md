@@ -15,10 +15,14 @@ broker could hand a new owner an **old checkpoint**, and committed records would
   wrong for as long as that lasts.
 - *Write first, as staging does.* A deposed leader can take no write. But a journal and a table's topic
   have no room for a record that means nothing.
-- *Ask two brokers who leads, and take the later answer.* Chosen. It is done before a checkpoint is read,
-  before a journal is called lost, and before a transaction that seems open is ended. It costs two
-  requests, and none with a lone broker.
+- *Ask two brokers who leads, and take the later answer.* Chosen. It costs two small requests, or one
+  with a lone broker.
+
+At first it was done case by case, and a repair's read-back was left out: a deposed leader made the
+output seem lost, which cost a fresh copy or failed a `debezium` table (`MovedLeaderIT` again). Now
+every read that asks where a partition ends goes through `Topics.fromLeader`, and a topic is missing only if
+both brokers say so. The first version also settled for one answer if no other broker could be reached,
+which is just the case of a node that is cut off together with a broker. It now waits for the second.
 
 ## What is left
-Two brokers that are both out of date could still agree. A repair that reads its output back from a
-deposed leader for over a second takes it for lost, which costs a fresh copy, or fails a `debezium` table.
+Two brokers that are both out of date could still agree.

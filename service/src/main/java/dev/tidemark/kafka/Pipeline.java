@@ -117,7 +117,7 @@ public final class Pipeline implements AutoCloseable {
    */
   public void restoreCatalog() {
     if (isCatalogLost()) {
-      new CatalogSalvage(clients.links(), topics).restore(catalog);
+      new CatalogSalvage(topics).restore(catalog);
     }
   }
 

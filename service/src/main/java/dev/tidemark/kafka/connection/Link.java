@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,15 +109,10 @@ public final class Link implements AutoCloseable {
    * Kafka's client keeps the later of two leaders, so a second broker's word exposes it.
    */
   public void confirmLeaders(Collection<TopicPartition> partitions) {
-    leaders(partitions);
-    List<Node> brokers = metadata.fetch().nodes();
-    Iterator<Node> unasked = brokers.iterator();
-    for (int answers = 0; brokers.size() > 1 && answers < 2 && unasked.hasNext(); ) {
-      var question = metadata.newMetadataRequestAndVersion(now());
-      if (call(unasked.next(), question.requestBuilder) instanceof MetadataResponse answer) {
-        metadata.update(question.requestVersion, answer, question.isPartialUpdate, now());
-        answers++;
-      }
+    List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
+    topics.addAll(names);
+    for (MetadataResponse answer : Opinions.ofTwo(this, names)) {
+      metadata.updateWithCurrentRequestVersion(answer, true, now());
     }
   }
 
@@ -223,21 +217,6 @@ public final class Link implements AutoCloseable {
     return broker.id() >= 0
         && !cluster.isBootstrapConfigured()
         && cluster.nodeById(broker.id()) == null;
-  }
-
-  /**
-   * What a broker says of the topic now. An admin client would do, but after a broker has died
-   * silently it can go on asking that one until its call times out.
-   */
-  public MetadataResponse.TopicMetadata describe(String topic) {
-    Attempts attempts = attempts("look up " + topic);
-    while (true) {
-      if (call(anyBroker(), new MetadataRequest.Builder(List.of(topic), false))
-          instanceof MetadataResponse answer) {
-        return answer.topicMetadata().iterator().next();
-      }
-      attempts.failed(Errors.NETWORK_EXCEPTION);
-    }
   }
 
   /** Whether Kafka has given up a broker that this link has used. Asks it afresh. */

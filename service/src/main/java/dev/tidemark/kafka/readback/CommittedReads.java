@@ -41,19 +41,7 @@ public final class CommittedReads implements AutoCloseable {
       TopicPartition partition,
       long fromOffset,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    committed(partition, fromOffset, 0, visitor);
-  }
-
-  /** As above, where the partition is known to reach {@code knownEnd}, whatever a broker says. */
-  public void committed(
-      TopicPartition partition,
-      long fromOffset,
-      long knownEnd,
-      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
     Topics.Extent extent = topics.extent(partition);
-    if (extent.end() < knownEnd) {
-      throw new PipelineException("a broker that is behind answered for " + partition);
-    }
     long start = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
     if (start >= extent.end()) {
       return;

@@ -43,12 +43,11 @@ final class Checkpoints {
   }
 
   /** Call only after fencing, as an open transaction would be waited for. */
-  static Optional<Found> read(CommittedReads reads, TopicPartition partition, long endOffset) {
+  static Optional<Found> read(CommittedReads reads, TopicPartition partition) {
     Map<Slice, Slice> latest = new HashMap<>();
     reads.committed(
         partition,
         0,
-        endOffset,
         record -> {
           latest.put(Slice.of(record.key()), Slice.of(record.value()));
           return true;

@@ -4,7 +4,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.readback.CommittedReads;
@@ -29,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -100,10 +98,9 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public Optional<Saved> recover() {
-    // An earlier checkpoint than the last would have committed records emitted again.
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
-    long end = fromLeader(checkpoints, fetches -> fetches.end(checkpoints));
-    Optional<Checkpoints.Found> found = Checkpoints.read(reads, checkpoints, end);
+    topics.id(checkpoints.topic()); // Makes the topic anew if it has been deleted.
+    Optional<Checkpoints.Found> found = Checkpoints.read(reads, checkpoints);
     found.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
     return found.map(Checkpoints.Found::saved);
   }
@@ -125,26 +122,12 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public void scanJournal(Consumer<Slice> batches) {
-    TopicPartition partition = partition(Topic.JOURNAL);
-    fromLeader(
-        partition,
-        fetches -> {
-          fetches.all(partition, batches);
-          return fetches;
-        });
-  }
-
-  /** For reads on which a loss, or the place to go on from, is decided. */
-  private <T> T fromLeader(TopicPartition partition, Function<Fetches, T> read) {
-    return links.use(link -> {
-      link.confirmLeaders(List.of(partition));
-      return read.apply(new Fetches(link, topics::createFixed));
-    });
+    topics.readAll(Topic.JOURNAL, shard, batches);
   }
 
   private boolean journalHas(long offset) {
     TopicPartition partition = partition(Topic.JOURNAL);
-    return fromLeader(
+    return topics.fromLeader(
         partition,
         fetches ->
             offset == fetches.end(partition) || !fetches.from(partition, offset, 1).isEmpty());

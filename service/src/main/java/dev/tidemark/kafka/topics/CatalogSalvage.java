@@ -6,8 +6,6 @@ import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Catalog.Route;
 import dev.tidemark.journal.Entry;
 import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ProgressJson;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,14 +26,12 @@ import org.slf4j.LoggerFactory;
 public final class CatalogSalvage {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogSalvage.class);
 
-  private final Links links;
   private final Topics topics;
   private final Set<Route> routes = new LinkedHashSet<>();
   private final Set<Integer> fullyReported = new HashSet<>();
   private int epoch;
 
-  public CatalogSalvage(Links links, Topics topics) {
-    this.links = links;
+  public CatalogSalvage(Topics topics) {
     this.topics = topics;
   }
 
@@ -60,11 +55,7 @@ public final class CatalogSalvage {
   private void readAll(Topic topic, Consumer<Slice> sink) {
     for (int shard = 0; shard < topics.shards(); shard++) {
       // An open transaction must not be waited for: no successor can end it without the catalog.
-      TopicPartition partition = topics.names().partition(topic, shard);
-      links.use(link -> {
-        new Fetches(link, topics::createFixed).all(partition, sink);
-        return partition;
-      });
+      topics.readAll(topic, shard, sink);
     }
   }
 

@@ -2,11 +2,13 @@ package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.KafkaOptions;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.connection.Opinions;
 import dev.tidemark.table.Placement;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,6 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.DeleteTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -63,7 +67,7 @@ public final class Topics {
   }
 
   public boolean exists(String topic) {
-    return !maker().describe(List.of(topic)).isEmpty();
+    return clients.links().use(link -> Opinions.exists(link, topic));
   }
 
   public void createFixed() {
@@ -88,7 +92,7 @@ public final class Topics {
 
   /** The id of a fixed topic, which is created anew if it has been deleted. */
   public Uuid id(String topic) {
-    var found = clients.links().use(link -> link.describe(topic));
+    var found = clients.links().use(link -> Opinions.describe(link, topic));
     if (found.error() == Errors.NONE
         && found.partitionMetadata().size()
             >= (topic.equals(names.of(Topic.CATALOG)) ? 1 : shards())) {
@@ -111,17 +115,36 @@ public final class Topics {
   }
 
   public Extent extent(TopicPartition partition) {
+    return fromLeader(
+        partition, fetches -> new Extent(fetches.start(partition), fetches.end(partition)));
+  }
+
+  /**
+   * Reads from the partition's true leader, as one that has been deposed would make the latest
+   * records seem lost. A missing topic is an error.
+   */
+  public <T> T fromLeader(TopicPartition partition, Function<Fetches, T> read) {
+    Runnable missing =
+        () -> {
+          throw new PipelineException("the topic " + partition.topic() + " does not exist");
+        };
     return clients
         .links()
         .use(link -> {
-          Fetches fetches =
-              new Fetches(
-                  link,
-                  () -> {
-                    throw new PipelineException(
-                        "the topic " + partition.topic() + " does not exist");
-                  });
-          return new Extent(fetches.start(partition), fetches.end(partition));
+          link.confirmLeaders(List.of(partition));
+          return read.apply(new Fetches(link, missing));
+        });
+  }
+
+  /** Gives the value of each record of a fixed topic's partition, whether committed or not. */
+  public void readAll(Topic topic, int shard, Consumer<Slice> sink) {
+    TopicPartition partition = names.partition(topic, shard);
+    id(partition.topic());
+    fromLeader(
+        partition,
+        fetches -> {
+          fetches.all(partition, sink);
+          return partition;
         });
   }
 

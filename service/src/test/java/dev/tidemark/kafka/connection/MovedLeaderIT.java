@@ -11,10 +11,14 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.local.Broker;
+import dev.tidemark.output.Emitted;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
 import dev.tidemark.row.Segment;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.Staged;
+import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
@@ -158,12 +162,59 @@ class MovedLeaderIT {
     }
   }
 
+  @Test
+  void aDeposedLeaderThatWakesDoesNotMakeOutputSeemLost(@TempDir Path directory) throws Exception {
+    List<Broker> brokers = Broker.startCluster(directory, 3);
+    String bootstrap = brokers.getFirst().bootstrap();
+    try (Pipeline late = open(bootstrap, 60_000);
+        Pipeline busy = open(bootstrap, 2_000);
+        Admin admin = Admin.create(late.clientProperties())) {
+      late.create();
+      Placement table = Samples.placement("p", "t", 0);
+      Lane lane = new Lane(Samples.capture(table, Format.DEBEZIUM), 0);
+      late.createTopics(List.of(table));
+      long pid = brokers.get(leaders(admin, table.topic()).getFirst()).process().pid();
+      Emitted emitted = late.emitted(directory);
+      emit(late, lane, 1);
+      assertThat(emitted.read(lane, 1, 1, Long.MAX_VALUE, _ -> {})).isEqualTo(1);
+      Programs.signal(pid, "STOP");
+      CompletableFuture<Long> reached;
+      try {
+        retry(() -> emit(busy, lane, 2));
+        reached =
+            CompletableFuture.supplyAsync(
+                () -> retry(() -> emitted.read(lane, 1, 2, Long.MAX_VALUE, _ -> {})),
+                Thread::startVirtualThread);
+        Thread.sleep(200);
+      } finally {
+        Programs.signal(pid, "CONT");
+      }
+      assertThat(reached.get()).isEqualTo(2);
+    } finally {
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  private static long emit(Pipeline pipeline, Lane lane, long seq) {
+    try (ShardLog log = pipeline.openShard(0, "b")) {
+      if (!place(log).equals("seq " + seq)) {
+        log.output().change(lane, Samples.insert(seq, seq, Samples.image("" + seq)), Ending.LAST);
+        commit(log, "seq " + seq);
+      }
+      return seq;
+    }
+  }
+
   private static String commit(Pipeline pipeline, String place) {
     try (ShardLog log = pipeline.openShard(0, "b")) {
-      log.commit(place.getBytes(UTF_8), new byte[1], null);
-      Observe.await(() -> place(log).equals(place));
+      commit(log, place);
       return place;
     }
+  }
+
+  private static void commit(ShardLog log, String place) {
+    log.commit(place.getBytes(UTF_8), new byte[1], null);
+    Observe.await(() -> place(log).equals(place));
   }
 
   private static String place(ShardLog log) {
@@ -175,11 +226,8 @@ class MovedLeaderIT {
     return Pipeline.open(new KafkaOptions("p", bootstrap, properties, 3, false));
   }
 
-  private static List<Integer> leaders(Admin admin, String topic) throws Exception {
-    return admin
-        .describeTopics(List.of(topic))
-        .allTopicNames()
-        .get()
+  private static List<Integer> leaders(Admin admin, String topic) {
+    return retry(() -> Futures.await("look", admin.describeTopics(List.of(topic)).allTopicNames()))
         .get(topic)
         .partitions()
         .stream()
