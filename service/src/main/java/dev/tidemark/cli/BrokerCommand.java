@@ -4,8 +4,10 @@ import dev.tidemark.config.Addresses;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.local.BrokerMain;
 import dev.tidemark.local.BrokerSettings;
+import dev.tidemark.local.Doorkeeper;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +17,13 @@ import picocli.CommandLine.Option;
 
 @Command(name = "broker", description = "Runs a Kafka broker in the foreground, for trials.")
 final class BrokerCommand implements Runnable {
+  private static final List<String> ACCESS_PROPERTIES =
+      List.of(
+          "listeners",
+          "listener.security.protocol.map",
+          "authorizer.class.name",
+          "principal.builder.class");
+
   @Option(names = "--dir", required = true, description = "Holds the broker's data.")
   private Path directory;
 
@@ -37,6 +46,13 @@ final class BrokerCommand implements Runnable {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A broker property.")
   private Map<String, String> properties = new TreeMap<>();
 
+  @Option(
+      names = "--users",
+      split = ",",
+      paramLabel = "USER",
+      description = "On loopback, who may use it besides you and root; * for anyone.")
+  private List<String> users = new ArrayList<>();
+
   @Override
   public void run() {
     List<InetSocketAddress> brokers = Addresses.parseAll("--bootstrap", bootstrap);
@@ -49,6 +65,11 @@ final class BrokerCommand implements Runnable {
     if (index < 0 || index >= brokers.size() || voters.size() != brokers.size()) {
       throw new ConfigException("--index and --controllers must fit the list in --bootstrap");
     }
-    BrokerMain.run(new BrokerSettings(directory, brokers, voters, index, properties).write());
+    Map<String, String> overrides = new TreeMap<>(properties);
+    // Whoever sets up listeners or an authorizer has decided who gets in.
+    if (ACCESS_PROPERTIES.stream().noneMatch(properties::containsKey)) {
+      overrides.putAll(Doorkeeper.settings(brokers.get(index), users));
+    }
+    BrokerMain.run(new BrokerSettings(directory, brokers, voters, index, overrides).write());
   }
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
+import dev.tidemark.local.Doorkeeper;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.status.Units;
 import java.nio.file.Path;
@@ -46,6 +48,11 @@ final class UpCommand implements Runnable {
       throw new ConfigException("--heap-mb must be at least 32");
     }
     LocalCluster.Started started = cluster.up(config.file(), wanted, heapMegabytes, jvmOptions);
+    Config.Kafka kafka = config.load().kafka();
+    if (kafka.embedded()) {
+      Doorkeeper.whyOpen(kafka.address())
+          .ifPresent(why -> spec.commandLine().getErr().println("warning: " + why));
+    }
     if (!started.problems().isEmpty()) {
       spec.commandLine()
           .getErr()

@@ -12,6 +12,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -56,8 +57,21 @@ public record Config(
     }
   }
 
-  /** The brokers, and what to pass to their clients. */
-  public record Kafka(String bootstrap, boolean embedded, Map<String, String> properties) {
+  /**
+   * The brokers, and what to pass to their clients.
+   *
+   * @param embeddedUsers who may use the embedded broker besides its own user and root
+   */
+  public record Kafka(
+      String bootstrap,
+      boolean embedded,
+      List<String> embeddedUsers,
+      Map<String, String> properties) {
+    /** The address of the embedded broker, or else of the first. */
+    public InetSocketAddress address() {
+      return Addresses.parseAll("kafka.bootstrap", bootstrap).getFirst();
+    }
+
     /** Leaves out the properties' values, which may hold passwords. */
     @Override
     public String toString() {

@@ -111,14 +111,18 @@ final class ConfigParser {
   }
 
   private static Config.Kafka kafka(Section section) {
-    section.allowing("bootstrap", "embedded", "properties");
+    section.allowing("bootstrap", "embedded", "embedded_users", "properties");
     String bootstrap = section.required("bootstrap");
     int brokers = Addresses.parseAll("kafka.bootstrap", bootstrap).size();
     boolean embedded = section.flag("embedded", false);
     if (embedded && brokers > 1) {
       throw section.invalid("embedded", "starts one broker, so kafka.bootstrap must name just one");
     }
-    return new Config.Kafka(bootstrap, embedded, section.section("properties").flattened());
+    return new Config.Kafka(
+        bootstrap,
+        embedded,
+        section.texts("embedded_users", List.of()),
+        section.section("properties").flattened());
   }
 
   private static Config.Output output(Section section) {

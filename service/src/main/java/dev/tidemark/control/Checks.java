@@ -1,6 +1,5 @@
 package dev.tidemark.control;
 
-import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Spelling;
 import dev.tidemark.config.TablePatterns;
@@ -109,7 +108,7 @@ public final class Checks {
     if (!config.kafka().embedded()) {
       return false;
     }
-    InetSocketAddress address = Addresses.parse("kafka.bootstrap", config.kafka().bootstrap());
+    InetSocketAddress address = config.kafka().address();
     try (Socket socket = new Socket()) {
       socket.connect(new InetSocketAddress(address.getHostString(), address.getPort()), 2000);
       return false;

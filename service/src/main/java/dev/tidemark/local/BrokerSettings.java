@@ -7,6 +7,7 @@ import java.io.Writer;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -30,7 +31,10 @@ public record BrokerSettings(
   public Path write() {
     Path file = directory.resolve("broker.properties");
     try {
-      Files.createDirectories(directory);
+      // Kafka makes its files readable by all.
+      Files.setPosixFilePermissions(
+          Files.createDirectories(directory.resolve("data")),
+          PosixFilePermissions.fromString("rwx------"));
       try (Writer writer = Files.newBufferedWriter(file)) {
         properties().store(writer, "Written anew at each start.");
       }

@@ -76,8 +76,9 @@ public final class LocalCluster {
   /** Starts the broker if the configuration asks for one and it does not run. */
   public void startBroker(Config config) {
     if (config.kafka().embedded() && broker().isEmpty()) {
-      Broker broker =
-          Broker.single(directory.resolve("broker"), config.kafka().bootstrap(), Map.of());
+      Config.Kafka kafka = config.kafka();
+      Map<String, String> access = Doorkeeper.settings(kafka.address(), kafka.embeddedUsers());
+      Broker broker = Broker.single(directory.resolve("broker"), kafka.bootstrap(), access);
       broker.launch().save(directory.resolve("broker.pid"));
       broker.awaitReady();
     }
