@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Who is behind one connection to the broker. Kafka makes one of these as it accepts each. */
 public final class Caller extends KafkaPrincipal implements KafkaPrincipalBuilder {
-  private static final SocketOwners OWNERS = new SocketOwners();
-
-  private final long acceptedNanos = System.nanoTime();
   private volatile @Nullable String userId;
 
   public Caller() {
@@ -28,17 +25,16 @@ public final class Caller extends KafkaPrincipal implements KafkaPrincipalBuilde
     Caller caller = (Caller) request.principal;
     String known = caller.userId;
     if (known == null) {
-      known = ServerConnectionId.fromString(request.connectionId).flatMap(caller::owner).orElse("");
+      known = ServerConnectionId.fromString(request.connectionId).flatMap(Caller::owner).orElse("");
       caller.userId = known;
     }
     return known;
   }
 
-  private Optional<String> owner(ServerConnectionId id) {
-    return OWNERS.of(
+  private static Optional<String> owner(ServerConnectionId id) {
+    return SocketOwner.of(
         new InetSocketAddress(id.remoteHost(), id.remotePort()),
-        new InetSocketAddress(id.localHost(), id.localPort()),
-        acceptedNanos);
+        new InetSocketAddress(id.localHost(), id.localPort()));
   }
 
   /** The context lacks the client's port, so the user is looked up with the first request. */

@@ -53,7 +53,7 @@ public final class Doorkeeper implements Authorizer {
         "principal.builder.class",
         Caller.class.getName(),
         USERS,
-        Stream.concat(Stream.of("0", SocketOwners.self().orElseThrow()), users.stream())
+        Stream.concat(Stream.of("0", SocketOwner.self().orElseThrow()), users.stream())
             .collect(Collectors.joining(":")));
   }
 
@@ -63,7 +63,7 @@ public final class Doorkeeper implements Authorizer {
     if (host == null || !host.isLoopbackAddress()) {
       return Optional.of("the broker is not on loopback, so whoever reaches it can read every row");
     }
-    return SocketOwners.self().isPresent()
+    return SocketOwner.self().isPresent()
         ? Optional.empty()
         : Optional.of("on this system, every local user can read every row from the broker");
   }

@@ -46,7 +46,7 @@ class DoorkeeperIT {
       assertThat(Files.getPosixFilePermissions(directory.resolve("run/broker/data")))
           .isEqualTo(PosixFilePermissions.fromString("rwx------"));
 
-      assumeTrue(SocketOwners.self().equals(Optional.of("0")));
+      assumeTrue(SocketOwner.self().equals(Optional.of("0")));
       String classPath = readableClassPath();
       assertThat(tryAs(4001, classPath)).isEqualTo(SERVED);
       try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
