@@ -86,6 +86,16 @@ final class Feed {
     drop();
   }
 
+  /**
+   * For a lane that is owed records, at the end of a round: whether the next is plainly not there.
+   * It may have been due.
+   */
+  boolean lacksNext(Cursor lane) {
+    Parcel head = head();
+    return head == null
+        || (head.lane().equals(lane.claim.id()) && head.seq() > lane.delivered(early) + 1);
+  }
+
   boolean owes() {
     return cursors.values().stream().anyMatch(cursor -> cursor.owes(early));
   }

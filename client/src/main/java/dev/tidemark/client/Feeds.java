@@ -40,7 +40,9 @@ final class Feeds {
         bookmark != null && bookmark.selection.tables().equals(selection.tables())
             ? bookmark.offsets
             : Map.of();
-    skipsPast = selection.mode() == Selection.Mode.EVENTS_FROM_NOW && savedLanes.isEmpty();
+    boolean begun =
+        bookmark != null && !(savedLanes.isEmpty() && bookmark.place.equals(Place.START));
+    skipsPast = selection.mode() == Selection.Mode.EVENTS_FROM_NOW && !begun;
   }
 
   /** Gives each lane its claim, and returns the feeds that have records to deliver. */
@@ -79,6 +81,11 @@ final class Feeds {
 
   Cursor of(LaneId lane) {
     return requireNonNull(cursors.get(lane));
+  }
+
+  /** Whether a lane, with all that is due taken, equals the source. */
+  boolean isExactAt(Cursor lane, long pos) {
+    return lane.isExactAt(pos) && !(lane.owes(false) && of(lane.claim.partition()).lacksNext(lane));
   }
 
   /** The partitions that have used their share of the buffer. */

@@ -93,11 +93,11 @@ final class Round {
         target.place().epoch(), pos, target.commitMicros(), Collections.unmodifiableMap(tables));
   }
 
-  private static TablePosition position(long pos, List<Cursor> lanes) {
+  private TablePosition position(long pos, List<Cursor> lanes) {
     boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).claim.shards().size();
     return new TablePosition(
         pos,
-        allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos)),
+        allLanes && lanes.stream().allMatch(lane -> feeds.isExactAt(lane, pos)),
         lanes.stream()
             .map(lane -> lane.claim.state())
             .min(Comparator.naturalOrder())

@@ -26,6 +26,8 @@ final class FakePipeline {
   /** The table, op and value of each change to a row that the source has made. */
   final List<String> events = new ArrayList<>();
 
+  boolean reportsLanes = true;
+
   private final Random random;
   private final boolean shared;
   private final List<Commit> log = new ArrayList<>();
@@ -81,6 +83,20 @@ final class FakePipeline {
     commit(new Place(place.epoch(), place.pos() + 1), steps);
   }
 
+  void idle() {
+    commit(new Place(place.epoch(), place.pos() + 1), List.of());
+  }
+
+  void insert(String table, long value) {
+    commit(
+        new Place(place.epoch(), place.pos() + 1),
+        List.of(new Step(table, "insert", value, false)));
+  }
+
+  void mergeAll() {
+    IntStream.range(0, SHARDS).forEach(shard -> merge(shard, Integer.MAX_VALUE / 2, true));
+  }
+
   /** The source goes back in time, and comes up empty. */
   void restore() {
     commit(
@@ -99,7 +115,7 @@ final class FakePipeline {
     Place reached = log.get(merged[shard] - 1).place;
     String claims =
         own.stream()
-            .filter(lane -> full || lane.unreported)
+            .filter(lane -> reportsLanes && (full || lane.unreported))
             .map(this::claim)
             .collect(Collectors.joining(","));
     TopicPartition progress = new TopicPartition("p.progress", shard);
@@ -123,6 +139,10 @@ final class FakePipeline {
 
   void deleteAllRecords() {
     lanes.forEach(lane -> topics.trim(lane.partition, topics.end(lane.partition)));
+  }
+
+  void recreateTopics() {
+    lanes.forEach(lane -> topics.recreate(lane.partition));
   }
 
   private void addLane(String table, int index, int shard) {

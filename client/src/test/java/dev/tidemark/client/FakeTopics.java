@@ -43,6 +43,12 @@ final class FakeTopics {
     starts.merge(partition, below, Math::max);
   }
 
+  /** As if the topic were deleted and made again. */
+  void recreate(TopicPartition partition) {
+    logs.remove(partition);
+    starts.remove(partition);
+  }
+
   Topics connect() {
     return new Connection();
   }
@@ -76,7 +82,7 @@ final class FakeTopics {
           return offset;
         }
         long start = starts.getOrDefault(partition, 0L);
-        if (offset < start) {
+        if (offset < start || offset > end(partition)) {
           receiver.trimmed(partition, start);
           return start;
         }

@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -58,6 +57,52 @@ class SubscriptionTest {
     Subscription late = Subscription.to("p", Map.of()).open(pipeline.topics.connect());
     assertThatThrownBy(() -> late.poll(Duration.ofSeconds(10)))
         .isInstanceOf(MissingRecordsException.class);
+  }
+
+  /** The lane's report lies beyond the cut, so it does not say which of its records are due. */
+  @Test
+  void aTopicThatWasMadeAgainGivesNoExactCut() {
+    for (int seed = 0; seed < 20; seed++) {
+      Run run = new Run(seed, false).play(false);
+      FakePipeline pipeline = run.pipeline;
+      pipeline.insert("s.busy", 1);
+      pipeline.merge(1, 1, true);
+      pipeline.merge(2, 1, true);
+      pipeline.insert("s.busy", 2);
+      pipeline.merge(0, 2, true);
+      pipeline.recreateTopics();
+      if (seed % 2 == 0) {
+        pipeline.insert("s.busy", 3);
+        pipeline.merge(0, 1, true);
+      }
+      Cut before = run.cut;
+      while (run.cut == before) {
+        run.poll();
+      }
+      assertThat(run.cut.tables().get("s.busy").exact()).isFalse();
+    }
+  }
+
+  @Test
+  void eventsFromNowGoOnFromABookmarkThatKnewNoTable() {
+    FakePipeline pipeline = new FakePipeline(new Random(1));
+    pipeline.reportsLanes = false;
+    pipeline.idle();
+    pipeline.mergeAll();
+    SubscriptionBuilder wanted = Subscription.to("p", Map.of()).eventsFromNow();
+    Subscription first = wanted.open(pipeline.topics.connect());
+    assertThat(first.poll(Duration.ofSeconds(10)).cut().orElseThrow().tables()).isEmpty();
+
+    pipeline.reportsLanes = true;
+    pipeline.insert("s.busy", 7);
+    pipeline.mergeAll();
+    pipeline.mergeAll();
+    Subscription second = wanted.resumeFrom(first.bookmark()).open(pipeline.topics.connect());
+    List<Change> changes = new ArrayList<>();
+    for (int poll = 0; poll < 100; poll++) {
+      changes.addAll(second.poll(Duration.ZERO).changes());
+    }
+    assertThat(changes).extracting(Change::after).containsExactly(Map.of("n", 7L));
   }
 
   @Test
@@ -141,8 +186,7 @@ class SubscriptionTest {
         assertThat(step).as("polls until seed %d settles", seed).isLessThan(1_000);
         if (step < 2) {
           pipeline.write();
-          IntStream.range(0, FakePipeline.SHARDS)
-              .forEach(shard -> pipeline.merge(shard, 10_000, true));
+          pipeline.mergeAll();
         }
         poll();
       }
