@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.source.Source;
 import dev.tidemark.source.Source.Problem;
@@ -19,6 +20,18 @@ class ServerChecksIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+
+  @Test
+  void refusesARoleWhoseDdlFiresNoTrigger() {
+    assumeTrue(SERVER.majorVersion() >= 17);
+    database.execute("CREATE ROLE migrator");
+    database.execute("ALTER ROLE migrator IN DATABASE postgres SET event_triggers = off");
+    assertThat(database.source().check()).isEmpty();
+    database.execute(
+        "ALTER ROLE migrator IN DATABASE " + database.name + " SET event_triggers = false");
+    assertThatThrownBy(database::log).hasMessageContainingAll("migrator", "hidden_ddl");
+    database.source(SERVER.url(database.name), database.name, "hidden_ddl").tail("relay").close();
+  }
 
   @ParameterizedTest
   @CsvSource({
