@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -14,6 +15,8 @@ import java.util.stream.Collectors;
 
 /** Patterns over {@code schema.table}, in which {@code *} stands for any run of characters. */
 public final class TablePatterns {
+  private static final Pattern NOISE = Pattern.compile("[\"\\h\\p{Cf}]");
+
   private final List<String> patterns;
   private final Set<String> plain = new HashSet<>();
   private final Map<String, Pattern> wild =
@@ -26,11 +29,7 @@ public final class TablePatterns {
     this.patterns = List.copyOf(patterns);
     for (String pattern : patterns) {
       if (pattern.contains("*")) {
-        String expression =
-            Arrays.stream(pattern.split("\\*+", -1))
-                .map(Pattern::quote)
-                .collect(Collectors.joining(".*"));
-        wild.put(pattern, Pattern.compile(expression, Pattern.DOTALL));
+        wild.put(pattern, compile(pattern));
       } else {
         plain.add(pattern);
       }
@@ -55,6 +54,29 @@ public final class TablePatterns {
         .filter(each -> each.getValue().matcher(name).matches())
         .map(Map.Entry::getKey)
         .findFirst();
+  }
+
+  /** A pattern that the table would match if case, spaces and quotes did not count. */
+  Optional<String> nearMiss(TableName table) {
+    String name = loosely(table.toString());
+    return patterns.stream()
+        .filter(pattern ->
+            pattern.contains("*")
+                ? compile(loosely(pattern)).matcher(name).matches()
+                : loosely(pattern).equals(name))
+        .findFirst();
+  }
+
+  private static String loosely(String name) {
+    return NOISE.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+
+  private static Pattern compile(String pattern) {
+    return Pattern.compile(
+        Arrays.stream(pattern.split("\\*+", -1))
+            .map(Pattern::quote)
+            .collect(Collectors.joining(".*")),
+        Pattern.DOTALL);
   }
 
   @Override

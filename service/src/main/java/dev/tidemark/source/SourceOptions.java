@@ -3,6 +3,7 @@ package dev.tidemark.source;
 import dev.tidemark.table.TableName;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  * @param maxConnections for the whole cluster
  * @param formerNames the names under which a relation was captured before it got this one, latest
  *     first
+ * @param doubts why an included table, which is a partition of these, may be meant to be left out
  * @param acceptedRisks names of the unsafe server settings that the user accepts
  */
 public record SourceOptions(
@@ -29,7 +31,8 @@ public record SourceOptions(
     Set<String> acceptedRisks,
     Path spillDirectory,
     int maxConnections,
-    BiFunction<Long, TableName, List<TableName>> formerNames) {
+    BiFunction<Long, TableName, List<TableName>> formerNames,
+    BiFunction<TableName, List<TableName>, Optional<Source.Problem>> doubts) {
 
   /** For a pipeline that has captured nothing. */
   public SourceOptions(
@@ -48,7 +51,8 @@ public record SourceOptions(
         acceptedRisks,
         spillDirectory,
         maxConnections,
-        (_, _) -> List.of());
+        (_, _) -> List.of(),
+        (_, _) -> Optional.empty());
   }
 
   public SourceOptions withFormerNames(BiFunction<Long, TableName, List<TableName>> names) {
@@ -60,7 +64,8 @@ public record SourceOptions(
         acceptedRisks,
         spillDirectory,
         maxConnections,
-        names);
+        names,
+        doubts);
   }
 
   /** The table's own excluded columns, or else those that it had under an earlier name. */

@@ -78,6 +78,42 @@ class ExcludedColumnsIT {
     }
   }
 
+  @Test
+  void aTableThatExcludeWasMeantForWaits() throws IOException {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .set("kafka.properties.\"compression.type\"", "none")
+            .set("source.exclude", List.of("public.cards", "public.Secret_*"))
+            .set("source.include", List.of("*", "public.cards_1"))
+            .build()) {
+      ((TestPostgres) rig.source())
+          .server()
+          .execute(
+              """
+              CREATE TABLE cards (number text) PARTITION BY LIST (number);
+              CREATE TABLE cards_1 PARTITION OF cards FOR VALUES IN ('visible');
+              CREATE TABLE rest PARTITION OF cards DEFAULT PARTITION BY LIST (number);
+              CREATE TABLE rest_0 PARTITION OF rest DEFAULT;
+              CREATE TABLE secret_keys (key text); ALTER TABLE secret_keys REPLICA IDENTITY FULL;
+              ALTER TABLE cards_1 REPLICA IDENTITY FULL; ALTER TABLE rest_0 REPLICA IDENTITY FULL;
+              INSERT INTO cards VALUES ('visible'), ('withheld');
+              INSERT INTO secret_keys VALUES ('withheld')
+              """);
+      String[] reasons = {
+        "public.rest_0 is a partition of public.cards, which is excluded",
+        "\"public.Secret_*\" in source.exclude misses public.secret_keys"
+      };
+      assertThat(rig.run("check").out()).contains(reasons);
+      rig.startNodes();
+      awaitRows(rig, "cards_1", 1);
+      rig.watch().awaitCaughtUp();
+      assertThat(rig.run("status").out()).contains(reasons);
+      assertThat(filesThatHold(rig, "visible")).isNotEmpty();
+      assertThat(filesThatHold(rig, "withheld")).isEmpty();
+    }
+  }
+
   private static void awaitRows(Rig rig, String table, long rows) {
     rig.watch()
         .await(

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres.setup;
 
 import dev.tidemark.source.Description;
+import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Inventory;
@@ -10,6 +11,7 @@ import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Adds tables to the pipeline's publication and removes them, in bulk. */
 public record Publication(Database database, Installation installation, SourceOptions options) {
@@ -22,8 +24,23 @@ public record Publication(Database database, Installation installation, SourceOp
   /** How many locked tables one call waits for, a quarter of a second each. */
   private static final int PATIENT_TABLES = 8;
 
+  /** A table that is published already is in no doubt. */
+  private record Found(TableName name, long relation, Optional<Problem> doubt) {}
+
   public List<Description> capture(List<TableName> tables) {
-    List<Long> relations = relations(tables);
+    List<Found> found = find(tables);
+    List<Description> descriptions =
+        new ArrayList<>(
+            publishAndDescribe(
+                found.stream().filter(each -> each.doubt.isEmpty()).map(Found::relation).toList()));
+    for (Found table : found) {
+      table.doubt.ifPresent(
+          doubt -> descriptions.add(new Description.Refused(table.name, Obstacles.reason(doubt))));
+    }
+    return descriptions;
+  }
+
+  private List<Description> publishAndDescribe(List<Long> relations) {
     publish(relations, true);
     boolean moneyIsWrong = !options.acceptedRisks().contains(Obstacles.MONEY_SCALE) && !hasCents();
     String sql =
@@ -45,7 +62,7 @@ public record Publication(Database database, Installation installation, SourceOp
   }
 
   public void release(List<TableName> tables) {
-    publish(relations(tables), false);
+    publish(find(tables).stream().map(Found::relation).toList(), false);
   }
 
   private Description describe(
@@ -69,15 +86,22 @@ public record Publication(Database database, Installation installation, SourceOp
         """);
   }
 
-  private List<Long> relations(List<TableName> tables) {
+  private List<Found> find(List<TableName> tables) {
     return database.query(
         """
-        SELECT c.oid FROM unnest(?::text[], ?::text[]) WITH ORDINALITY t (schema, name, place)
+        SELECT n.nspname, c.relname, c.oid, %s, %s
+        FROM unnest(?::text[], ?::text[]) WITH ORDINALITY t (schema, name, place)
         JOIN pg_namespace n ON n.nspname = t.schema::name
         JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.name::name
         WHERE c.relkind = 'r' ORDER BY place
-        """,
-        row -> row.getLong(1),
+        """
+            .formatted(Inventory.PARENTS, Inventory.PUBLISHED),
+        row ->
+            new Found(
+                new TableName(row.getString(1), row.getString(2)),
+                row.getLong(3),
+                row.getBoolean(5) ? Optional.empty() : Inventory.doubt(row, 4, options)),
+        installation.names().object(),
         tables.stream().map(TableName::schema).toArray(String[]::new),
         tables.stream().map(TableName::table).toArray(String[]::new));
   }
