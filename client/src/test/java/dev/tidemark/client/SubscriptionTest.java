@@ -76,7 +76,7 @@ class SubscriptionTest {
         pipeline.merge(0, 1, true);
       }
       Cut before = run.cut;
-      while (run.cut == before) {
+      while (run.cut.equals(before)) {
         run.poll();
       }
       assertThat(run.cut.tables().get("s.busy").exact()).isFalse();

@@ -36,7 +36,12 @@ final class CheckCommand implements Callable<Integer> {
     if (Checks.embeddedBrokerIsDown(config)) {
       out.println(kafka + ": not running; tidemark up will start it");
     } else {
-      sound &= report(out, kafka, Checks.kafka(config));
+      List<Source.Problem> problems = Checks.kafka(config);
+      sound &= report(out, kafka, problems);
+      if (problems.stream().noneMatch(Source.Problem::fatal)) {
+        Checks.leftovers(config)
+            .forEach(note -> out.println("     note: " + Units.printable(note)));
+      }
     }
     return sound ? 0 : 1;
   }

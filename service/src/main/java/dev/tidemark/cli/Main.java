@@ -35,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ResnapshotCommand.class,
       PauseCommand.class,
       ResumeCommand.class,
+      PurgeCommand.class,
       DestroyCommand.class,
       StoreCommand.class,
       DemoCommand.class,

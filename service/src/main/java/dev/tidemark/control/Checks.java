@@ -10,6 +10,7 @@ import dev.tidemark.node.Sources;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.status.StatusReader;
 import dev.tidemark.table.TableName;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -76,6 +77,19 @@ public final class Checks {
     } catch (PipelineException e) {
       String remedy = "check kafka.bootstrap and [kafka.properties]";
       return List.of(new Source.Problem(String.valueOf(e.getMessage()), remedy, true));
+    }
+  }
+
+  /** Notes, and no problems: until consumers have read those records, they are right to stay. */
+  public static List<String> leftovers(Config config) {
+    if (!config.excludesColumns()) {
+      return List.of();
+    }
+    try (StatusReader reader = new StatusReader(config)) {
+      Pipeline pipeline = reader.pipeline();
+      return pipeline.exists() && !pipeline.isCatalogLost()
+          ? new Leftovers(config, pipeline, reader.placements()).notes()
+          : List.of();
     }
   }
 

@@ -184,6 +184,10 @@ public final class Pipeline implements AutoCloseable {
     return new TableTail(reads, topics, placement);
   }
 
+  public Purge purge() {
+    return new Purge(clients, topics, reads);
+  }
+
   /** A fresh copy of what any client needs to connect. */
   public Map<String, Object> clientProperties() {
     return clients.settings().plain();

@@ -1,0 +1,64 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.control.Leftovers;
+import dev.tidemark.control.TableChoice;
+import dev.tidemark.kafka.Purge;
+import dev.tidemark.status.StatusReader;
+import dev.tidemark.status.Units;
+import dev.tidemark.table.Placement;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "purge",
+    description = "Lists or deletes the records that hold columns which are now excluded.")
+final class PurgeCommand implements Runnable {
+  @Spec private CommandSpec spec;
+  @Mixin private ConfigOption configOption;
+
+  @Parameters(paramLabel = "TABLE", description = "As schema.table. Default: every table.")
+  private List<String> names = new ArrayList<>();
+
+  @Option(names = "--yes", description = "Deletes them, with all before them in their partitions.")
+  private boolean delete;
+
+  @Override
+  public void run() {
+    Config config = configOption.loadRunning();
+    PrintWriter out = spec.commandLine().getOut();
+    try (StatusReader reader = new StatusReader(config)) {
+      Map<String, Placement> tables = new TreeMap<>();
+      TableChoice.among(reader.placements(), names)
+          .forEach(table -> tables.put(table.table().toString(), table));
+      Purge purge = new Leftovers(config, reader.pipeline(), tables).purge();
+      if (purge.plan().isEmpty()) {
+        out.println("No record holds an excluded column.");
+        return;
+      }
+      List<String> laggards = purge.laggards().stream().map(Units::printable).toList();
+      if (delete && !laggards.isEmpty()) {
+        throw new IllegalStateException(
+            "nothing was deleted, as " + laggards.getFirst() + "; let it catch up, or delete it");
+      }
+      if (delete) {
+        purge.delete();
+      }
+      out.println(delete ? "Deleted:" : "To be deleted:");
+      purge.plan().forEach(line -> out.println("  " + line));
+      if (!delete) {
+        laggards.forEach(line -> out.println("Not read yet: " + line + "."));
+        out.println("Nothing was changed. Once every consumer is past these, add --yes.");
+      }
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package dev.tidemark.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.readback.CommittedReads;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.table.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListGroupsOptions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Deletes the records that hold columns which have since been excluded. Kafka deletes only a
+ * partition's beginning, so all that comes before them goes too. For one thread.
+ */
+public final class Purge {
+  /**
+   * A lane that was once emitted with these columns.
+   *
+   * @param cleanSeq its first seq without them; zero if it has them still
+   * @param keptSeq the first seq that may stay, which is the truncate if the format has one
+   */
+  public record Exposure(
+      String table, int lane, Set<String> columns, long cleanSeq, long keptSeq) {}
+
+  private final Clients clients;
+  private final Topics topics;
+  private final CommittedReads reads;
+  private final Map<TopicPartition, Long> cuts =
+      new TreeMap<>(
+          Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
+
+  Purge(Clients clients, Topics topics, CommittedReads reads) {
+    this.clients = clients;
+    this.topics = topics;
+    this.reads = reads;
+  }
+
+  /** Goes by the schemas topic. {@code excluded} gives the columns of a table by its name. */
+  public List<Exposure> exposures(Function<String, Set<String>> excluded) {
+    List<Exposure> all = new ArrayList<>();
+    for (int shard = 0; shard < topics.shards(); shard++) {
+      Map<String, Exposure> latest = new TreeMap<>();
+      Map<String, Boolean> truncates = new HashMap<>();
+      reads.committed(
+          topics.names().partition(Topic.SCHEMAS, shard),
+          0,
+          record -> {
+            JsonNode schema = JsonMapper.shared().readTree(record.value());
+            String table = schema.path("table").asString();
+            int lane = schema.path("lane").asInt();
+            Set<String> columns = excluded.apply(table);
+            Exposure open = latest.get(table);
+            if (schema.path("columns").findValuesAsString("name").stream()
+                .anyMatch(columns::contains)) {
+              latest.put(table, new Exposure(table, lane, columns, 0, 0));
+              truncates.put(table, !schema.path("format").asString().equals("debezium"));
+            } else if (open != null && open.cleanSeq() == 0) {
+              long seq = schema.path("seq").asLong();
+              long kept = truncates.getOrDefault(table, false) ? seq - 1 : seq;
+              latest.put(table, new Exposure(table, lane, columns, seq, kept));
+            }
+            return true;
+          });
+      all.addAll(latest.values());
+    }
+    return all;
+  }
+
+  public boolean hasTopic(Placement table) {
+    return topics.exists(table.topic());
+  }
+
+  /** Whether the table's topic still has such records. A shared one is taken to. */
+  public boolean remains(Placement table, Exposure exposure) {
+    return exposure.cleanSeq() == 0
+        || table.shared()
+        || isOld(partition(table, exposure), 0, exposure);
+  }
+
+  /** Adds the lane's old records, in its own topic and in early, to what will be deleted. */
+  public void include(Placement table, Exposure exposure) {
+    TopicPartition own = partition(table, exposure);
+    Topics.Extent extent = topics.extent(own);
+    long low = extent.start();
+    for (long high = extent.end(); low < high; ) {
+      long middle = (low + high) / 2;
+      if (isOld(own, middle, exposure)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    if (low > extent.start()) {
+      cuts.put(own, low);
+    }
+    TopicPartition early =
+        topics.names().partition(Topic.EARLY, table.shards().get(exposure.lane()));
+    reads.committed(
+        early,
+        cuts.getOrDefault(early, 0L),
+        record -> {
+          if (header(record, Headers.TABLE.text()).equals(exposure.table())) {
+            JsonNode change = JsonMapper.shared().readTree(record.value());
+            if (exposure.columns().stream()
+                .anyMatch(
+                    name -> change.path("before").has(name) || change.path("after").has(name))) {
+              cuts.put(early, record.offset() + 1);
+            }
+          }
+          return true;
+        });
+  }
+
+  /** What will be deleted, a line for each partition. */
+  public List<String> plan() {
+    return cuts.entrySet().stream()
+        .map(cut -> describe(cut.getKey()) + ", below offset " + cut.getValue())
+        .toList();
+  }
+
+  /** The consumer groups that have yet to read some of it, a line for each partition. */
+  public List<String> laggards() {
+    List<String> behind = new ArrayList<>();
+    var groups = clients.admin().listGroups(ListGroupsOptions.forConsumerGroups()).all();
+    for (GroupListing group : Futures.await("list consumer groups", groups)) {
+      String name = group.groupId();
+      var offsets = clients.admin().listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata();
+      Futures.await("read the offsets of " + name, offsets)
+          .forEach((partition, reached) -> {
+            if (reached != null && reached.offset() < cuts.getOrDefault(partition, 0L)) {
+              behind.add(
+                  "the group %s is at offset %d of %s"
+                      .formatted(name, reached.offset(), describe(partition)));
+            }
+          });
+    }
+    return behind;
+  }
+
+  public void delete() {
+    Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
+    cuts.forEach(
+        (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
+    Futures.await("delete records", clients.admin().deleteRecords(request).all());
+  }
+
+  /** Of the first committed record from this offset on. A stray one counts as not old. */
+  private boolean isOld(TopicPartition partition, long offset, Exposure exposure) {
+    boolean[] old = {false};
+    reads.committed(
+        partition,
+        offset,
+        record -> {
+          String seq = header(record, Headers.SEQ.text());
+          old[0] = seq.matches("[0-9]{1,18}") && Long.parseLong(seq) < exposure.keptSeq();
+          return false;
+        });
+    return old[0];
+  }
+
+  private static TopicPartition partition(Placement table, Exposure exposure) {
+    return new TopicPartition(table.topic(), table.partition(exposure.lane()));
+  }
+
+  private static String describe(TopicPartition partition) {
+    return partition.topic() + " partition " + partition.partition();
+  }
+
+  private static String header(ConsumerRecord<byte[], byte[]> record, String name) {
+    Header header = record.headers().lastHeader(name);
+    return header == null || header.value() == null ? "" : new String(header.value(), UTF_8);
+  }
+}

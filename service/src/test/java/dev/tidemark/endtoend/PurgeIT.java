@@ -1,0 +1,114 @@
+package dev.tidemark.endtoend;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.CommandResult;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.junit.jupiter.api.Test;
+
+/** A column is excluded from three tables, one in each format, after they were captured. */
+class PurgeIT {
+  private static final List<String> FORMATS = List.of("json", "debezium", "arrow");
+
+  @Test
+  void theValuesLeaveEveryTopicAndTheTablesStayExact() throws Exception {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", rig.bootstrap()))) {
+      captureWithTheColumn(rig);
+      assertThat(topicsWithTheValue(rig))
+          .contains(
+              "rig.early", "rig.public.in_json", "rig.public.in_debezium", "rig.public.in_arrow");
+      assertThat(rig.run("purge").out()).contains("No record holds");
+
+      rig.set("tables.\"public.in_*\".exclude_columns", List.of("phone"));
+      assertThat(rig.run("check").out()).contains("earlier records of public.in_json hold");
+      assertThat(rig.run("purge", "--yes").err()).contains("not being copied without phone yet");
+      rig.restartNodesInTurn();
+      rig.run("status", "--wait-live=120").succeeded();
+
+      var unread = Map.of(new TopicPartition("rig.public.in_json", 0), new OffsetAndMetadata(0));
+      admin.alterConsumerGroupOffsets("billing", unread).all().get();
+      CommandResult refused = rig.run("purge", "--yes");
+      assertThat(refused.code()).isOne();
+      assertThat(refused.err()).contains("the group billing is at offset 0");
+      admin.deleteConsumerGroups(List.of("billing")).all().get();
+      assertThat(rig.run("purge").succeeded().out()).contains("rig.early", "Nothing was changed");
+      assertThat(topicsWithTheValue(rig)).contains("rig.early", "rig.public.in_json");
+
+      rig.run("purge", "--yes").succeeded();
+      Programs.await("no topic has the value", () -> topicsWithTheValue(rig).isEmpty());
+      assertThat(rig.run("check").out()).doesNotContain("earlier records");
+      assertThat(rig.run("tail", "in_json").out().lines().findFirst().orElseThrow())
+          .contains("\"truncate\"");
+      assertThat(rig.run("verify").succeeded().out()).contains("3 tables, 603 rows");
+      rig.run("resnapshot", "--all").succeeded();
+      rig.run("status", "--wait-live=120").succeeded();
+      rig.run("verify").succeeded();
+    }
+  }
+
+  /** A change during a paused repair goes to early. */
+  private static void captureWithTheColumn(Rig rig) {
+    PostgresServer server = ((TestPostgres) rig.source()).server();
+    for (String format : FORMATS) {
+      rig.set("tables.\"public.in_" + format + "\".format", format);
+      rig.set("tables.\"public.in_" + format + "\".partitions", format.equals("json") ? 1 : 2);
+      server.execute(
+          """
+          CREATE TABLE in_%s AS SELECT id, 'withheld' AS phone FROM generate_series(1, 200) id;
+          ALTER TABLE in_%1$s REPLICA IDENTITY FULL
+          """
+              .formatted(format));
+    }
+    rig.startNodes();
+    rig.run("status", "--wait-live=120").succeeded();
+    rig.run("pause").succeeded();
+    rig.run("resnapshot", "--all").succeeded();
+    FORMATS.forEach(
+        format -> server.execute("INSERT INTO in_" + format + " VALUES (0, 'withheld')"));
+    rig.run("resume").succeeded();
+    rig.run("status", "--wait-live=120").succeeded();
+  }
+
+  /** Internal topics and aborted records count too. */
+  private static Set<String> topicsWithTheValue(Rig rig) {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", rig.bootstrap(), "auto.offset.reset", "earliest");
+    var bytes = new ByteArrayDeserializer();
+    try (var consumer = new KafkaConsumer<>(settings, bytes, bytes)) {
+      List<TopicPartition> all =
+          consumer.listTopics().values().stream()
+              .flatMap(List::stream)
+              .filter(each -> each.topic().startsWith(Rig.NAME))
+              .map(each -> new TopicPartition(each.topic(), each.partition()))
+              .toList();
+      consumer.assign(all);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(all);
+      Set<String> found = new TreeSet<>();
+      while (all.stream().anyMatch(each -> consumer.position(each) < ends.get(each))) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+          if (record.value() != null
+              && new String(record.value(), ISO_8859_1).contains("withheld")) {
+            found.add(record.topic());
+          }
+        }
+      }
+      return found;
+    }
+  }
+}
