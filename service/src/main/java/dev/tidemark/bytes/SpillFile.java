@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,8 +14,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Blocks of bytes that do not fit in memory. The file is unlinked as it is opened, so a crash
- * leaves nothing behind, and it needs no version. Every failure, damage included, is an {@link
- * UncheckedIOException}. It is for one thread, though any may close it.
+ * leaves nothing behind, and it needs no version. Every failure, damage included, is a {@link
+ * SpillException}. It is for one thread, though any may close it.
  *
  * <pre>
  * block = length: 4 bytes | CRC-32C: 4 bytes | bytes
@@ -42,7 +41,7 @@ public final class SpillFile implements AutoCloseable {
       Path path = Files.createTempFile(Files.createDirectories(directory), "tidemark-", ".spill");
       channel = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
     } catch (IOException e) {
-      throw failure(e);
+      throw new SpillException(directory, e);
     }
   }
 
@@ -77,7 +76,7 @@ public final class SpillFile implements AutoCloseable {
     try {
       channel.close();
     } catch (IOException e) {
-      throw failure(e);
+      throw new SpillException(directory, e);
     }
   }
 
@@ -88,14 +87,9 @@ public final class SpillFile implements AutoCloseable {
         at += channel.write(ByteBuffer.wrap(bytes.array(), at, wanted));
       }
     } catch (IOException e) {
-      throw failure(e);
+      throw new SpillException(directory, e);
     }
     size += bytes.length();
-  }
-
-  private UncheckedIOException failure(IOException cause) {
-    return new UncheckedIOException(
-        "cannot spill to " + directory + ": " + cause.getMessage(), cause);
   }
 
   /** Reads blocks in order. */
@@ -138,7 +132,7 @@ public final class SpillFile implements AutoCloseable {
         }
         return block;
       } catch (IOException e) {
-        throw failure(e);
+        throw new SpillException(directory, e);
       }
     }
 

@@ -31,7 +31,7 @@ public record Vitals(
     FIT,
     /** Its heap is enough to stand by, but hardly for a role. */
     CRAMPED,
-    /** A role keeps failing for a reason that lies in its machine, such as a full disk. */
+    /** Its disk has failed a role, and is not known to work again. */
     STUCK
   }
 

@@ -5,7 +5,6 @@ import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.node.Worker.Trouble;
 import dev.tidemark.reader.Reading;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,32 +15,33 @@ import java.util.TreeMap;
  */
 final class Checkup {
   private static final long LOAD_INTERVAL_MILLIS = 1000;
-  private static final int FAILURES_UNTIL_STUCK = 3;
-  private static final long STUCK_MILLIS = 60_000;
+  private static final int LASTING_FAILURES = 3;
 
   private final Budgets budgets;
   private final Workers workers;
   private final SourceHealth sourceHealth;
   private final Gate readerGate;
   private final Reading reading;
+  private final DiskHealth diskHealth;
 
   private Map<Integer, Integer> shardLoads = Map.of();
   private int relayLoad;
   private long sampledMillis;
   private long rowsRead;
-  private long stuckUntilMillis;
 
   Checkup(
       Budgets budgets,
       Workers workers,
       SourceHealth sourceHealth,
       Gate readerGate,
-      Reading reading) {
+      Reading reading,
+      DiskHealth diskHealth) {
     this.budgets = budgets;
     this.workers = workers;
     this.sourceHealth = sourceHealth;
     this.readerGate = readerGate;
     this.reading = reading;
+    this.diskHealth = diskHealth;
   }
 
   Vitals vitals(List<Integer> shards, long nowMillis) {
@@ -53,12 +53,11 @@ final class Checkup {
     for (Worker worker : workers.atWork()) {
       error = error != null ? error : worker.error();
       Trouble trouble = worker.trouble();
-      if (trouble != null
-          && trouble.failures() >= FAILURES_UNTIL_STUCK
-          && trouble.cause() instanceof UncheckedIOException) {
-        stuckUntilMillis = nowMillis + STUCK_MILLIS;
+      if (trouble != null) {
+        diskHealth.consider(trouble.cause(), nowMillis);
       }
     }
+    String diskError = diskHealth.error(nowMillis);
 
     if (reading.rowsRead() != rowsRead) {
       // A long scan is one call, and must not be doubted while its rows arrive.
@@ -73,8 +72,8 @@ final class Checkup {
         budgets.readerCapacity(),
         shardLoads,
         relayLoad,
-        nowMillis < stuckUntilMillis ? Fitness.STUCK : budgets.fitness(),
-        error);
+        diskError != null ? Fitness.STUCK : budgets.fitness(),
+        error != null ? error : diskError);
   }
 
   /** Puts the error of the coordinator's last failing duty, if any, on its bulletin. */
@@ -91,7 +90,7 @@ final class Checkup {
   Optional<RuntimeException> lastingFailure(CoordinatorRoles held) {
     return held.duties().stream()
         .flatMap(duty -> workers.worker(duty.name()).map(Worker::trouble).stream())
-        .filter(trouble -> trouble.failures() >= FAILURES_UNTIL_STUCK)
+        .filter(trouble -> trouble.failures() >= LASTING_FAILURES)
         .map(Trouble::cause)
         .filter(cause -> !(cause instanceof PipelineException))
         .findFirst();

@@ -74,7 +74,9 @@ final class Duties {
             new Limits(
                 config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()),
             config.copy().addedLagMillis());
-    checkup = new Checkup(budgets, workers, sourceHealth, readerGate, reading);
+    DiskHealth diskHealth =
+        new DiskHealth(config.node().spillDirectory(), Thread::startVirtualThread);
+    checkup = new Checkup(budgets, workers, sourceHealth, readerGate, reading, diskHealth);
   }
 
   Reading reading() {
