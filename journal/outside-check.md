@@ -37,10 +37,8 @@ is undone. A whole trial takes about six minutes at a load average of 80.
 
 **Losing checkpoints and journal together.** On a quick machine, both trials with lost topics failed at
 b3ccf3f: the second deletion came before the mergers had recovered from the first. The truncate's `pos`
-then fell, and the gap began at 0. No event was lost or repeated. [Formats](../docs/formats.md) allows that
-fall, and we kept it, so **the judge is now looser than it was**: between those two deletions and the
-next time that all is live, `Amnesia` puts that truncate back in order and gives the gap a beginning. The
-trial's timing is unchanged, and a planted fault shows that one loss alone is judged as before.
+then fell, and the gap began at 0. No event was lost or repeated. For 0.2.0 the judge excused just that case,
+though the contract does not. The service now [meets the contract](lost-checkpoints.md), and the excuse is gone.
 
 ## What it found in the service
 

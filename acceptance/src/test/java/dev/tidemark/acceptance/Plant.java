@@ -50,7 +50,7 @@ enum Plant {
   NEEDLESS_TRUNCATE(Promise.THRIFTY),
   NEEDLESS_REPAIR(Promise.THRIFTY),
   NEEDLESS_JUMP(Promise.STABLE),
-  POS_FALLS_AFTER_ONE_LOST_TOPIC(Promise.STABLE),
+  POS_FALLS_AFTER_A_LOST_TOPIC(Promise.STABLE),
   ABANDONED_RECORD(Promise.STABLE),
   FIRST_SEQ_TOO_HIGH(Promise.PROGRESS);
 
@@ -157,7 +157,7 @@ enum Plant {
       case NEEDLESS_REPAIR -> history.disturbed.remove(Table.SCANS);
       case NEEDLESS_JUMP ->
           events.add(truncateAfter(last(events, e -> e.lane().table() == Table.ORDERS), 2));
-      case POS_FALLS_AFTER_ONE_LOST_TOPIC -> {
+      case POS_FALLS_AFTER_A_LOST_TOPIC -> {
         Event end = last(events, e -> e.lane().table() == Table.ORDERS);
         history.excuses.add(
             new Excuse(Excuse.Cause.LOST_TOPIC, Set.of(Table.ORDERS), new Stretch(0, end.pos())));

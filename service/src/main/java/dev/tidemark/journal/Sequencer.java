@@ -16,6 +16,9 @@ public final class Sequencer {
     void renew(int epoch, long pos);
   }
 
+  /** For a merger that has nothing from any run of the source to doubt. No run has this id. */
+  public static final long UNKNOWN_BOOT = 0;
+
   private int epoch;
   private long boot;
   private Cursor cursor;
@@ -44,9 +47,10 @@ public final class Sequencer {
     if (lineage.epoch() > epoch && Epochs.shareHistory(lineage.epoch(), epoch)) {
       renew(lineage.epoch(), listener);
     }
+    boolean restarted = boot != UNKNOWN_BOOT && lineage.boot() != boot;
     // A relay that found the journal empty has compared nothing, and the next will trust its
     // batches.
-    boolean blind = lineage.boot() != boot && lineage.headPos() == 0;
+    boolean blind = restarted && lineage.headPos() == 0;
     if (lineage.epoch() < epoch
         || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0 && !blind)) {
       return;
@@ -55,7 +59,7 @@ public final class Sequencer {
       if (!skipTo(batch, listener)) {
         return;
       }
-    } else if (lineage.boot() != boot && cursor.pos() > lineage.comparedPos()) {
+    } else if (restarted && cursor.pos() > lineage.comparedPos()) {
       // A late write got in after this relay compared histories, and the source has restarted.
       listener.gap(lineage.comparedPos(), cursor.pos());
       cursor = Cursor.after(cursor.pos());

@@ -5,7 +5,7 @@ import dev.tidemark.journal.Sequencer;
 
 /** A place between batches in a shard's journal: the next offset, and the cursor there. */
 record Bookmark(long offset, int epoch, long boot, Cursor cursor) {
-  static final Bookmark START = new Bookmark(-1, 0, 0, Cursor.after(0));
+  static final Bookmark START = new Bookmark(-1, 0, Sequencer.UNKNOWN_BOOT, Cursor.after(0));
 
   Sequencer sequencer() {
     return new Sequencer(epoch, boot, cursor);

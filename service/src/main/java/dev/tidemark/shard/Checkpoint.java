@@ -1,13 +1,18 @@
 package dev.tidemark.shard;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.Epochs;
+import dev.tidemark.journal.Sequencer;
 import dev.tidemark.merger.MergerState;
+import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ShardProgress;
+import java.util.Map;
 
 /**
  * A merger's saved state.
@@ -24,11 +29,12 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
   private static final int VERSION = 2;
 
   /**
-   * Stands in for a lost one. Output may have gone as far as the journal does, so it goes on from
-   * there, and the truncates come at a position that no record has had.
+   * Stands in for a lost one. It goes on from as far as output has gone, or the journal if that is
+   * further, so the truncates come at a position that no record has had.
    */
   static Checkpoint salvaged(ShardProgress last, ShardLog log) {
-    Bookmark[] at = {new Bookmark(-1, last.epoch(), 0, Cursor.after(last.pos()))};
+    Cursor emitted = Cursor.after(emittedPos(last, log));
+    Bookmark[] at = {new Bookmark(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted)};
     // The last batch need not be the furthest, as a relay that was replaced may write late.
     log.scanJournal(batch ->
         BatchParser.parseIfIntact(batch)
@@ -38,6 +44,26 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
                     && end.cursor().compareTo(at[0].cursor()) >= 0)
             .ifPresent(end -> at[0] = new Bookmark(-1, last.epoch(), end.boot(), end.cursor())));
     return new Checkpoint(at[0], at[0], MergerState.salvaged(last));
+  }
+
+  /**
+   * Not every commit has a report. Records that the last one counts are passed over, as they may be
+   * from before a restore of the source.
+   */
+  private static long emittedPos(ShardProgress last, ShardLog log) {
+    Map<String, LaneProgress> started =
+        last.lanes().stream()
+            .filter(lane -> lane.settings() != null)
+            .collect(toMap(lane -> lane.placement().table().toString(), lane -> lane));
+    long pos = last.pos();
+    for (ShardLog.LastRecord record :
+        log.lastRecords(started.values().stream().map(LaneProgress::placement).toList())) {
+      LaneProgress lane = started.get(record.table());
+      if (lane != null && record.seq() > (record.early() ? lane.earlySeq() : lane.seq())) {
+        pos = Math.max(pos, record.pos());
+      }
+    }
+    return pos;
   }
 
   private static Bookmark endOf(Batch batch) {

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.Output;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Placement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,6 +26,12 @@ public interface ShardLog extends AutoCloseable {
 
   /** Gives each batch that the journal holds now. */
   void scanJournal(Consumer<Slice> batches);
+
+  /**
+   * The last committed record of each of the shard's partitions in these tables' topics, and in the
+   * topic of early changes.
+   */
+  List<LastRecord> lastRecords(List<Placement> tables);
 
   /** Makes the next poll begin at this offset. A negative one means the oldest that is kept. */
   void seek(long offset);
@@ -74,6 +81,9 @@ public interface ShardLog extends AutoCloseable {
 
   /** A journal batch and where it is. */
   record Stored(long offset, Slice batch) {}
+
+  /** The headers of a record of output. */
+  record LastRecord(String table, boolean early, long seq, long pos) {}
 
   /** What {@link #commit} was last given. */
   record Saved(Slice state, Slice place) {}

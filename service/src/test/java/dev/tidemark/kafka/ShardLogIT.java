@@ -31,6 +31,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -138,6 +139,32 @@ class ShardLogIT extends OnOneBroker {
     try (ShardLog log = pipeline.openShard(0, "b")) {
       assertThat(log.recover()).isEmpty();
       assertThat(log.lastReport()).map(found -> found.pos()).contains(1L);
+    }
+  }
+
+  @Test
+  void theLastRecordsAreFoundBehindAnAbortedTransaction() {
+    Lane orders = lane("orders", Format.ARROW);
+    Lane empty = lane("empty", Format.JSON);
+    try (ShardLog old = pipeline.openShard(0, "a")) {
+      old.output().change(orders, insert(1, 10, image("1")), Ending.LAST);
+      old.output().change(orders, insert(2, 20, image("2")), Ending.MORE);
+      old.output().change(orders, insert(3, 20, image("3")), Ending.LAST);
+      old.output().early(empty, insert(1, 25, image("4")));
+      commit(pipeline, old, 25);
+      long before = endOffset(name + ".public.orders");
+      for (Segment segment : Samples.segments(1, Samples.images(400_000))) {
+        old.output().rows(orders, 4, 30, segment, false, Ending.MORE);
+      }
+      await(() -> endOffset(name + ".public.orders") > before + 5);
+      try (ShardLog next = pipeline.openShard(0, "b")) {
+        var tables = Stream.of(orders, empty).map(lane -> lane.capture().placement());
+        var gone = Stream.of(placement(name, "gone", 0));
+        assertThat(next.lastRecords(Stream.concat(tables, gone).toList()))
+            .containsExactlyInAnyOrder(
+                new ShardLog.LastRecord("public.orders", false, 3, 20),
+                new ShardLog.LastRecord("public.empty", true, 1, 25));
+      }
     }
   }
 

@@ -187,6 +187,11 @@ class GiantShardTest implements ShardLog {
   public void scanJournal(Consumer<Slice> batches) {}
 
   @Override
+  public List<LastRecord> lastRecords(List<Placement> tables) {
+    return List.of();
+  }
+
+  @Override
   public Optional<ShardProgress> lastReport() {
     return Optional.empty();
   }

@@ -11,6 +11,7 @@ import dev.tidemark.journal.Epochs;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Samples;
+import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.TableState;
 import dev.tidemark.shard.ScriptedShard.Sent;
 import dev.tidemark.source.Token;
@@ -242,6 +243,53 @@ class RecoveryTest {
     shard.settle();
 
     assertThat(shard.committed).map(Sent::pos).containsExactly(furthest.pos() + 1);
+  }
+
+  @Test
+  void posDoesNotFallWhenCheckpointsAndJournalAreLostTogether() {
+    goLive();
+    shard.insert("reported");
+    shard.step();
+    shard.step();
+    Cursor reported = shard.cursor;
+    shard.insert("a");
+    shard.insert("b");
+    shard.hurry();
+    assertThat(shard.lane().seq()).isEqualTo(1);
+    shard.loseCheckpoints();
+    shard.loseJournal();
+    shard.takeOver();
+    // A new relay finds no journal, and sends again what the source was not told to forget.
+    shard.cursor = reported;
+    shard.insert("a");
+    shard.insert("b");
+    beginRead();
+    finishRead();
+
+    assertThat(values()).containsExactly("reported", "a", "b", "truncate");
+    assertThat(shard.committed).map(Sent::pos).doesNotHaveDuplicates().isSorted();
+    assertThat(shard.gaps).map(LaneProgress.Gap::from).containsOnly(reported.pos());
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  void aRecordFromBeforeARestoreDoesNotHoldUpASalvagedShard() {
+    start(capture(PLACEMENT, Format.DEBEZIUM, "c"), false);
+    heartbeat();
+    token = new Token(shard.cursor.pos() + 1, List.of());
+    shard.mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
+    finishRead();
+    shard.insert("old");
+    restore();
+    heartbeat();
+    shard.settle();
+    shard.loseCheckpoints();
+    shard.takeOver();
+    heartbeat();
+    shard.settle();
+
+    assertThat(values()).containsExactly("old");
+    assertThat(shard.lane().seq()).isGreaterThan(JUMPED);
   }
 
   @Test

@@ -15,9 +15,11 @@ import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.row.Image;
 import dev.tidemark.row.Segment;
 import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Placement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -28,6 +30,7 @@ final class ScriptedShard implements ShardLog, Output {
 
   final List<Sent> sent = new ArrayList<>();
   final List<Sent> committed = new ArrayList<>();
+  final List<LaneProgress.Gap> gaps = new ArrayList<>();
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
@@ -115,6 +118,12 @@ final class ScriptedShard implements ShardLog, Output {
     owner.step(nowMillis += 3000);
   }
 
+  /** Merges and commits what waits, too soon after the last report for another. */
+  void hurry() {
+    owner.step(nowMillis += 50);
+    owner.step(nowMillis += 50);
+  }
+
   void settle() {
     for (int step = 0; step < 10; step++) {
       step();
@@ -138,6 +147,15 @@ final class ScriptedShard implements ShardLog, Output {
   @Override
   public void scanJournal(Consumer<Slice> batches) {
     journal.stream().skip(start).map(Slice::of).forEach(batches);
+  }
+
+  @Override
+  public List<LastRecord> lastRecords(List<Placement> tables) {
+    String table = tables.getFirst().table().toString();
+    return committed.reversed().stream()
+        .limit(1)
+        .map(last -> new LastRecord(table, false, last.seq(), last.pos()))
+        .toList();
   }
 
   @Override
@@ -174,7 +192,10 @@ final class ScriptedShard implements ShardLog, Output {
   @Override
   public void commit(byte[] newPlace, byte[] newState, ShardProgress report) {
     commitPart(newPlace, newState);
-    Optional.ofNullable(report).ifPresent(progress::add);
+    if (report != null) {
+      progress.add(report);
+      report.lanes().stream().map(LaneProgress::gap).filter(Objects::nonNull).forEach(gaps::add);
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.tidemark.journal.Catalog;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.row.Segment;
+import dev.tidemark.shard.ShardLog;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ final class Broker {
     final Partition<StagedRows> staging = new Partition<>();
     final Partition<byte[]> runs = new Partition<>();
     final Map<TableName, LaneProgress> lanes = new TreeMap<>();
+    final Map<String, ShardLog.LastRecord> lastRecords = new TreeMap<>();
     ShardProgress report;
     byte[] state;
     byte[] place;

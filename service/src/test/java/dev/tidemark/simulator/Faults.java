@@ -31,6 +31,7 @@ final class Faults {
     LOSE_STAGING,
     LOSE_OUTPUT,
     LOSE_CHECKPOINTS,
+    LOSE_CHECKPOINTS_AND_JOURNAL,
     LOSE_BINDING
   }
 
@@ -40,7 +41,8 @@ final class Faults {
           Kind.LOSE_JOURNAL,
           Kind.LOSE_STAGING,
           Kind.LOSE_OUTPUT,
-          Kind.LOSE_CHECKPOINTS);
+          Kind.LOSE_CHECKPOINTS,
+          Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
   private final Simulation simulation;
   private final World world;
@@ -103,16 +105,22 @@ final class Faults {
       case RESTORE -> restore();
       case LOSE_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
-        broker.oracle.journalWasLost = true;
+        broker.oracle.kafkaLostData = true;
       }
       case LOSE_CHECKPOINTS -> {
         shard.state = null;
         shard.owner += world.chance(0.5) ? 1 : 0;
-        broker.oracle.checkpointsWereLost = true;
+        broker.oracle.kafkaLostData = true;
+      }
+      case LOSE_CHECKPOINTS_AND_JOURNAL -> {
+        shard.journal.trim(Long.MAX_VALUE);
+        shard.state = null;
+        broker.oracle.kafkaLostData = true;
+        inject(Kind.KILL_ALL);
       }
       case LOSE_BINDING -> loseBinding();
       case LOSE_STAGING -> {
-        broker.oracle.stagingWasLost = true;
+        broker.oracle.kafkaLostData = true;
         shard.staging.recreate();
         shard.runs.recreate();
       }

@@ -42,9 +42,7 @@ final class Oracle {
   private final Map<RecordId, Sent> everSent = new HashMap<>();
   private final Map<LaneId, Mirror> mirrors = new LinkedHashMap<>();
 
-  boolean checkpointsWereLost;
-  boolean journalWasLost;
-  boolean stagingWasLost;
+  boolean kafkaLostData;
 
   Oracle(World world, Database database) {
     this.world = world;
@@ -80,10 +78,8 @@ final class Oracle {
     require(
         (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
             || (truncate && restored)
-            // Nothing is left to say how far output had come.
-            || (jump && checkpointsWereLost && journalWasLost)
             // The rest of a transaction that was committed in part has been given up after a loss.
-            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData())),
+            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData)),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
@@ -112,7 +108,7 @@ final class Oracle {
       Mirror mirror = mirror(new LaneId(lane.placement().table(), lane.lane()));
       mirror.progress = lane;
       // A lane that has only ever been emptied can be forgotten when Kafka loses data.
-      boolean forgotten = kafkaLostData() && lane.settings() == null && mirror.counts.isEmpty();
+      boolean forgotten = kafkaLostData && lane.settings() == null && mirror.counts.isEmpty();
       require(lane.seq() >= mirror.seq || forgotten, "progress has gone back: %s", lane);
       world.count("state " + lane.state());
       if (lane.gap() != null) {
@@ -131,10 +127,6 @@ final class Oracle {
         compare(id, lane.placement().lanes(), report.pos(), lane.state() == TableState.LIVE);
       }
     });
-  }
-
-  private boolean kafkaLostData() {
-    return checkpointsWereLost || journalWasLost || stagingWasLost;
   }
 
   private void compare(LaneId id, int lanes, long pos, boolean whole) {

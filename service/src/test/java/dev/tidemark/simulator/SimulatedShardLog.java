@@ -13,6 +13,7 @@ import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Capture;
+import dev.tidemark.table.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,6 +60,11 @@ final class SimulatedShardLog implements ShardLog, Output {
     for (long at = topics.journal.start(); at < topics.journal.end(); at++) {
       batches.accept(Slice.of(topics.journal.get(at).orElseThrow()));
     }
+  }
+
+  @Override
+  public List<LastRecord> lastRecords(List<Placement> tables) {
+    return broker.call(host, () -> List.copyOf(topics.lastRecords.values()));
   }
 
   @Override
@@ -109,6 +115,7 @@ final class SimulatedShardLog implements ShardLog, Output {
         () -> {
           checkOwner();
           transaction.forEach(broker.oracle::committed);
+          transaction.forEach(this::store);
           transaction.clear();
           topics.place = place;
           topics.state = state == null ? topics.state : state;
@@ -176,6 +183,13 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public void schema(Lane lane, long seq, long pos) {}
+
+  private void store(Oracle.Sent sent) {
+    String table = sent.id().table().toString();
+    topics.lastRecords.put(
+        sent.early() ? "early" : table,
+        new LastRecord(table, sent.early(), sent.row().seq(), sent.row().pos()));
+  }
 
   private void send(Lane lane, boolean early, Emission row, Ending ending) {
     checkOwner();

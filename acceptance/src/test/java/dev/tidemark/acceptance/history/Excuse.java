@@ -9,8 +9,6 @@ public record Excuse(Cause cause, Set<Table> tables, Stretch positions) {
     LOST_LOG,
     /** An internal topic was deleted, so there may be a gap, and a truncate at which seq jumps. */
     LOST_TOPIC,
-    /** Both were deleted with no recovery in between, so pos may also fall at that truncate. */
-    LOST_CHECKPOINTS_AND_JOURNAL,
     /** DDL fired no trigger, so rows may be wrong until it is found. */
     HIDDEN_DDL,
     /** The table may be failed, and have a gap. */

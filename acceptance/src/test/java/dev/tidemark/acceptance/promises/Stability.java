@@ -1,6 +1,5 @@
 package dev.tidemark.acceptance.promises;
 
-import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_CHECKPOINTS_AND_JOURNAL;
 import static dev.tidemark.acceptance.history.Excuse.Cause.LOST_TOPIC;
 
 import dev.tidemark.acceptance.history.Delivery;
@@ -51,15 +50,11 @@ final class Stability {
     List<Event> earlyJumps = jumps(early);
     Set<Event> excused = new HashSet<>();
     for (Event truncate : jumps(own)) {
-      // A truncate that fell does not say where the loss was, but the jump must still follow it.
-      boolean fell = history.excuses(LOST_CHECKPOINTS_AND_JOURNAL, lane.table(), truncate.pos());
       earlyJumps.stream()
           .filter(jump -> jump.pos() >= truncate.pos())
           .findFirst()
           .filter(jump ->
-              fell
-                  || early.stream()
-                      .noneMatch(e -> e.seq() < jump.seq() && e.pos() > truncate.pos()))
+              early.stream().noneMatch(e -> e.seq() < jump.seq() && e.pos() > truncate.pos()))
           .ifPresent(excused::add);
     }
     checkOrder(early, excused::contains, Promise.EARLY, verdict);
@@ -72,7 +67,7 @@ final class Stability {
         .toList();
   }
 
-  /** No trial restores the source, so not even at a truncate may pos fall. See {@link Amnesia}. */
+  /** No trial restores the source, so not even at a truncate may pos fall. */
   private static void checkOrder(
       List<Event> events, Predicate<Event> mayJump, Promise promise, Verdict verdict) {
     Event previous = null;

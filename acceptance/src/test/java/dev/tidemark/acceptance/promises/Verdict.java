@@ -18,9 +18,8 @@ public final class Verdict {
 
   private Verdict() {}
 
-  public static Verdict on(History recorded) {
+  public static Verdict on(History history) {
     Verdict verdict = new Verdict();
-    History history = Amnesia.mend(recorded, verdict);
     Exactness.check(history, verdict);
     Completeness.check(history, verdict);
     Stability.check(history, verdict);
@@ -43,9 +42,8 @@ public final class Verdict {
   }
 
   /** Runs just the check that is in charge of the promise, which is much quicker. */
-  public static boolean breaks(History recorded, Promise promise) {
+  public static boolean breaks(History history, Promise promise) {
     Verdict verdict = new Verdict();
-    History history = Amnesia.mend(recorded, verdict);
     switch (promise) {
       case EXACT -> Exactness.check(history, verdict);
       case NOTHING_LOST, SOUND_TRIAL -> Completeness.check(history, verdict);

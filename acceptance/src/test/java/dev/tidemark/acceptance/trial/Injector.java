@@ -13,10 +13,7 @@ import dev.tidemark.acceptance.source.Server;
 import java.io.IOException;
 import java.sql.Connection;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,9 +34,6 @@ final class Injector {
   private final Database database;
   private final Writers writers;
   private final History history;
-
-  /** The topics deleted since every table was last live, and how far output had come by then. */
-  private final Map<String, Long> lostTopics = new HashMap<>();
 
   private int definitions;
   private int sourceCrashes;
@@ -166,14 +160,6 @@ final class Injector {
             admin.deleteTopics(List.of(history.setup.topic(suffix))).all().get();
           }
         });
-    lostTopics.put(suffix, Operator.reachedPos(status));
-    if (lostTopics.containsKey("_checkpoints") && lostTopics.containsKey("_journal")) {
-      excuse(
-          Excuse.Cause.LOST_CHECKPOINTS_AND_JOURNAL,
-          Collections.min(lostTopics.values()),
-          Long.MAX_VALUE,
-          Table.values());
-    }
     if (suffix.equals("_catalog")) {
       operator.expect(0, "", "resnapshot", "--restore-catalog");
     }
@@ -225,7 +211,6 @@ final class Injector {
   /** Once every table is live again, nothing is excused any longer. */
   void recover() throws Exception {
     operator.awaitLive();
-    lostTopics.clear();
     long pos = database.position();
     history.excuses.replaceAll(open ->
         new Excuse(

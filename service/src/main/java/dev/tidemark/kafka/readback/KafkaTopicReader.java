@@ -9,6 +9,8 @@ import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.TopicReader;
 import dev.tidemark.table.Placement;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -36,6 +38,31 @@ public final class KafkaTopicReader implements TopicReader {
     if (topics.exists(table.topic())) {
       reads.committed(partition(table, lane), fromOffset, record -> visitor.test(stored(record)));
     }
+  }
+
+  /** The last committed record that has the headers of output. A topic that is gone has none. */
+  public Optional<Stored> last(TopicPartition partition) {
+    if (!topics.exists(partition.topic())) {
+      return Optional.empty();
+    }
+    Topics.Extent extent = topics.extent(partition);
+    AtomicReference<@Nullable Stored> last = new AtomicReference<>();
+    // Markers and aborted records take offsets too, so how far back to look is unknown.
+    long from = extent.end();
+    for (long span = 4; last.get() == null && from > extent.start(); span *= 4) {
+      from = extent.end() - span;
+      reads.committed(
+          partition,
+          from,
+          record -> {
+            Stored stored = stored(record);
+            if (stored.table() != null && stored.lastSeq() >= 0 && stored.pos() >= 0) {
+              last.set(stored);
+            }
+            return true;
+          });
+    }
+    return Optional.ofNullable(last.get());
   }
 
   /** Changes whenever records of the lane's partition are deleted. */

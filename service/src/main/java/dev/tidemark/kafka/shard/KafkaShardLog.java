@@ -1,5 +1,7 @@
 package dev.tidemark.kafka.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.PipelineException;
@@ -7,6 +9,7 @@ import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.readback.CommittedReads;
+import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.send.Drafts;
 import dev.tidemark.kafka.send.Fence;
 import dev.tidemark.kafka.send.Sender;
@@ -22,6 +25,7 @@ import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Placement;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -125,6 +129,22 @@ public final class KafkaShardLog implements ShardLog {
     topics.readAll(Topic.JOURNAL, shard, batches);
   }
 
+  @Override
+  public List<LastRecord> lastRecords(List<Placement> tables) {
+    KafkaTopicReader reader = new KafkaTopicReader(reads, topics);
+    TopicPartition early = partition(Topic.EARLY);
+    List<LastRecord> found = new ArrayList<>();
+    for (TopicPartition partition : partitions(tables, Topic.EARLY)) {
+      reader
+          .last(partition)
+          .ifPresent(last -> {
+            String table = requireNonNull(last.table()).text();
+            found.add(new LastRecord(table, partition.equals(early), last.lastSeq(), last.pos()));
+          });
+    }
+    return found;
+  }
+
   private boolean journalHas(long offset) {
     TopicPartition partition = partition(Topic.JOURNAL);
     return topics.fromLeader(
@@ -199,12 +219,19 @@ public final class KafkaShardLog implements ShardLog {
 
   /** Every partition that an owner of this shard can have written to. */
   private Set<TopicPartition> written(Catalog catalog) {
+    List<Placement> tables = catalog.routes().stream().map(Catalog.Route::placement).toList();
+    return partitions(tables, Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY);
+  }
+
+  /**
+   * This shard's, in the topics of those of the tables that it has a lane of, and in the others.
+   */
+  private Set<TopicPartition> partitions(List<Placement> tables, Topic... fixed) {
     Set<TopicPartition> partitions = new HashSet<>();
-    for (Topic topic : List.of(Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY)) {
+    for (Topic topic : fixed) {
       partitions.add(partition(topic));
     }
-    for (Catalog.Route route : catalog.routes()) {
-      Placement placement = route.placement();
+    for (Placement placement : tables) {
       int lane = placement.shards().indexOf(shard);
       if (lane >= 0) {
         partitions.add(new TopicPartition(placement.topic(), placement.partition(lane)));
