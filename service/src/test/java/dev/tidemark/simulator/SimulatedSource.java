@@ -56,7 +56,7 @@ record SimulatedSource(Database database, Host host) implements Source {
       identity = database.identity;
       start = database.confirmed;
       end = database.pos;
-      boot = 1 + database.crashes;
+      boot = 1L + database.crashes;
       delivered = start;
     }
 
