@@ -44,4 +44,18 @@ These were thought through, and none was built:
 Chosen: **do not guess.** Records that are open two or more epochs down have an unknown outcome. The
 successor deletes the shard's checkpoints and only then aborts them. Whoever owns the shard next
 finds no checkpoint, so its tables get a `truncate` and a fresh copy, and a `debezium` table fails.
-That needs a lost marker and two fences within a few milliseconds, and costs nothing otherwise.
+
+### Recovering the outcome
+The likely way there is a broker that loses a commit's markers as it starts, while two successors wait for
+it. Both then see `CompleteCommit`, and that is proof: what was open before the coordinator said so is
+committed. Each now notes those records, and commits them after its own fence, however far the epoch has moved.
+The note counts only if the broker that said so also granted the epoch, as a deposed coordinator
+could speak of an earlier commit. `LostMarkersIT` gives the shard up without this.
+
+Still unknown is a transaction that ends, and loses a marker, in the milliseconds between the look and two
+fences. These would not settle it:
+
+- **The checkpoint partition.** If it shows nothing open, the last transaction was either committed there or
+  aborted before it got there. Telling which takes a replay of the merge, inside the fence.
+- **An abort marker in another partition.** It proves an abort, but a lone broker loses all markers alike.
+- **Kafka's transaction log.** It has the answer until it is compacted, but it is internal, and few users may read it.

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.kafka.connection.Attempts;
 import dev.tidemark.kafka.connection.Link;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -15,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +29,15 @@ import org.slf4j.LoggerFactory;
  * coordinator's state tells how the last transaction of epoch {@code e} ended:
  *
  * <pre>
+ * CompleteCommit         committed, if it was open before that was said
  * CompleteAbort          aborted
  * Empty, epoch e + 1     committed
  * Empty, a later epoch   unknown
  * </pre>
  *
- * <p>Each request is therefore preceded by a look. Only successors that fence at the same moment
- * can get past both states unseen. Nothing is guessed then: the shard's output is declared lost.
+ * <p>Each request is therefore preceded by a look. The outcome stays unknown only if the
+ * transaction ends after that look, and successors fence at the same moment. Nothing is guessed
+ * then: the shard's output is declared lost.
  *
  * <p>Markers are written only for an epoch that has ended, so a late copy of one can touch nothing.
  */
@@ -45,6 +51,14 @@ public final class Fence {
    * @param disown makes sure, durably, that no owner will go on from their output
    */
   public record Past(Supplier<Set<TopicPartition>> partitions, Runnable disown) {}
+
+  /**
+   * What was seen before a request to fence.
+   *
+   * @param committed has no markers yet, and can get none before its epoch has ended
+   * @param witness the broker that said so
+   */
+  record Look(TransactionState state, Set<Markers.Open> committed, @Nullable Node witness) {}
 
   private final Link link;
   private final String id;
@@ -62,62 +76,87 @@ public final class Fence {
 
   /** Returns the new epoch, once no earlier one has anything open. */
   ProducerEpoch raise(int timeoutMillis) {
-    var request =
-        new InitProducerIdRequestData()
-            .setTransactionalId(id)
-            .setTransactionTimeoutMs(timeoutMillis);
     Attempts attempts = link.attempts("fence " + id);
     while (true) {
-      TransactionState earlier = look();
-      AbstractResponse response =
-          coordinator.ask(new InitProducerIdRequest.Builder(request), attempts);
-      if (Attempts.cause(response) == Errors.NONE) {
-        var granted = ((InitProducerIdResponse) requireNonNull(response)).data();
-        if (earlier.errorCode() == Errors.NONE.code()) {
-          settleBelow(granted, earlier.producerId());
-        }
-        return new ProducerEpoch(id, coordinator, granted.producerId(), granted.producerEpoch());
+      Optional<ProducerEpoch> granted = request(look(), timeoutMillis, attempts);
+      if (granted.isPresent()) {
+        return granted.get();
       }
-      coordinator.failed(Attempts.cause(response), attempts);
     }
   }
 
-  /** Acts on an outcome that the next request would erase. */
-  private TransactionState look() {
+  /**
+   * Acts on, or notes, an outcome that the next request would erase. It also waits until every
+   * partition's leader answers, as an abort marker sent to a silent one would block the id for 30
+   * s.
+   */
+  Look look() {
     TransactionState state = coordinator.state();
-    while (true) {
-      boolean committed = state.transactionState().equals("Empty");
-      if (committed || state.transactionState().equals("CompleteAbort")) {
-        for (Markers.Open open : leftOpen(state.producerId())) {
-          int raised = state.producerEpoch() - open.epoch();
-          if (committed ? raised == 1 : raised > 0) {
-            end(open, committed);
-          }
+    while (state.errorCode() == Errors.NONE.code()) {
+      Set<Markers.Open> left = leftOpen(state.producerId());
+      for (Markers.Open open : left) {
+        int raised = state.producerEpoch() - open.epoch();
+        if (is(state, "Empty") && raised == 1) {
+          end(open, true);
+        } else if (is(state, "CompleteAbort") && raised > 0) {
+          end(open, false);
         }
       }
       // That can have waited long for a partition's leader, and so can another successor.
       TransactionState latest = coordinator.state();
       if (latest.producerEpoch() == state.producerEpoch()) {
-        return latest;
+        left.removeIf(
+            open -> !is(latest, "CompleteCommit") || open.epoch() != latest.producerEpoch());
+        return new Look(latest, left, coordinator.broker());
       }
       state = latest;
     }
+    return new Look(state, Set.of(), null);
+  }
+
+  /** Empty if it is time to look and ask again. */
+  Optional<ProducerEpoch> request(Look earlier, int timeoutMillis, Attempts attempts) {
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(id)
+            .setTransactionTimeoutMs(timeoutMillis);
+    AbstractResponse response =
+        coordinator.ask(new InitProducerIdRequest.Builder(request), attempts);
+    if (Attempts.cause(response) != Errors.NONE) {
+      coordinator.failed(Attempts.cause(response), attempts);
+      return Optional.empty();
+    }
+    var granted = ((InitProducerIdResponse) requireNonNull(response)).data();
+    if (earlier.state().errorCode() == Errors.NONE.code()) {
+      // A deposed coordinator could have spoken of an earlier commit, but could grant no epoch.
+      boolean trusted = Objects.equals(earlier.witness(), coordinator.broker());
+      settleBelow(granted, earlier.state().producerId(), trusted ? earlier.committed() : Set.of());
+    }
+    return Optional.of(
+        new ProducerEpoch(id, coordinator, granted.producerId(), granted.producerEpoch()));
   }
 
   /** The producer id changes when its epochs run out. A later epoch is a successor's. */
-  private void settleBelow(InitProducerIdResponseData granted, long earlierId) {
+  private void settleBelow(
+      InitProducerIdResponseData granted, long earlierId, Set<Markers.Open> seenCommitted) {
     boolean sameId = granted.producerId() == earlierId;
     List<Markers.Open> left =
         leftOpen(earlierId).stream()
             .filter(open -> !sameId || open.epoch() < granted.producerEpoch())
             .toList();
     boolean committed =
-        left.stream().allMatch(open -> sameId && open.epoch() + 1 == granted.producerEpoch());
+        seenCommitted.containsAll(left)
+            || left.stream()
+                .allMatch(open -> sameId && open.epoch() + 1 == granted.producerEpoch());
     if (!committed) {
       LOG.warn("Kafka lost a transaction's markers, and no longer knows how it ended");
       past.disown().run();
     }
     left.forEach(open -> end(open, committed));
+  }
+
+  private static boolean is(TransactionState state, String name) {
+    return state.transactionState().equals(name);
   }
 
   private Set<Markers.Open> leftOpen(long producerId) {

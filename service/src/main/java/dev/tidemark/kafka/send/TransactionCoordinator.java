@@ -29,6 +29,11 @@ final class TransactionCoordinator {
     this.id = id;
   }
 
+  /** The one that was asked last, unless that failed. */
+  @Nullable Node broker() {
+    return broker;
+  }
+
   /** Sends the request until it succeeds, or fails with {@code accepted}. */
   AbstractResponse insist(AbstractRequest.Builder<?> request, Errors accepted, Attempts attempts) {
     while (true) {

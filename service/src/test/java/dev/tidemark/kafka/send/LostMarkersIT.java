@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Makes Kafka skip markers, by ending transactions while a partition has no leader. */
 class LostMarkersIT {
   private static final int TIMEOUT_MILLIS = 900_000;
-  private static final int LANES = 5;
+  private static final int LANES = 6;
 
   @Test
   void lostMarkersAreWrittenAndNeverGuessed(@TempDir Path directory) throws Exception {
@@ -51,7 +51,7 @@ class LostMarkersIT {
         Clients clients = new Clients(options);
         Link link = clients.link("test")) {
       pipeline.create();
-      Placement placement = Samples.placement("p", "t", 0, 1, 2, 3, 4);
+      Placement placement = Samples.placement("p", "t", 0, 1, 2, 3, 4, 5);
       pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
       Map<Integer, List<Integer>> onLastBroker = new HashMap<>();
       placement.shards().forEach(lane -> onLastBroker.put(lane, List.of(2)));
@@ -76,7 +76,7 @@ class LostMarkersIT {
         link.refresh();
         return link.leaders(partitions).isEmpty();
       });
-      List.of(0, 1, 3, 4).forEach(lane -> owners.get(lane).commit());
+      List.of(0, 1, 3, 4, 5).forEach(lane -> owners.get(lane).commit());
       // Successors that had looked before: one aborts, one fences, and two fence at once.
       List.of(2, 3, 4, 4).forEach(lane -> fenceOnce(link, owners.get(lane).id()));
       brokers.getLast().restart();
@@ -90,7 +90,13 @@ class LostMarkersIT {
       }
 
       assertThatThrownBy(owners.get(0)::settle).hasMessageContaining("lost part of a commit");
-      for (int lane : List.of(0, 1, 3)) {
+      // Two successors look after the loss, and then fence at once.
+      Fence.Past past = new Fence.Past(() -> Set.of(partitions.get(5)), Assertions::fail);
+      Fence second = new Fence(link, owners.get(5).id(), past);
+      Fence.Look look = second.look();
+      fenceOnce(link, owners.get(5).id());
+      assertThat(second.request(look, TIMEOUT_MILLIS, link.attempts("fence"))).isPresent();
+      for (int lane : List.of(0, 1, 3, 5)) {
         try (ShardLog log = pipeline.openShard(lane, "successor")) {
           assertThat(log.recover()).as("nothing is given up").isPresent();
         }
