@@ -60,7 +60,9 @@ final class BrokerCommand implements Runnable {
         controllers != null
             ? Addresses.parseAll("--controllers", controllers)
             : brokers.stream()
-                .map(at -> InetSocketAddress.createUnresolved(at.getHostString(), at.getPort() + 1))
+                .map(at ->
+                    Addresses.parse(
+                        "--controllers", Addresses.format(at.getHostString(), at.getPort() + 1)))
                 .toList();
     if (index < 0 || index >= brokers.size() || voters.size() != brokers.size()) {
       throw new ConfigException("--index and --controllers must fit the list in --bootstrap");

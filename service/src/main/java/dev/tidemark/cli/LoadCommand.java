@@ -25,7 +25,11 @@ import tools.jackson.databind.json.JsonMapper;
 final class LoadCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(names = "--url", required = true, description = "The database, as in source.url.")
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      required = true,
+      description = "The database, as in source.url.")
   private String url;
 
   @Option(names = "--tables", description = "Ordinary tables; 7 in 40 are keyless.")
@@ -80,7 +84,7 @@ final class LoadCommand implements Callable<Integer> {
           spec.commandLine(), "--tables, --hard-cases and --giants cannot all be 0");
     }
     PrintWriter err = spec.commandLine().getErr();
-    Load load = new Load(Database.at(url), tables, seed);
+    Load load = new Load(database(), tables, seed);
     long startNanos = System.nanoTime();
     load.fill();
     err.printf(
@@ -108,5 +112,13 @@ final class LoadCommand implements Callable<Integer> {
     }
     spec.commandLine().getOut().println(new JsonMapper().writeValueAsString(traffic.report()));
     return traffic.writes() > 0 ? 0 : 1;
+  }
+
+  private Database database() {
+    try {
+      return Database.at(url);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), "--url: " + e.getMessage(), e);
+    }
   }
 }

@@ -28,7 +28,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Config config = configOption.load();
+    Config config = configOption.loadRunning();
     List<Finding> findings;
     try (Control control = new Control(config)) {
       // Passing one mark first fails early if no node runs.

@@ -150,7 +150,7 @@ public record Config(
                 .exclude()
                 .nearMiss(table)
                 .map(pattern ->
-                    "\"%s\" in source.exclude misses %s only by case, spaces or quotes"
+                    "\"%s\" in source.exclude seems meant for %s, but must match to the letter, with * as its only wildcard"
                         .formatted(pattern, table)))
         .map(cause ->
             new Problem(cause, "add it to source.exclude, or name it in source.include", false));

@@ -11,10 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.TokenStreamLocation;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Holds every key, with its default and its limits. */
 final class ConfigParser {
@@ -22,7 +18,7 @@ final class ConfigParser {
 
   static Config parse(String toml, Map<String, String> environment, Path folder) {
     Section root =
-        new Section("", tree(toml), environment)
+        new Section("", Toml.parse(toml), environment)
             .allowing("name", "shards", "source", "kafka", "output", "copy", "node", "tables");
     String name = root.required("name");
     // The name is part of the names of topics and of objects in the source.
@@ -60,18 +56,6 @@ final class ConfigParser {
             tables.keySet().stream()
                 .filter(table -> sections.section(table).keys().contains("exclude_columns"))
                 .toList()));
-  }
-
-  private static JsonNode tree(String toml) {
-    try {
-      return new TomlMapper().readTree(toml.startsWith("\uFEFF") ? toml.substring(1) : toml);
-    } catch (JacksonException e) {
-      // The full message quotes the file, which may hold a password.
-      TokenStreamLocation at = e.getLocation();
-      String where =
-          at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
-      throw new ConfigException("not valid TOML" + where + ": " + e.getOriginalMessage());
-    }
   }
 
   private static Config.Source source(Section section) {

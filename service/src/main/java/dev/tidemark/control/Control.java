@@ -68,11 +68,16 @@ public final class Control implements AutoCloseable {
     }
     if (reader.cluster().nodes().isEmpty()) {
       throw new IllegalStateException(
-          "no node is running; the request is in the source's log, and takes effect when one starts");
+          marks.isEmpty()
+              ? "no node is running; start one"
+              : "no node is running; the request is in the source's log, and takes effect when one starts");
     }
     if (!awaitPosition(pos, deadlineNanos)) {
       throw new IllegalStateException(
-          "the request is in the source's log, but the nodes have not reached it after "
+          (marks.isEmpty()
+                  ? "the nodes have not caught up with the source"
+                  : "the request is in the source's log, but the nodes have not reached it")
+              + " after "
               + timeout.toSeconds()
               + " s; see tidemark status");
     }

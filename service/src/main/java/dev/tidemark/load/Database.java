@@ -10,7 +10,7 @@ public interface Database {
     if (url.startsWith("postgresql://") || url.startsWith("postgres://")) {
       return new PostgresDatabase(url);
     }
-    throw new LoadException("the source's URL must begin with store:// or postgresql://", null);
+    throw new IllegalArgumentException("the URL must begin with store:// or postgresql://");
   }
 
   /** Opens a connection, or throws {@link LoadException}. */

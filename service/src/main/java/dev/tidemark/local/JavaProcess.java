@@ -145,7 +145,7 @@ public final class JavaProcess implements AutoCloseable {
   public String lastWords() {
     List<String> lines = output().lines().filter(line -> line.matches("\\S.*")).toList();
     return lines.reversed().stream()
-        .filter(line -> line.matches("tidemark: .*|Caused by: .*"))
+        .filter(line -> line.matches("tidemark: .*|Caused by: .*|Unrecognized .*option.*"))
         .findFirst()
         .orElse(lines.isEmpty() ? "the process ended" : lines.getLast())
         .replaceFirst("^(tidemark|Caused by): ", "");

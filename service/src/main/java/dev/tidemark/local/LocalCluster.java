@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
@@ -52,6 +53,9 @@ public final class LocalCluster {
    */
   public Started up(Path configFile, int nodes, int heapMegabytes, List<String> jvmOptions) {
     Config config = Config.load(configFile);
+    if (Files.isRegularFile(directory)) {
+      throw new ConfigException(directory + " is a file; --dir must name a folder");
+    }
     try (var _ = lock()) {
       // Nodes that run will wait for the source, so an outage must not keep their peers down.
       List<Source.Problem> problems = nodes().isEmpty() ? Checks.source(config) : List.of();

@@ -124,6 +124,7 @@ class CommandsIT {
   private void oldProgressIsNotLive() {
     assertThat(operator.ok("down", "--keep-broker")).contains("Stopped 2 processes");
     assertThat(operator.fails(1, "status", "--wait-live=0")).contains("no node is running");
+    assertThat(operator.fails(1, "verify")).contains("no node is running; start one");
   }
 
   private void destroyLeavesNothing() {

@@ -21,6 +21,8 @@ class MainTest {
           up --config a --dir d --nodes many  | --nodes
           up --config a --dir d --nodes 0     | --nodes must be from 1
           resnapshot --config a --all t       | either the tables' names or --all
+          pause --config a --timeout -1       | --timeout must not be negative
+          load --url mysql://db               | --url: the URL must begin with
           broker --dir d --bootstrap nowhere  | --bootstrap must be host:port
           """)
   void badUsageIsOneLineAndExitsTwo(String line, String message) {

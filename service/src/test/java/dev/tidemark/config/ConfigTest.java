@@ -9,6 +9,7 @@ import dev.tidemark.table.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,28 @@ class ConfigTest {
     assertThat(config.node().spillDirectory()).isEqualTo(directory.resolve("spill"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          public.Scan_Log             | true
+          public."scan_log"           | true
+          public.a, public.scan_log   | true
+          public.scan_%               | true
+          public\\.scan_.*            | true
+          .*\\.scan_log               | true
+          public.scan                 | false
+          public.tmp_*                | false
+          pub.*                       | false
+          """)
+  void doubtsATableThatAnExclusionNearlyMatches(String pattern, boolean doubted) {
+    String toml = SMALLEST.replace("[kafka]", "exclude = ['" + pattern + "']\n[kafka]");
+    assertThat(Config.parse(toml).doubt(SCANS, List.of()).isPresent()).isEqualTo(doubted);
+    String named = toml.replace("[kafka]", "include = ['*', 'public.scan_log']\n[kafka]");
+    assertThat(Config.parse(named).doubt(SCANS, List.of())).isEmpty();
+  }
+
   @Test
   void printsNoPassword() {
     Config config = Config.parse(SMALLEST + "[kafka.properties]\n'ssl.key.password' = 'hunter2'");
@@ -152,6 +175,9 @@ class ConfigTest {
           postgresql | mysql                           | source.url must start with postgresql://
           /orders"  | /orders                          | not valid TOML at line 3
           "postgresql | hunter2                        | not valid TOML at line 3
+          "orders"  | “orders”                         | not valid TOML at line 1, column 8: replace the curly quotes
+          name =    | name\u00a0=                      | not valid TOML at line 1, column 5: retype the line
+          "orders"  | orders                           | not valid TOML at line 1, column 8: expected key = value
           hunter2   | ${NO_SUCH_VARIABLE}              | source.url needs the environment variable NO_SUCH_VARIABLE
           hunter2   | ${hunter2                        | source.url has a ${ that is not ${NAME}
           "orders"  | "a.b"                            | name must be 1 to 40

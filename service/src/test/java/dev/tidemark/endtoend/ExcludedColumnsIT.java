@@ -102,7 +102,7 @@ class ExcludedColumnsIT {
               """);
       String[] reasons = {
         "public.rest_0 is a partition of public.cards, which is excluded",
-        "\"public.Secret_*\" in source.exclude misses public.secret_keys"
+        "\"public.Secret_*\" in source.exclude seems meant for public.secret_keys"
       };
       assertThat(rig.run("check").out()).contains(reasons);
       rig.startNodes();

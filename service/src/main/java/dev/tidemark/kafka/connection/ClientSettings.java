@@ -47,20 +47,19 @@ public final class ClientSettings {
 
   public Compression compression() {
     String type = option(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
-    int zstdLevel = Integer.parseInt(option(ProducerConfig.COMPRESSION_ZSTD_LEVEL_CONFIG, "1"));
+    int zstdLevel = number(ProducerConfig.COMPRESSION_ZSTD_LEVEL_CONFIG, "1");
     return type.equals("zstd")
         ? Compression.zstd().level(zstdLevel).build()
         : Compression.of(type).build();
   }
 
   public int transactionTimeoutMillis() {
-    return Integer.parseInt(option(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS));
+    return number(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS);
   }
 
   /** How long a link waits for an answer. */
   int requestMillis() {
-    return Integer.parseInt(
-        option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, String.valueOf(REQUEST_MILLIS)));
+    return number(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, String.valueOf(REQUEST_MILLIS));
   }
 
   Map<String, Object> forAdmin(String role) {
@@ -118,14 +117,21 @@ public final class ClientSettings {
         option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, millis));
   }
 
+  private int number(String name, String otherwise) {
+    String text = option(name, otherwise).strip();
+    if (!text.matches("-?[0-9]{1,10}") || Math.abs(Long.parseLong(text)) > Integer.MAX_VALUE) {
+      throw new ConfigException(name + " in [kafka.properties] must be a whole number");
+    }
+    return Integer.parseInt(text);
+  }
+
   private String option(String name, String otherwise) {
     return options.properties().getOrDefault(name, otherwise);
   }
 
   private Map<String, Object> tuned(String role) {
     // Kafka's clients refuse a limit for a call that is shorter than the one for a request.
-    String requestMillis = option(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "0");
-    int callMillis = Math.max(REQUEST_MILLIS, Integer.parseInt(requestMillis));
+    int callMillis = Math.max(REQUEST_MILLIS, requestMillis());
     return properties(
         Map.of(
             CommonClientConfigs.CLIENT_ID_CONFIG,

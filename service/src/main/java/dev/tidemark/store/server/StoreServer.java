@@ -66,7 +66,9 @@ public final class StoreServer implements AutoCloseable {
     } catch (IOException e) {
       closeAll(opened, e);
       throw new UncheckedIOException(
-          "the store cannot start on port %d: %s".formatted(options.listen().getPort(), e), e);
+          "the store cannot start in %s on port %d: %s"
+              .formatted(options.directory(), options.listen().getPort(), e),
+          e);
     } catch (RuntimeException e) {
       closeAll(opened, e);
       throw e;
