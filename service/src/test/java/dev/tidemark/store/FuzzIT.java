@@ -9,6 +9,7 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.store.client.StoreUrl;
+import dev.tidemark.store.protocol.Fields;
 import dev.tidemark.store.protocol.LogBlock;
 import dev.tidemark.store.protocol.LogSplitter;
 import dev.tidemark.store.protocol.Operation;
@@ -157,8 +158,8 @@ class FuzzIT {
     try (Socket socket = new Socket()) {
       socket.connect(StoreUrl.socketAddress(store.url().address()));
       Wire wire = new Wire(socket.getInputStream(), socket.getOutputStream());
-      wire.writeJson(Kind.JSON, new Request.Login("fuzz", ""));
-      wire.writeJson(Kind.JSON, new Request.OpenSnapshot(0, null));
+      wire.write(Kind.JSON, Fields.sealed(new Request.Login("fuzz", "")));
+      wire.write(Kind.JSON, Fields.sealed(new Request.OpenSnapshot(0, null)));
       wire.write(kind, Slice.of(body));
       wire.flush();
       for (int earlier = 0; earlier < 3; earlier++) {

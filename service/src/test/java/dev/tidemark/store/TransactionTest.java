@@ -16,6 +16,7 @@ import dev.tidemark.store.client.StoreSnapshot;
 import dev.tidemark.store.protocol.ColumnSpec;
 import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.Commit;
+import dev.tidemark.store.protocol.Condition;
 import dev.tidemark.store.protocol.Edit;
 import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.Reply;
@@ -60,6 +61,29 @@ class TransactionTest {
     assertThat(store.client().list().getLast())
         .extracting(Reply.Listing::rows, Reply.Listing::writes)
         .containsExactly(199_999L, 200_001L);
+  }
+
+  /** A commit this large is applied in several writes, and the row is stored between them. */
+  @Test
+  void aRowThatExistsOnlyInsideATransactionCannotBeDeletedByAnother() {
+    List<Condition> passing =
+        List.of(Condition.same(0, "1"), Condition.same(1, "1"), Condition.same(2, "passing"));
+    Transaction large =
+        new Transaction()
+            .insert(keyless, row(1, 1, "passing"))
+            .insert(keyless, row(2, 2, "filler"), 1_000_000)
+            .delete(keyless, passing, 1);
+    CompletableFuture<Commit> applied = CompletableFuture.supplyAsync(() -> store.commit(large));
+    long found = 0;
+    try (StoreClient rival = store.connect()) {
+      while (!applied.isDone()) {
+        OpenTransaction delete = rival.begin(new Transaction().delete(keyless, passing, 1));
+        found += delete.rows();
+        delete.rollBack();
+      }
+    }
+    assertThat(applied.join().rows()).isEqualTo(1_000_002);
+    assertThat(found).isZero();
   }
 
   @Test

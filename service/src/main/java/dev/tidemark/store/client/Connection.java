@@ -1,7 +1,6 @@
 package dev.tidemark.store.client;
 
 import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.store.protocol.Fields;
 import dev.tidemark.store.protocol.Reply;
@@ -109,7 +108,7 @@ public final class Connection implements AutoCloseable {
   }
 
   private void send(Request request) {
-    send(Wire.Kind.JSON, Slice.of(Envelope.sealJson(Wire.VERSION, request)));
+    send(Wire.Kind.JSON, Fields.sealed(request));
   }
 
   Wire.Frame receive() {

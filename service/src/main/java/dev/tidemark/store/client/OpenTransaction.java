@@ -9,15 +9,20 @@ import dev.tidemark.store.protocol.Request;
  */
 public final class OpenTransaction {
   private final Connection connection;
-  private final long txid;
+  private final Commit unlogged;
 
-  OpenTransaction(Connection connection, long txid) {
+  OpenTransaction(Connection connection, Commit unlogged) {
     this.connection = connection;
-    this.txid = txid;
+    this.unlogged = unlogged;
   }
 
   public long txid() {
-    return txid;
+    return unlogged.txid();
+  }
+
+  /** How many rows it changes. */
+  public long rows() {
+    return unlogged.rows();
   }
 
   /** Puts the commit in the log, where tails get it, while no read sees it. */

@@ -63,7 +63,7 @@ public final class StoreClient implements AutoCloseable {
   /** Runs the transaction and leaves it open, with its id and its locks. */
   public OpenTransaction begin(Transaction transaction) {
     connection.send(Wire.Kind.BEGIN, transaction.bytes());
-    return new OpenTransaction(connection, Commit.decode(connection.receive().body()).txid());
+    return new OpenTransaction(connection, Commit.decode(connection.receive().body()));
   }
 
   /** Gives the connection over to commits that do not wait for each other, until that is closed. */

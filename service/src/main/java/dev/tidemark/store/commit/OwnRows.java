@@ -79,11 +79,12 @@ final class OwnRows {
     Row row = row(key);
     long own = Math.min(count, row.added.count());
     row.added = new Copies(row.added.count() - own, row.added.image());
+    // The claim comes before the read: a rival that it misses has already changed what is stored.
+    // Own copies are claimed too, as they are stored for a while if the commit is applied in parts.
+    long claimedByOthers = table.keyed() ? 0 : claims.claim(key, count);
     if (own == count) {
       return;
     }
-    // The claim comes before the read: a rival that it misses has already changed what is stored.
-    long claimedByOthers = table.keyed() ? 0 : claims.claim(key, count - own);
     Copies stored = table.keyed() ? row.stored : rows.current(table, key.array());
     row.taken += count - own;
     if (!stored.image().equals(image) || stored.count() - claimedByOthers < row.taken) {

@@ -20,6 +20,11 @@ public final class Fields {
     return field;
   }
 
+  /** What {@link #json} reads. */
+  public static Slice sealed(Object value) {
+    return Slice.of(Envelope.sealJson(Wire.VERSION, value));
+  }
+
   public static <T> T json(Slice sealed, Class<T> type) {
     T value = Envelope.openJson("a store message", Wire.VERSION, sealed, type);
     if (value == null) {

@@ -3,7 +3,6 @@ package dev.tidemark.store.protocol;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +47,7 @@ public final class LogEntries {
   public void defined(TableDefinition table, TableDefinition.Cause cause, @Nullable Slice fill) {
     start(DEFINED);
     out.writeByte(Fields.code(cause));
-    out.writeSized(Slice.of(Envelope.sealJson(Wire.VERSION, table)));
+    out.writeSized(Fields.sealed(table));
     out.writeSized(fill);
   }
 

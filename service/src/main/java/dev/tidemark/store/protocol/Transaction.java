@@ -3,7 +3,6 @@ package dev.tidemark.store.protocol;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +72,7 @@ public final class Transaction {
 
   public Transaction define(Operation.Define operation) {
     out.writeByte(DEFINE);
-    out.writeSized(Slice.of(Envelope.sealJson(Wire.VERSION, operation)));
+    out.writeSized(Fields.sealed(operation));
     return this;
   }
 

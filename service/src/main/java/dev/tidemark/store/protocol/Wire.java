@@ -87,10 +87,6 @@ public final class Wire {
     out.write(sealed);
   }
 
-  public void writeJson(Kind kind, Object value) throws IOException {
-    write(kind, Slice.of(Envelope.sealJson(VERSION, value)));
-  }
-
   public void flush() throws IOException {
     out.flush();
   }

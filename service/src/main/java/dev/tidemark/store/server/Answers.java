@@ -2,9 +2,9 @@ package dev.tidemark.store.server;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.store.protocol.Commit;
+import dev.tidemark.store.protocol.Fields;
 import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.protocol.Wire;
@@ -40,7 +40,7 @@ final class Answers implements AutoCloseable {
   }
 
   void json(Object reply) {
-    send(Wire.Kind.JSON, Slice.of(Envelope.sealJson(Wire.VERSION, reply)));
+    send(Wire.Kind.JSON, Fields.sealed(reply));
   }
 
   void failure(StoreException failure) {
@@ -130,6 +130,6 @@ final class Answers implements AutoCloseable {
 
   private static Slice encode(StoreException failure) {
     Reply.Failure reply = new Reply.Failure(failure.reason(), String.valueOf(failure.getMessage()));
-    return Slice.of(Envelope.sealJson(Wire.VERSION, reply));
+    return Fields.sealed(reply);
   }
 }
