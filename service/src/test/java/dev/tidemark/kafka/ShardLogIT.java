@@ -31,6 +31,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -88,6 +89,30 @@ class ShardLogIT extends OnOneBroker {
       assertLost(log);
       log.seek(501);
       assertLost(log);
+    }
+  }
+
+  @Test
+  void theJournalIsCompressedAndAPollOpensLittleOfIt() throws Exception {
+    try (JournalWriter writer = pipeline.journalWriter()) {
+      for (int batch = 0; batch < 200; batch++) {
+        writer.append(0, new byte[256 << 10]);
+      }
+      await(() -> writer.durable() == 200);
+    }
+    var folder = admin.describeLogDirs(List.of(0)).allDescriptions().get().get(0).values();
+    var stored = folder.iterator().next().replicaInfos();
+    assertThat(stored.get(new TopicPartition(name + "._journal", 0)).size()).isLessThan(1 << 20);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.seek(-1);
+      List<Long> offsets = new ArrayList<>();
+      await(() -> {
+        List<ShardLog.Stored> polled = log.poll(50);
+        assertThat(polled.size()).isLessThanOrEqualTo(4);
+        polled.forEach(batch -> offsets.add(batch.offset()));
+        return offsets.size() >= 200;
+      });
+      assertThat(offsets).isEqualTo(LongStream.range(0, 200).boxed().toList());
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -66,7 +67,14 @@ public final class Clients implements AutoCloseable {
 
   /** A consumer of committed records with no group, and so with no thread. */
   public KafkaConsumer<byte[], byte[]> consumer(String role, int fetchBytes, Duration fetchWait) {
+    return consumer(role, fetchBytes, ConsumerConfig.DEFAULT_MAX_POLL_RECORDS, fetchWait);
+  }
+
+  /** As above. Each poll decompresses at most {@code pollRecords}. */
+  public KafkaConsumer<byte[], byte[]> consumer(
+      String role, int fetchBytes, int pollRecords, Duration fetchWait) {
     Map<String, Object> properties = settings.forConsumer(role, fetchBytes, fetchWait);
+    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, pollRecords);
     return connect(() ->
         Receipts.budget(
             new KafkaConsumer<>(

@@ -38,7 +38,8 @@ public final class Fetches {
    */
   private static final short FETCH_VERSION = 10;
 
-  private static final int BULK_BYTES = 1 << 20;
+  /** Small, as what is fetched may be compressed, and is opened all at once. */
+  private static final int BULK_BYTES = 128 << 10;
 
   private final Link link;
   private final Runnable recreateTopics;

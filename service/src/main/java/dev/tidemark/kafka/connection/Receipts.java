@@ -33,14 +33,20 @@ public final class Receipts implements MemoryPool {
   public static List<ConsumerRecord<byte[], byte[]>> poll(
       KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, Duration wait) {
     List<ConsumerRecord<byte[], byte[]>> records = consumer.poll(wait).records(partition);
-    if (!records.isEmpty() && LargeBuffers.hasTurn()) {
-      // A consumer keeps its last answer until the next, which may have to wait for another turn.
+    if (!records.isEmpty()) {
+      letGoIfLarge(consumer, partition);
+    }
+    return records;
+  }
+
+  /** A consumer keeps its last answer until the next, which may have to wait for another turn. */
+  public static void letGoIfLarge(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
+    if (LargeBuffers.hasTurn()) {
       long position = consumer.position(partition);
       consumer.unsubscribe();
       consumer.assign(List.of(partition));
       consumer.seek(partition, position);
     }
-    return records;
   }
 
   private static void install(Object client, List<String> pathToSelector) {

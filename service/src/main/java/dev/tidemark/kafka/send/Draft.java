@@ -73,7 +73,10 @@ public final class Draft {
 
   /** Takes over the records of the draft that follows this one, if that is still possible. */
   boolean absorb(Draft next, long maxBytes) {
-    if (encoding != null || next.encoding != null || bytes + next.bytes > maxBytes) {
+    if (encoding != null
+        || next.encoding != null
+        || bytes + next.bytes > maxBytes
+        || !compression.equals(next.compression)) {
       return false;
     }
     parts.addAll(next.parts);

@@ -11,6 +11,7 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -45,7 +46,7 @@ final class JournalReader implements AutoCloseable {
     this.topics = topics;
     present = topics.id(partition.topic());
     journal = present;
-    consumer = clients.consumer("journal", FETCH_BYTES, Duration.ofMillis(500));
+    consumer = clients.consumer("journal", FETCH_BYTES, 1, Duration.ofMillis(500));
     consumer.assign(List.of(partition));
     consumer.seekToBeginning(List.of(partition));
   }
@@ -73,14 +74,7 @@ final class JournalReader implements AutoCloseable {
   List<ShardLog.Stored> poll(int waitMillis) {
     checkIdentity();
     try {
-      var records = Receipts.poll(consumer, partition, Duration.ofMillis(waitMillis));
-      if (records.isEmpty() && LargeBuffers.hasTurn()) {
-        // A large batch has begun to arrive, and must be merged within this turn.
-        records = Receipts.poll(consumer, partition, LARGE_BATCH_WAIT);
-      }
-      return records.stream()
-          .map(record -> new ShardLog.Stored(record.offset(), Slice.of(record.value())))
-          .toList();
+      return unpack(Duration.ofMillis(waitMillis));
     } catch (OffsetOutOfRangeException e) {
       // A deposed leader, or a follower that is behind, gives the same answer.
       long offset = requireNonNull(e.offsetOutOfRangePartitions().get(partition));
@@ -92,6 +86,29 @@ final class JournalReader implements AutoCloseable {
     } catch (KafkaException e) {
       throw PipelineException.of("read " + partition, e);
     }
+  }
+
+  /** A fetch is compressed, so it is opened one batch at a time, until there is enough to merge. */
+  private List<ShardLog.Stored> unpack(Duration wait) {
+    List<ShardLog.Stored> batches = new ArrayList<>();
+    for (long bytes = 0; bytes < FETCH_BYTES; ) {
+      var records = consumer.poll(batches.isEmpty() ? wait : Duration.ZERO);
+      if (records.isEmpty() && LargeBuffers.hasTurn()) {
+        // A large batch has begun to arrive, and must be merged within this turn.
+        records = consumer.poll(LARGE_BATCH_WAIT);
+      }
+      if (records.isEmpty()) {
+        break;
+      }
+      for (var record : records) {
+        batches.add(new ShardLog.Stored(record.offset(), Slice.of(record.value())));
+        bytes += record.value().length;
+      }
+    }
+    if (!batches.isEmpty()) {
+      Receipts.letGoIfLarge(consumer, partition);
+    }
+    return batches;
   }
 
   /** A consumer just waits for a deleted topic, and may read on in a new one of the same name. */

@@ -19,6 +19,13 @@ import org.apache.kafka.common.compress.Compression;
 
 /** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
 public final class KafkaJournalWriter implements JournalWriter {
+  private static final Compression LZ4 = Compression.lz4().build();
+
+  /**
+   * A merger learns from the size of a fetch that it must take its turn at {@link LargeBuffers}.
+   */
+  private static final int PLAIN_ABOVE_BYTES = 1 << 20;
+
   private final Topics topics;
   private final Links links;
   private final Executor encoders;
@@ -54,10 +61,9 @@ public final class KafkaJournalWriter implements JournalWriter {
 
   @Override
   public void append(int shard, byte[] batch) {
-    // Uncompressed, so that the size of a fetch bounds the memory of each of a node's mergers.
-    Draft draft =
-        new Draft(topics.names().partition(Topic.JOURNAL, shard), Compression.NONE, encoders);
-    draft.add(batch.length + 16L, false, builder -> builder.add(null, Slice.of(batch)));
+    Compression compression = batch.length > PLAIN_ABOVE_BYTES ? Compression.NONE : LZ4;
+    Draft draft = new Draft(topics.names().partition(Topic.JOURNAL, shard), compression, encoders);
+    draft.add(batch.length + 16L, true, builder -> builder.add(null, Slice.of(batch)));
     sender.awaitRoom();
     sender.commit(List.of(draft), durable::incrementAndGet);
     if (LargeBuffers.isLarge(batch.length)) {
