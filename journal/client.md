@@ -33,6 +33,15 @@ writes/s. The first exact cut came after 953,000 changes and 23 s; then about 14
 bookmark of 232 KB. The machine's load average was over 100 on 32 cores, so this shows that it works
 at that size, and is no measure of its speed.
 
+## Two faults that a rereading found
+
+- `eventsFromNow()` took a bookmark with no lanes for none at all, so it passed over the events of a table
+  that appeared while the consumer was down. A bookmark that has reached any position now counts.
+- A lane whose report lies beyond the cut was called exact unless its topic had been trimmed. A topic that
+  was deleted and made again starts at offset 0, and so seemed whole. Such a lane is now not exact if its
+  next record is plainly missing. In a shared topic that shows only if no other table's record comes first;
+  otherwise the error comes with the next cut that the report falls in.
+
 ## What Debezium's own output showed
 
 The format had been written from Debezium's documented encodings. `DebeziumIT` ran it beside Debezium

@@ -43,6 +43,17 @@ One hash of the catalog rows' `xmin` would not do: a harmless command that is an
 reset it, and would hide a silent one before it. So the comparison is by meaning, and knows nothing of
 what was announced. `SchemaChangeIT` holds it to the triggers' verdict on each statement.
 
+### Why records in between can still claim `exact`
+Hidden DDL leaves nothing in the log, so a record can be vouched for only by a later look at the catalog.
+
+- **Hold each record until its table's next fingerprint.** With 4,000 tables that is 8 s, against a promised 5.
+- **Send it at once, without `exact`.** The flag would then be false on nearly every change of a live table.
+- **Look at the catalog whenever `pgoutput` sends a relation again.** The relay has no connection for that, two
+  relays could journal different things, and it would miss an idle table and a renamed label.
+
+None was built. What can be known beforehand is refused: `event_triggers = off` for the server, the database or
+any role. What is left takes a superuser who turns the triggers off by hand.
+
 ## A wrong guess
 We took "copied again" to cover a swap of two tables. The checker found that writes to the incoming
 table, between the swap and its capture, were in neither its topic nor `early`, and nothing said so.

@@ -29,6 +29,10 @@ A lock on that entry would let one writer at a time touch a popular row, once pe
 gentler than a real database. So inserts take no lock, and removals claim a number of copies. Such a
 delete takes 1.3 ms with its commit.
 
+At first a transaction claimed nothing for copies that it had inserted itself. But a large commit is applied
+in parts, so such a row is stored for a while, and a rival found it 897 times during one commit of a million
+rows. Deleting it would have put a second removal of one row in the log. Own copies are now claimed too.
+
 ## Speed
 
 All figures are single runs on a 32-core machine that other work was using, so only large

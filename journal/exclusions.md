@@ -1,0 +1,31 @@
+# Exclusions that come late, or miss
+
+## A column that is excluded after its table was captured
+Its values stayed for good in the table's topic and in `early`. `PurgeIT` shows both, in each format, and that
+the internal topics lose them by their own trimming. Only a pipeline with a new name was rid of them.
+
+- **Delete the old records when the new copy starts.** A consumer of events that is behind would lose changes,
+  and a `debezium` consumer would keep wrong rows, having missed their deletes. The Java client joins no group,
+  so nothing says who has read what. Not built.
+- **Delete them after a week.** The same loss, at a moment that nobody expects. Topics are promised to keep
+  everything. Not built.
+- **Leave the column out of `debezium`'s deletes.** A consumer that counts rows, such as Flink, could not match
+  them. Each such value is in the topic already, in the record that the delete cancels. Not built.
+- **A command, and a note from `check` until it has been run (chosen).** Only the operator knows when all have
+  read. `purge` refuses while a consumer group is behind, which is all that it can know.
+
+A table in a shared topic cannot be purged: Kafka deletes only a partition's beginning, which holds the other
+tables' rows.
+
+## A pattern in `source.exclude` that misses
+Excluding a partitioned table did nothing, as only its partitions are tables here. So did `public.Cards` for
+`public.cards`, and Debezium's lists and regular expressions. The script from `check --sql` then granted those tables.
+
+- **Leave such a table out.** It would silently end the capture of one that a running pipeline has, and a guess
+  would decide the output.
+- **Fail `check` for a pattern that matches nothing.** `public.tmp_*` rightly matches nothing most of the time.
+- **Fail the table before it is first published (chosen).** Nothing is read, the error names both remedies, and
+  tables that are captured already go on.
+
+A plain misspelling still excludes nothing: `public.orders_old`, which was dropped, is as near to `public.orders`
+as a typo is.
