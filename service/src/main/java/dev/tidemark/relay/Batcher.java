@@ -57,6 +57,11 @@ final class Batcher {
     return committedPos;
   }
 
+  /** The position up to which every shard's batches have been sent. Ask only after a flush. */
+  long sentPos() {
+    return Arrays.stream(feeds).mapToLong(feed -> feed.from.pos()).min().orElseThrow();
+  }
+
   void confirmed(long pos) {
     floor = pos;
   }

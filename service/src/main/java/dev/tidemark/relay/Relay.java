@@ -15,7 +15,12 @@ public final class Relay implements AutoCloseable {
   private static final int SPLIT_BYTES = 512 << 10;
   private static final int FLUSH_MILLIS = 6;
   private static final int IDLE_WAIT_MILLIS = 50;
-  private static final int ROUND_MILLIS = 200;
+
+  /** How often even an idle shard is told the position. */
+  private static final int TELL_MILLIS = 200;
+
+  /** A successor sends the last two rounds again before anything new. */
+  private static final int ROUND_MILLIS = 50;
 
   /** After this many appends, every shard has been told of this position. */
   private record Round(long appends, long pos) {}
@@ -30,6 +35,7 @@ public final class Relay implements AutoCloseable {
   private long roundPos;
   private long durablePos;
   private long flushedMillis = Long.MIN_VALUE;
+  private long toldMillis = Long.MIN_VALUE;
   private long roundMillis = Long.MIN_VALUE;
 
   /** Takes over the journal writer, and closes it also if the start fails. */
@@ -83,18 +89,23 @@ public final class Relay implements AutoCloseable {
     boolean busy = batcher.committedPos() > flushedPos || outbox.isHolding();
     tail.poll(router, busy ? 1 : IDLE_WAIT_MILLIS);
     long pos = batcher.committedPos();
-    boolean round = pos > roundPos && nowMillis >= roundMillis + ROUND_MILLIS;
-    if (round || nowMillis >= flushedMillis + FLUSH_MILLIS) {
-      batcher.flush(round);
+    boolean tell = pos > roundPos && nowMillis >= toldMillis + TELL_MILLIS;
+    if (tell || nowMillis >= flushedMillis + FLUSH_MILLIS) {
+      batcher.flush(tell);
       flushedPos = pos;
       flushedMillis = nowMillis;
-    }
-    if (round) {
-      rounds.add(new Round(outbox.appends(), pos));
-      roundPos = pos;
-      roundMillis = nowMillis;
+      toldMillis = tell ? nowMillis : toldMillis;
+      endRoundIfDue(nowMillis);
     }
     confirm();
+  }
+
+  private void endRoundIfDue(long nowMillis) {
+    if (nowMillis >= roundMillis + ROUND_MILLIS && batcher.sentPos() > roundPos) {
+      roundPos = batcher.sentPos();
+      roundMillis = nowMillis;
+      rounds.add(new Round(outbox.appends(), roundPos));
+    }
   }
 
   /** Stays one round behind, so that a successor meets the journal's last transaction again. */
