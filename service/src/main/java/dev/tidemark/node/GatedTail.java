@@ -34,7 +34,14 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   @Override
   public void confirm(long pos) {
     tail.confirm(pos);
-    pass.answered();
+    if (isHeard()) {
+      pass.answered();
+    }
+  }
+
+  @Override
+  public boolean isHeard() {
+    return tail.isHeard();
   }
 
   @Override

@@ -25,6 +25,11 @@ public interface LogTail extends AutoCloseable {
   /** Lets the source forget the log up to this position. May be called from the listener. */
   void confirm(long pos);
 
+  /** False while there is a sign that confirmations do not arrive, although commits do. */
+  default boolean isHeard() {
+    return true;
+  }
+
   /** May be called from another thread, to abort a call. */
   @Override
   void close();

@@ -52,13 +52,12 @@ public final class PostgresSource implements Source {
   public LogTail tail(String owner) {
     Database database;
     try (Database door = connector.open(owner)) {
+      // The last relay works on until its connection is ended here, so the checks come first.
+      checks(door).enforce();
       database = connector.openReplication(door, owner);
     }
-    return database.orClose(() -> {
-      checks(database).enforce();
-      return new PostgresTail(
-          database, installation, options, new Rollbacks(() -> connector.openPatiently(owner)));
-    });
+    return database.orClose(() -> new PostgresTail(
+          database, installation, options, new Rollbacks(() -> connector.openPatiently(owner))));
   }
 
   @Override

@@ -23,7 +23,10 @@ public final class PostgresTail implements LogTail {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresTail.class);
 
   private static final int POLL_BYTES = 1 << 20;
-  private static final Duration PING = Duration.ofSeconds(2);
+  private static final Duration PING = Duration.ofMillis(500);
+
+  /** The server asks for a reply once it has heard nothing for half of this, and then hangs up. */
+  private static final Duration SERVER_PATIENCE = Duration.ofSeconds(4);
 
   private final Database database;
   private final Names names;
@@ -38,6 +41,7 @@ public final class PostgresTail implements LogTail {
   private volatile long received;
   private long confirmed;
   private long silentMillis;
+  private long unheardUntilNanos = System.nanoTime();
 
   public PostgresTail(
       Database database, Installation installation, SourceOptions options, Rollbacks rollbacks) {
@@ -59,7 +63,9 @@ public final class PostgresTail implements LogTail {
             guard);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     // A large transaction is sent ahead in pieces of this size, and each holds up the rest.
-    database.execute("SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = '60s'");
+    database.execute(
+        "SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = "
+            + SERVER_PATIENCE.toMillis());
     LogText text = LogText.of(database);
     wire = database.wire();
     wire.narrowIfNear();
@@ -77,7 +83,7 @@ public final class PostgresTail implements LogTail {
       }
     }
     decoder = new LogDecoder(wire, text, messages, options, rollbacks, recentTxid);
-    pinger = Thread.ofVirtual().name("postgres-ping").start(this::ping);
+    pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
   }
 
   @Override
@@ -131,6 +137,11 @@ public final class PostgresTail implements LogTail {
   }
 
   @Override
+  public boolean isHeard() {
+    return System.nanoTime() - unheardUntilNanos >= 0;
+  }
+
+  @Override
   public void close() {
     pinger.interrupt();
     database.close();
@@ -180,6 +191,7 @@ public final class PostgresTail implements LogTail {
     received = wire.readLong();
     wire.skip(Long.BYTES);
     if (wire.readByte() != 0) {
+      unheardUntilNanos = System.nanoTime() + SERVER_PATIENCE.toNanos() / 2;
       report(0, false);
     }
     return false;
