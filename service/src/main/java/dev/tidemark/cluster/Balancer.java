@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the relay and every shard on some node. A role stays where it is unless its node can no
  * longer hold it, a newcomer takes its share, or a lasting difference in load is worth the pause
- * that a move costs.
+ * that a move costs. That pause is seconds on a cold node, so a newcomer waits until it is warm.
  *
  * <p>Loads are in thousandths of a core. Each role has a weight on top of what is measured, so idle
  * shards spread evenly and the relay's node gets fewer of them.
@@ -24,6 +24,7 @@ final class Balancer {
   private static final int SHARD_WEIGHT = 100;
   private static final int RELAY_WEIGHT = 200;
   private static final int COORDINATOR_WEIGHT = 40;
+  private static final int COLD_WEIGHT = 300;
   private static final int NEWCOMER_MARGIN = SHARD_WEIGHT / 2;
   private static final int LOAD_MARGIN = 400;
   private static final long LOAD_MOVE_INTERVAL_MILLIS = 30_000;
@@ -78,15 +79,15 @@ final class Balancer {
     placeOrphans(keepers.keySet(), takers);
 
     served.retainAll(keepers.keySet());
-    List<Presence> newcomers =
-        takers.stream().filter(node -> node.available() && served.add(node.id())).toList();
+    List<Presence> ready = takers.stream().filter(node -> node.available() && !node.cold()).toList();
+    List<Presence> newcomers = ready.stream().filter(node -> served.add(node.id())).toList();
     boolean moved = !newcomers.isEmpty();
     while (moved) {
       moved = moveOne(lightest(newcomers), NEWCOMER_MARGIN);
     }
-    if (nowMillis >= nextLoadMoveMillis) {
+    if (nowMillis >= nextLoadMoveMillis && !ready.isEmpty()) {
       nextLoadMoveMillis = nowMillis + LOAD_MOVE_INTERVAL_MILLIS;
-      moveOne(lightest(takers), LOAD_MARGIN);
+      moveOne(lightest(ready), LOAD_MARGIN);
     }
   }
 
@@ -175,7 +176,7 @@ final class Balancer {
   }
 
   private String lightest(List<Presence> nodes) {
-    return Collections.min(nodes, Comparator.comparingInt(node -> load(node.id()))).id();
+    return Collections.min(nodes, Comparator.comparingInt(node -> load(node.id()) + (node.cold() ? COLD_WEIGHT : 0))).id();
   }
 
   private static List<Presence> preferring(List<Presence> nodes, Predicate<Presence> best) {

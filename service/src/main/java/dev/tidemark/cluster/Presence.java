@@ -23,6 +23,10 @@ record Presence(String id, @Nullable Beat beat, long silentMillis, boolean overd
     return beat != null && staying() && !overdue;
   }
 
+  boolean cold() {
+    return beat != null && beat.vitals().cold();
+  }
+
   Fitness fitness() {
     return beat == null ? Fitness.FIT : beat.vitals().fitness();
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param readerSessions how many connections its readers hold
  * @param readerCapacity how many reads its heap has room for
  * @param shardLoads in thousandths of a core, as is {@code relayLoad}
+ * @param cold whether it has yet to load and compile the code that takes a shard over
  */
 public record Vitals(
     Reach reach,
@@ -19,6 +20,7 @@ public record Vitals(
     Map<Integer, Integer> shardLoads,
     int relayLoad,
     Fitness fitness,
+    boolean cold,
     @Nullable String error) {
 
   /** Whether there is new trouble with the source, which should not wait for the next round. */

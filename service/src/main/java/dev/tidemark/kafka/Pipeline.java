@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
@@ -130,6 +131,11 @@ public final class Pipeline implements AutoCloseable {
     return new KafkaShardLog(shard, node, clients, topics, reads, staging, catalog);
   }
 
+  /** Reads the shard as an owner would, and disturbs none. */
+  public ShardLog mirrorShard(int shard) {
+    return new ShardMirror(shard, clients, topics, reads, staging);
+  }
+
   public StagingWriter stagingWriter() {
     return staging;
   }
@@ -140,6 +146,11 @@ public final class Pipeline implements AutoCloseable {
    */
   public ProgressView progress() {
     return progress;
+  }
+
+  /** What {@link #progress} holds now, or nothing where that would wait. */
+  public ProgressView progressSoFar() {
+    return progress.soFar();
   }
 
   /** The topic to ask the catalog for. It may answer with another, if two tables' would collide. */

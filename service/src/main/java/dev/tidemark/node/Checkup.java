@@ -44,7 +44,7 @@ final class Checkup {
     this.diskHealth = diskHealth;
   }
 
-  Vitals vitals(List<Integer> shards, long nowMillis) {
+  Vitals vitals(List<Integer> shards, boolean cold, long nowMillis) {
     if (nowMillis - sampledMillis >= LOAD_INTERVAL_MILLIS) {
       sample(shards, nowMillis - sampledMillis);
       sampledMillis = nowMillis;
@@ -73,6 +73,7 @@ final class Checkup {
         shardLoads,
         relayLoad,
         diskError != null ? Fitness.STUCK : budgets.fitness(),
+        cold,
         error != null ? error : diskError);
   }
 

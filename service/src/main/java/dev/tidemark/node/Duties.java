@@ -43,6 +43,7 @@ final class Duties {
   private final Gate coordinatorGate;
   private final Gate readerGate;
   private final Reading reading;
+  private final Understudy understudy;
   private final Checkup checkup;
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
@@ -68,12 +69,13 @@ final class Duties {
                 mailbox,
                 pipeline.stagingWriter(),
                 pipeline.runs(),
-                new LazyProgress(pipeline),
+                new PromptProgress(pipeline),
                 pipeline.emitted(config.node().spillDirectory()),
                 new SecureRandom()),
             new Limits(
                 config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()),
             config.copy().addedLagMillis());
+    understudy = new Understudy(self, pipeline, budgets, config.node().spillDirectory());
     DiskHealth diskHealth =
         new DiskHealth(config.node().spillDirectory(), Thread::startVirtualThread);
     checkup = new Checkup(budgets, workers, sourceHealth, readerGate, reading, diskHealth);
@@ -103,6 +105,7 @@ final class Duties {
       sourceHealth.probe(nowMillis);
     }
     mayProbe = permitted;
+    understudy.consider(decree, nowMillis);
     boolean newTerm =
         !bulletin.equals(Optional.ofNullable(coordinatorRoles).map(CoordinatorRoles::bulletin));
     if (newTerm) {
@@ -192,7 +195,7 @@ final class Duties {
       checkup.reportError(coordinatorRoles);
     }
     return checkup.vitals(
-        assignment == null ? List.of() : Roles.shards(self, assignment), nowMillis);
+        assignment == null ? List.of() : Roles.shards(self, assignment), understudy.isCold(nowMillis), nowMillis);
   }
 
   /** Why this node, as coordinator, has failed again and again to reach or set up the source. */
@@ -202,11 +205,21 @@ final class Duties {
         : checkup.lastingFailure(coordinatorRoles);
   }
 
+  /** Has the relay work on, whatever is decreed, until a successor takes the log from it. */
+  void leave() {
+    workers.worker(RELAY).ifPresent(Worker::retire);
+  }
+
+  boolean relaying() {
+    return workers.worker(RELAY).filter(worker -> !worker.ended()).isPresent();
+  }
+
   /** Begins to stop every role. */
   void stop() {
     readerGate.allow(0, 0);
     readerGate.abort();
-    workers.employ(List.of());
+    workers.atWork().forEach(Worker::stop);
+    understudy.stop();
     reading.close();
   }
 

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long HANDOVER_MILLIS = 700;
+  private static final long RELAY_HANDOVER_MILLIS = 1500;
   private static final long WIND_DOWN_MILLIS = 1000;
 
   /** A first coordinator this young that cannot set the source up was started wrongly. */
@@ -116,10 +117,17 @@ public final class Node implements AutoCloseable {
       }
     }
     membership.leave();
-    long deadlineMillis = Clock.nowMillis() + HANDOVER_MILLIS;
+    duties.leave();
+    long leftMillis = Clock.nowMillis();
     do {
       turn();
-    } while (!roles().isEmpty() && !alone() && Clock.nowMillis() < deadlineMillis);
+    } while (!alone() && isHandingOver(Clock.nowMillis() - leftMillis));
+  }
+
+  private boolean isHandingOver(long elapsedMillis) {
+    return roles().isEmpty()
+        ? duties.relaying() && elapsedMillis < RELAY_HANDOVER_MILLIS
+        : elapsedMillis < HANDOVER_MILLIS;
   }
 
   private void refuseToStart(RuntimeException failure) {

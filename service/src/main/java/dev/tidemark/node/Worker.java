@@ -34,6 +34,7 @@ final class Worker {
   private final Thread thread;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean stopped;
+  private volatile boolean retiring;
   private volatile @Nullable Trouble trouble;
   private long loggedMillis;
   private long cpuNanos;
@@ -75,7 +76,7 @@ final class Worker {
       while (turn.getCount() > 0) {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(WAIT_MILLIS));
       }
-      while (!stopped) {
+      while (!stopped && !retiring) {
         restUntil(Clock.nowMillis() + (role.mayStart().getAsBoolean() ? attempt() : WAIT_MILLIS));
       }
     } finally {
@@ -94,7 +95,7 @@ final class Worker {
       }
       return 0;
     } catch (RuntimeException e) {
-      if (stopped) {
+      if (stopped || retiring) {
         LOG.debug("{} ended with a failure", role.name(), e);
         return 0;
       }
@@ -161,6 +162,15 @@ final class Worker {
     stopped = true;
     LockSupport.unpark(thread);
     role.abort().run();
+  }
+
+  /** Lets the present attempt go on until it fails or is stopped, and begins no other. */
+  void retire() {
+    retiring = true;
+  }
+
+  boolean retiring() {
+    return retiring;
   }
 
   boolean stopped() {

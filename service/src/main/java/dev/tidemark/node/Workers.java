@@ -20,7 +20,7 @@ final class Workers {
     this.onBug = onBug;
   }
 
-  /** Starts the roles that are not running, and stops all others. */
+  /** Starts the roles that are not running, and stops all others but those that retire. */
   void employ(List<Role> roles) {
     Set<String> names = new HashSet<>();
     for (Role role : roles) {
@@ -29,11 +29,11 @@ final class Workers {
         workers.put(role.name(), new Worker(role, workers.get(role.name()), onBug));
       }
     }
-    for (String name : workers.keySet()) {
-      if (!names.contains(name)) {
+    workers.forEach((name, worker) -> {
+      if (!names.contains(name) && !worker.retiring()) {
         dismiss(name);
       }
-    }
+    });
   }
 
   void dismiss(String role) {

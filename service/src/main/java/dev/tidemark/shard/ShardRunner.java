@@ -103,6 +103,11 @@ public final class ShardRunner implements AutoCloseable {
     playback.advance(wait);
   }
 
+  /** How many seqs the shard has used, up to where this run has come. */
+  public long emitted() {
+    return merger.emitted();
+  }
+
   /** The bytes of windows that this run has spilled to disk. */
   public long spilledBytes() {
     return merger.spilledBytes();

@@ -184,6 +184,6 @@ public final class Testbed implements AutoCloseable {
 
   /** Kafka and the store call their data files logs too. */
   private static boolean isLog(Path path) {
-    return String.valueOf(path.getFileName()).matches("(node-\\d+|broker|store|postgres)\\.log");
+    return String.valueOf(path.getFileName()).matches("(node(-\\d+)?|broker|store|postgres)\\.log");
   }
 }

@@ -96,6 +96,21 @@ class MembershipTest {
     assertThat(after.coordinator()).isEqualTo(before.coordinator());
   }
 
+  @RepeatedTest(10)
+  void aColdJoinerIsPassedOverUntilItIsWarm(RepetitionInfo repetition) {
+    SimulatedCluster cluster = settled(repetition, 16);
+    Peer joiner = cluster.add();
+    joiner.cold = true;
+    cluster.run(40_000);
+    Peer victim = cluster.peer(cluster.assignment().mergers().getFirst());
+    victim.running = false;
+    cluster.millisUntil(without(victim));
+    cluster.run(5000);
+    assertThat(cluster.assignment().mergers()).doesNotContain(joiner.id);
+    joiner.cold = false;
+    assertThat(cluster.millisUntil(roster -> roster.mergers().contains(joiner.id))).isLessThan(500);
+  }
+
   @RepeatedTest(30)
   void troubleInKafkaMovesNothing(RepetitionInfo repetition) {
     int seed = repetition.getCurrentRepetition();

@@ -45,6 +45,7 @@ final class SimulatedCluster {
     boolean reachesKafka = true;
     boolean reachesSource = true;
     Fitness fitness = Fitness.FIT;
+    boolean cold;
     int sessions;
     long written;
     long read;
@@ -135,7 +136,7 @@ final class SimulatedCluster {
       Reach reach = nowMillis - triedMillis < 1000 ? Reach.REACHED : Reach.UNKNOWN;
       boolean lost = triedMillis >= 0 && !answered;
       return new Vitals(
-          lost ? Reach.LOST : reach, probes, sessions, 8, Map.copyOf(shardLoads), 0, fitness, null);
+          lost ? Reach.LOST : reach, probes, sessions, 8, Map.copyOf(shardLoads), 0, fitness, cold, null);
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.tidemark.node;
 
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.shard.ShardRunner;
+import dev.tidemark.testing.TcpProxy;
+import dev.tidemark.testing.TestNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -115,6 +120,50 @@ class NodeIT {
       rig.assertExact();
       done.set(true);
       assertThat(most.join()).isBetween(limit - 2, limit);
+    }
+  }
+
+  @Test
+  void aRelayThatPostgresNoLongerHearsIsSoonReplaced() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).tables(Tidewater.tables(4, 2000)).nodes(3).build()) {
+      rig.startLoad(200);
+      rig.startNodes();
+      rig.assertExact();
+      TestNode relay = rig.watch().nodeWith("relay");
+      long startNanos = System.nanoTime();
+      relay.toSource().cut(TcpProxy.Cut.REQUESTS);
+      rig.watch().await("the relay moves", () -> rig.watch().nodeWith("relay") != relay);
+      // Half of the server's default wal_sender_timeout.
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(30));
+      rig.assertExact();
+    }
+  }
+
+  @Test
+  void aRehearsalMergesAShardAndLeavesItsOwnerAndItsOutputAlone() {
+    try (Rig rig =
+            Rig.on(Kind.STORE).tables(Tidewater.tables(4, 2000)).set("shards", 1).nodes(1).build();
+        Pipeline pipeline = Pipeline.open(rig.config())) {
+      rig.startLoad(500);
+      rig.startNodes();
+      rig.assertExact();
+      rig.watch().await("a rehearsal gets ahead of its checkpoint", () -> rehearse(pipeline));
+      rig.assertExact();
+      assertThat(rig.nodes().getFirst().log()).doesNotContain("shard-0 will start over");
+    }
+  }
+
+  private boolean rehearse(Pipeline pipeline) {
+    try (ShardRunner mirror =
+        new ShardRunner(0, pipeline.mirrorShard(0), (_, _, _) -> {}, 1 << 20, directory)) {
+      // More than the two seconds of writes that it replays with its output muted.
+      long target = mirror.emitted() + 3000;
+      while (mirror.emitted() < target) {
+        mirror.step(Clock.nowMillis());
+      }
+      return true;
+    } catch (PipelineException trimmed) {
+      return false;
     }
   }
 

@@ -74,6 +74,33 @@ class WorkerTest {
   }
 
   @Test
+  void aRetiringRoleOutlastsItsDecreeAndEndsWithItsFirstFailure() {
+    AtomicBoolean evicted = new AtomicBoolean();
+    AtomicInteger steps = new AtomicInteger();
+    Run run =
+        new Run(
+            _ -> {
+              steps.incrementAndGet();
+              if (evicted.get()) {
+                throw new SourceException("evicted");
+              }
+            },
+            () -> events.add("close"));
+    Workers workers = new Workers(bug::complete);
+    workers.employ(List.of(new Role("a", 1, leased::get, () -> run, () -> events.add("abort"))));
+    Programs.await("it works", () -> steps.get() > 0);
+    Worker worker = workers.worker("a").orElseThrow();
+    worker.retire();
+    workers.employ(List.of());
+    int before = steps.get();
+    Programs.await("it works on", () -> steps.get() > before + 2);
+    evicted.set(true);
+    Programs.await("it ends", worker::ended);
+    assertThat(events).containsExactly("close");
+    assertThat(worker.trouble()).isNull();
+  }
+
+  @Test
   void anyOtherExceptionIsABug() {
     RuntimeException failure = new IllegalStateException();
     start(

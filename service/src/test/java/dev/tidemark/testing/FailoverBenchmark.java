@@ -63,7 +63,7 @@ final class FailoverBenchmark {
             sourceKind.equals("store")
                 ? new StoreProcess(folder)
                 : new PostgresProcess(Path.of(sourceKind), folder));
-    kafka = new RigKafka(mentions("broker") ? 3 : 1, mentions("isolate") ? NODES : 0);
+    kafka = new RigKafka(mentions("broker") ? 3 : 1, mentions("isolate") || mentions("deafen") ? NODES : 0);
     testbed.undo(kafka::close);
     brokers = kafka.start(testbed.directory());
     brokers.forEach(broker -> testbed.undo(broker::close));
@@ -120,11 +120,13 @@ final class FailoverBenchmark {
 
   private TestNode startNode(int index) {
     int port = URI.create(source.url()).getPort();
+    // A proxy empties its socket at once, which halves what PostgreSQL can send.
+    boolean proxied = mentions("cut") || mentions("mute");
     TcpProxy toSource = new TcpProxy(port);
     TcpProxy toKafka = kafka.proxyOf(index);
     String toml =
         toml(
-            source.url().replace(":" + port, ":" + toSource.port()),
+            proxied ? source.url().replace(":" + port, ":" + toSource.port()) : source.url(),
             toKafka == null ? brokers.getFirst().bootstrap() : "127.0.0.1:" + toKafka.port());
     TestNode node =
         new TestNode(

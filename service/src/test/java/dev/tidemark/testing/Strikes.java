@@ -16,12 +16,12 @@ import java.util.stream.IntStream;
  * Inflicts and heals {@link FailoverBenchmark}'s faults, and prints the lag that each causes.
  *
  * <pre>
- * FAULT = (kill | freeze | stop | cut | mute | isolate) - (relay | coordinator | merger)
+ * FAULT = (kill | freeze | stop | cut | mute | isolate | deafen) - (relay | coordinator | merger)
  *       | freeze-broker0 to 2
  * </pre>
  *
  * {@code cut} parts a node from the source, {@code mute} does so only for what the node sends, and
- * {@code isolate} parts it from Kafka. A frozen broker stands for one whose machine has died: it
+ * {@code isolate} parts it from Kafka, and {@code deafen} only from Kafka's replies. A frozen broker stands for one whose machine has died: it
  * closes no connection.
  */
 record Strikes(
@@ -69,28 +69,37 @@ record Strikes(
           case "freeze" -> node::freeze;
           case "stop" -> node::beginStop;
           case "cut" -> () -> node.toSource().cut(TcpProxy.Cut.BOTH);
-          case "mute" -> () -> node.toSource().cut(TcpProxy.Cut.REQUESTS);
+          case "mute" -> () -> mute(node, id);
           case "isolate" -> () -> node.toKafka().cut(TcpProxy.Cut.BOTH);
+          case "deafen" -> () -> node.toKafka().cut(TcpProxy.Cut.REPLIES);
           default -> throw new IllegalArgumentException("there is no fault " + fault);
         });
     measure("  its return", List.of(), () -> heal(how, node));
+  }
+
+  /** A relay goes on for a while after this, and the lag comes when it is replaced. */
+  private void mute(TestNode node, String id) {
+    node.toSource().cut(TcpProxy.Cut.REQUESTS);
+    Programs.await(
+        "another node is the relay",
+        () -> cluster.view().assignment().stream().anyMatch(now -> !now.relay().equals(id)));
   }
 
   private void heal(String how, TestNode node) {
     switch (how) {
       case "freeze" -> node.wake();
       case "cut", "mute" -> node.toSource().cut(TcpProxy.Cut.NONE);
-      case "isolate" -> node.toKafka().cut(TcpProxy.Cut.NONE);
+      case "isolate", "deafen" -> node.toKafka().cut(TcpProxy.Cut.NONE);
       default -> {
         node.close();
         node.start();
       }
     }
     Programs.await(
-        "the node has a role again",
+        "the node has work again",
         () ->
             cluster.view().nodes().stream()
-                .anyMatch(one -> one.pid() == node.process().pid() && !one.roles().isEmpty()));
+                .anyMatch(one -> one.pid() == node.process().pid() && !List.of("reader").containsAll(one.roles())));
   }
 
   /** {@code spared} are the shards that do not depend on the victim. */

@@ -63,6 +63,11 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
     return view().lanes(placement);
   }
 
+  /** Does not wait, and is empty until it has caught up. */
+  public ProgressView soFar() {
+    return running().caughtUp.isDone() ? view() : new LatestProgress();
+  }
+
   private ProgressView view() {
     try {
       return running().caughtUp.get(CATCH_UP_SECONDS, TimeUnit.SECONDS);

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.send;
 
+import java.util.Collection;
 import dev.tidemark.kafka.batch.BatchBuilder;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,14 +12,23 @@ import org.apache.kafka.common.compress.Compression;
 
 /** One shard's records since the last hand-over to its sender, by partition. For one thread. */
 public final class Drafts {
-  private final Sender sender;
+  private final Outlet sender;
   private final Compression compression;
   private final Executor encoders;
   private final long batchBytes;
   private final Map<TopicPartition, Draft> open = new LinkedHashMap<>();
   private long openBytes;
 
-  public Drafts(Sender sender, Compression compression, Executor encoders, long batchBytes) {
+  /** Where drafts go: a {@link Sender}, or a {@link Shredder}. */
+  public interface Outlet {
+    void awaitRoom();
+
+    void write(Draft draft);
+
+    void commit(Collection<Draft> drafts, Runnable then);
+  }
+
+  public Drafts(Outlet sender, Compression compression, Executor encoders, long batchBytes) {
     this.sender = sender;
     this.compression = compression;
     this.encoders = encoders;

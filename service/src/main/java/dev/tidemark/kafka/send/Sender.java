@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * partition has one batch in flight, so a retry cannot reorder anything, but for long runs: see
  * {@link Overlap}.
  */
-public final class Sender implements AutoCloseable {
+public final class Sender implements Drafts.Outlet, AutoCloseable {
   private static final long HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
   private static final long PUT_OFF_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -73,6 +73,7 @@ public final class Sender implements AutoCloseable {
   }
 
   /** Blocks while this sender holds more than its share of memory. */
+  @Override
   public synchronized void awaitRoom() {
     while (failure == null && !buffers.hasRoom(heldBytes)) {
       try {
@@ -84,7 +85,8 @@ public final class Sender implements AutoCloseable {
     check();
   }
 
-  synchronized void write(Draft draft) {
+  @Override
+  public synchronized void write(Draft draft) {
     check();
     hold(draft.bytes());
     jobs.add(new Write(draft));
@@ -94,6 +96,7 @@ public final class Sender implements AutoCloseable {
   /**
    * Writes these drafts and commits. {@code then} runs on the sender's thread once that is done.
    */
+  @Override
   public synchronized void commit(Collection<Draft> drafts, Runnable then) {
     drafts.forEach(this::write);
     check();

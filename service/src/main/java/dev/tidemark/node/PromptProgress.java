@@ -8,20 +8,23 @@ import dev.tidemark.table.Placement;
 import java.util.List;
 import java.util.Optional;
 
-/** Follows the progress topic only once asked, so that a node with no need for it pays nothing. */
-record LazyProgress(Pipeline pipeline) implements ProgressView {
+/**
+ * Progress for planners, which run on their mergers' threads. Until the topic has been read, it
+ * seems that no shard has committed, so the copy waits and live changes do not.
+ */
+record PromptProgress(Pipeline pipeline) implements ProgressView {
   @Override
   public Optional<ShardProgress> shard(int shard) {
-    return pipeline.progress().shard(shard);
+    return pipeline.progressSoFar().shard(shard);
   }
 
   @Override
   public long pos(int shard) {
-    return pipeline.progress().pos(shard);
+    return pipeline.progressSoFar().pos(shard);
   }
 
   @Override
   public List<LaneProgress> lanes(Placement placement) {
-    return pipeline.progress().lanes(placement);
+    return pipeline.progressSoFar().lanes(placement);
   }
 }

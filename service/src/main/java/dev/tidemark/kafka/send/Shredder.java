@@ -1,0 +1,19 @@
+package dev.tidemark.kafka.send;
+
+import java.util.Collection;
+
+/** Encodes drafts and drops them. Nothing is stored, so nothing that waits for that is run. */
+public final class Shredder implements Drafts.Outlet {
+  @Override
+  public void awaitRoom() {}
+
+  @Override
+  public void write(Draft draft) {
+    var _ = draft.batch().seal();
+  }
+
+  @Override
+  public void commit(Collection<Draft> drafts, Runnable then) {
+    drafts.forEach(this::write);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.tidemark.kafka.shard;
+
+import dev.tidemark.table.Placement;
+import java.util.Map;
+import dev.tidemark.table.TableName;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.readback.CommittedReads;
+import dev.tidemark.kafka.send.Drafts;
+import dev.tidemark.kafka.send.Shredder;
+import dev.tidemark.kafka.staging.KafkaStaging;
+import dev.tidemark.kafka.staging.Prefetcher;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.TopicNames;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.output.Output;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.shard.ShardLog;
+import dev.tidemark.staging.StagingReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard that another owns, for rehearsing a takeover. It has no sender, so it cannot fence, emit,
+ * commit or trim. It throws wherever an owner would have to answer a loss.
+ */
+public final class ShardMirror implements ShardLog {
+  private final TopicPartition checkpoints;
+  private final CommittedReads reads;
+  private final Commits commits;
+  private final KafkaOutput output;
+  private final Prefetcher staging;
+  private final JournalReader journal;
+
+  public ShardMirror(
+      int shard, Clients clients, Topics topics, CommittedReads reads, KafkaStaging store) {
+    this.reads = reads;
+    TopicNames names = topics.names();
+    checkpoints = names.partition(Topic.CHECKPOINTS, shard);
+    Drafts drafts =
+        new Drafts(
+            new Shredder(),
+            clients.settings().compression(),
+            Runnable::run,
+            clients.buffers().batchBytes());
+    commits = new Commits(shard, topics, drafts);
+    output =
+        new KafkaOutput(
+            drafts, names.partition(Topic.EARLY, shard), names.partition(Topic.SCHEMAS, shard));
+    staging =
+        new Prefetcher(
+            staged -> store.load(shard, staged),
+            clients.fetchers(),
+            clients.buffers().prefetches());
+    journal = new JournalReader(clients, topics, names.partition(Topic.JOURNAL, shard), _ -> false);
+  }
+
+  @Override
+  public Optional<Saved> recover() {
+    return Checkpoints.read(reads, checkpoints).map(Checkpoints.Found::saved);
+  }
+
+  @Override
+  public Optional<ShardProgress> lastReport() {
+    throw notOwned();
+  }
+
+  @Override
+  public List<LastRecord> lastRecords(List<Placement> tables) {
+    throw notOwned();
+  }
+
+  @Override
+  public void scanJournal(Consumer<Slice> batches) {
+    throw notOwned();
+  }
+
+  @Override
+  public void seek(long offset) {
+    journal.seek(offset);
+  }
+
+  @Override
+  public List<Stored> poll(int waitMillis) {
+    return journal.poll(waitMillis);
+  }
+
+  @Override
+  public void checkOwner() {
+    throw notOwned();
+  }
+
+  @Override
+  public StagingReader staging() {
+    return staging;
+  }
+
+  @Override
+  public Output output() {
+    return output;
+  }
+
+  @Override
+  public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
+    commits.commit(journal.journal(), place, state, progress);
+  }
+
+  @Override
+  public void commitPart(byte[] place, byte @Nullable [] state) {}
+
+  @Override
+  public int patienceMillis() {
+    return Integer.MAX_VALUE;
+  }
+
+  @Override
+  public void trim(long journalOffset, long stagingOffset) {}
+
+  @Override
+  public void close() {
+    staging.close();
+    journal.close();
+  }
+
+  private PipelineException notOwned() {
+    return new PipelineException("only its owner can go on with shard " + checkpoints.partition());
+  }
+}
