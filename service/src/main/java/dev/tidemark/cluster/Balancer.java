@@ -79,7 +79,8 @@ final class Balancer {
     placeOrphans(keepers.keySet(), takers);
 
     served.retainAll(keepers.keySet());
-    List<Presence> ready = takers.stream().filter(node -> node.available() && !node.cold()).toList();
+    List<Presence> ready =
+        takers.stream().filter(node -> node.available() && !node.cold()).toList();
     List<Presence> newcomers = ready.stream().filter(node -> served.add(node.id())).toList();
     boolean moved = !newcomers.isEmpty();
     while (moved) {
@@ -176,7 +177,10 @@ final class Balancer {
   }
 
   private String lightest(List<Presence> nodes) {
-    return Collections.min(nodes, Comparator.comparingInt(node -> load(node.id()) + (node.cold() ? COLD_WEIGHT : 0))).id();
+    return Collections.min(
+            nodes,
+            Comparator.comparingInt(node -> load(node.id()) + (node.cold() ? COLD_WEIGHT : 0)))
+        .id();
   }
 
   private static List<Presence> preferring(List<Presence> nodes, Predicate<Presence> best) {

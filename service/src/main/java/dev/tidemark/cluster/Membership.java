@@ -125,7 +125,9 @@ public final class Membership {
   private void beat(Vitals vitals, long nowMillis) {
     boolean news =
         lastVitals != null
-            && (lastVitals.probes() != vitals.probes() || lastVitals.cold() != vitals.cold() || vitals.worsensFrom(lastVitals));
+            && (lastVitals.probes() != vitals.probes()
+                || lastVitals.cold() != vitals.cold()
+                || vitals.worsensFrom(lastVitals));
     if (beatNow || news || nowMillis - lastBeatMillis >= beatMillis(vitals)) {
       beatNow = false;
       lastBeatMillis = nowMillis;

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
@@ -12,6 +11,7 @@ import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.readback.SharedReads;
 import dev.tidemark.kafka.shard.KafkaJournalWriter;
 import dev.tidemark.kafka.shard.KafkaShardLog;
+import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.topics.CatalogSalvage;

@@ -195,7 +195,9 @@ final class Duties {
       checkup.reportError(coordinatorRoles);
     }
     return checkup.vitals(
-        assignment == null ? List.of() : Roles.shards(self, assignment), understudy.isCold(nowMillis), nowMillis);
+        assignment == null ? List.of() : Roles.shards(self, assignment),
+        understudy.isCold(nowMillis),
+        nowMillis);
   }
 
   /** Why this node, as coordinator, has failed again and again to reach or set up the source. */

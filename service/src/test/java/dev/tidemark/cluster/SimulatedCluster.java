@@ -136,7 +136,15 @@ final class SimulatedCluster {
       Reach reach = nowMillis - triedMillis < 1000 ? Reach.REACHED : Reach.UNKNOWN;
       boolean lost = triedMillis >= 0 && !answered;
       return new Vitals(
-          lost ? Reach.LOST : reach, probes, sessions, 8, Map.copyOf(shardLoads), 0, fitness, cold, null);
+          lost ? Reach.LOST : reach,
+          probes,
+          sessions,
+          8,
+          Map.copyOf(shardLoads),
+          0,
+          fitness,
+          cold,
+          null);
     }
   }
 

@@ -1,20 +1,20 @@
 package dev.tidemark.node;
 
-import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.shard.ShardRunner;
-import dev.tidemark.testing.TcpProxy;
-import dev.tidemark.testing.TestNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.load.Tidewater;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.Ports;
+import dev.tidemark.shard.ShardRunner;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TcpProxy;
+import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.io.IOException;
@@ -134,7 +134,8 @@ class NodeIT {
       relay.toSource().cut(TcpProxy.Cut.REQUESTS);
       rig.watch().await("the relay moves", () -> rig.watch().nodeWith("relay") != relay);
       // Half of the server's default wal_sender_timeout.
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(30));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(30));
       rig.assertExact();
     }
   }

@@ -125,7 +125,15 @@ final class SimulatedNode implements Mailbox, TableTopics {
       obey();
       membership.step(
           new Vitals(
-              Vitals.Reach.REACHED, 0, reading.slots(), 8, Map.of(), 0, Vitals.Fitness.FIT, false, null),
+              Vitals.Reach.REACHED,
+              0,
+              reading.slots(),
+              8,
+              Map.of(),
+              0,
+              Vitals.Fitness.FIT,
+              false,
+              null),
           world.now());
       long heard = network.lead.end();
       network.spoken.await(

@@ -63,7 +63,9 @@ final class FailoverBenchmark {
             sourceKind.equals("store")
                 ? new StoreProcess(folder)
                 : new PostgresProcess(Path.of(sourceKind), folder));
-    kafka = new RigKafka(mentions("broker") ? 3 : 1, mentions("isolate") || mentions("deafen") ? NODES : 0);
+    kafka =
+        new RigKafka(
+            mentions("broker") ? 3 : 1, mentions("isolate") || mentions("deafen") ? NODES : 0);
     testbed.undo(kafka::close);
     brokers = kafka.start(testbed.directory());
     brokers.forEach(broker -> testbed.undo(broker::close));

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * {@code cut} parts a node from the source, {@code mute} does so only for what the node sends, and
- * {@code isolate} parts it from Kafka, and {@code deafen} only from Kafka's replies. A frozen broker stands for one whose machine has died: it
- * closes no connection.
+ * {@code isolate} parts it from Kafka, and {@code deafen} only from Kafka's replies. A frozen
+ * broker stands for one whose machine has died: it closes no connection.
  */
 record Strikes(
     List<TestNode> nodes,
@@ -99,7 +99,9 @@ record Strikes(
         "the node has work again",
         () ->
             cluster.view().nodes().stream()
-                .anyMatch(one -> one.pid() == node.process().pid() && !List.of("reader").containsAll(one.roles())));
+                .anyMatch(one ->
+                    one.pid() == node.process().pid()
+                        && !List.of("reader").containsAll(one.roles())));
   }
 
   /** {@code spared} are the shards that do not depend on the victim. */

@@ -1,7 +1,7 @@
 package dev.tidemark.kafka.send;
 
-import java.util.Collection;
 import dev.tidemark.kafka.batch.BatchBuilder;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

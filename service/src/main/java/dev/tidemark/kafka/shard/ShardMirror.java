@@ -1,8 +1,5 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.table.Placement;
-import java.util.Map;
-import dev.tidemark.table.TableName;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
@@ -18,6 +15,7 @@ import dev.tidemark.output.Output;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Placement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -56,8 +56,9 @@ public final class PostgresSource implements Source {
       checks(door).enforce();
       database = connector.openReplication(door, owner);
     }
-    return database.orClose(() -> new PostgresTail(
-          database, installation, options, new Rollbacks(() -> connector.openPatiently(owner))));
+    return database.orClose(() ->
+        new PostgresTail(
+            database, installation, options, new Rollbacks(() -> connector.openPatiently(owner))));
   }
 
   @Override
