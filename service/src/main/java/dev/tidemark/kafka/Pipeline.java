@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import java.util.ArrayList;
+import java.util.Optional;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
@@ -111,6 +113,12 @@ public final class Pipeline implements AutoCloseable {
   public boolean isCatalogLost() {
     topics.id(names.of(Topic.CATALOG));
     return catalog.isLost();
+  }
+
+  /** Present if the catalog has been deleted or emptied. Changes nothing. */
+  public Optional<Problem> catalogLoss() {
+    boolean lost = exists() ? catalog.isLost() : hasStartedTables();
+    return lost ? Optional.of(catalog.loss()) : Optional.empty();
   }
 
   /**
@@ -229,7 +237,9 @@ public final class Pipeline implements AutoCloseable {
   public List<Problem> check() {
     Set<String> kept = tableTopics(topics.list());
     Arrays.stream(Topic.values()).map(names::of).forEach(kept::add);
-    return new SettingsCheck(clients, topics).check(kept, options.topicSettings());
+    List<Problem> problems = new ArrayList<>(catalogLoss().stream().toList());
+    problems.addAll(new SettingsCheck(clients, topics).check(kept, options.topicSettings()));
+    return problems;
   }
 
   @Override

@@ -1,4 +1,8 @@
 package dev.tidemark.kafka;
 
-/** A setting of Kafka that could lose output or journal, and how to put it right. */
-public record Problem(String what, String fix) {}
+/** Something in Kafka that has lost data, or could, and how to put it right. */
+public record Problem(String what, String fix) {
+  public String sentence() {
+    return what + "; " + fix;
+  }
+}

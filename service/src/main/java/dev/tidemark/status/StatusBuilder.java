@@ -1,5 +1,6 @@
 package dev.tidemark.status;
 
+import java.util.stream.Stream;
 import dev.tidemark.chunk.CopyMap;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.progress.LaneProgress;
@@ -59,6 +60,16 @@ final class StatusBuilder {
   }
 
   Status build(String name, Collection<Placement> placements) {
+    return build(name, placements, List.of());
+  }
+
+  /** Shows the tables that progress tells of, under this warning. */
+  Status withoutCatalog(String name, String warning) {
+    var placements = lanes.values().stream().map(own -> own.getFirst().placement()).toList();
+    return build(name, placements, List.of(warning));
+  }
+
+  private Status build(String name, Collection<Placement> placements, List<String> firstWarnings) {
     Long lagMillis = lagMillis(shards);
     return new Status(
         name,
@@ -66,7 +77,7 @@ final class StatusBuilder {
         lagMillis,
         cluster.headroomBytes().isPresent() ? cluster.headroomBytes().getAsLong() : null,
         shards.stream().flatMap(Optional::stream).mapToLong(ShardProgress::changes).sum(),
-        warnings(lagMillis),
+        Stream.concat(firstWarnings.stream(), warnings(lagMillis).stream()).toList(),
         placements.stream()
             .sorted(Comparator.comparing(Placement::table))
             .flatMap(placement -> table(placement).stream())

@@ -1,5 +1,6 @@
 package dev.tidemark.status;
 
+import dev.tidemark.kafka.Problem;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
@@ -32,14 +33,17 @@ public final class StatusReader implements AutoCloseable {
   }
 
   public Status read() {
-    boolean exists = pipeline.exists();
+    Optional<Problem> loss = pipeline.catalogLoss();
+    boolean exists = loss.isPresent() || pipeline.exists();
     ClusterView cluster = cluster();
     List<Optional<ShardProgress>> shards =
         IntStream.range(0, exists ? pipeline.shards() : 0)
             .mapToObj(shard -> pipeline.progress().shard(shard))
             .toList();
-    return new StatusBuilder(shards, cluster, System.currentTimeMillis())
-        .build(pipeline.name(), exists ? routes().values() : List.of());
+    StatusBuilder builder = new StatusBuilder(shards, cluster, System.currentTimeMillis());
+    return loss.isPresent()
+        ? builder.withoutCatalog(pipeline.name(), loss.get().sentence())
+        : builder.build(pipeline.name(), exists ? routes().values() : List.of());
   }
 
   /**
@@ -49,7 +53,10 @@ public final class StatusReader implements AutoCloseable {
   public Map<String, Placement> placements() {
     if (!pipeline.exists()) {
       throw new IllegalStateException(
-          "Kafka has no pipeline named " + pipeline.name() + "; start a node first");
+          pipeline
+              .catalogLoss()
+              .map(Problem::sentence)
+              .orElse("Kafka has no pipeline named " + pipeline.name() + "; start a node first"));
     }
     return routes();
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import dev.tidemark.kafka.Problem;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Envelope;
@@ -94,6 +95,14 @@ public final class KafkaCatalog implements Catalog {
     return lost;
   }
 
+  /** What to tell an operator while it is lost. */
+  public Problem loss() {
+    return new Problem(
+        "records of " + partition.topic() + " were deleted",
+        "a running node restores them within seconds; but if exclude_columns is set, list those under"
+            + " each table's present name, restart the nodes and run tidemark resnapshot --restore-catalog");
+  }
+
   /** Routes may be missing, so every table has to start again, in a new epoch. */
   synchronized void restore(int highestEpoch, List<Route> salvaged) {
     int epoch = Math.max(highestEpoch, binding == null ? 0 : binding.epoch());
@@ -109,9 +118,7 @@ public final class KafkaCatalog implements Catalog {
   /** Tables placed anew, perhaps in other shards, would give old ids to new rows. */
   private void catchUp() {
     if (isLost()) {
-      throw new PipelineException(
-          "records of %s were deleted; a node restores them, or with exclude_columns logs what to do"
-              .formatted(partition.topic()));
+      throw new PipelineException(loss().sentence());
     }
   }
 
