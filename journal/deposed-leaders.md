@@ -24,5 +24,15 @@ every read that asks where a partition ends goes through `Topics.fromLeader`, an
 both brokers say so. The first version also settled for one answer if no other broker could be reached,
 which is just the case of a node that is cut off together with a broker. It now waits for the second.
 
+## Trims
+Logs had `OFFSET_OUT_OF_RANGE` errors from Kafka's admin client. They had two causes.
+
+- **A broker that had been silent.** The client queued every trim for it, and it refused them on waking,
+  as its copy was short. That lost nothing, but those partitions were not trimmed meanwhile. Trims now
+  go over our own connections, which follow the leader, and the newest replaces the rest.
+- **A staging topic made anew.** That was not harmless. The old floor was sent every two seconds, and once
+  the new topic had grown to it, it deleted chunks that were yet to be merged: a needless fresh copy. A trim that
+  has succeeded is no longer repeated, and a chunk below the floor resets it.
+
 ## What is left
 Two brokers that are both out of date could still agree.

@@ -1,7 +1,5 @@
 package dev.tidemark.kafka;
 
-import java.util.ArrayList;
-import java.util.Optional;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
@@ -31,10 +29,12 @@ import dev.tidemark.staging.StagingWriter;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**

@@ -16,7 +16,14 @@ final class StagingFloor {
   private long floor;
 
   void saw(Staged staged, long pos) {
-    if (staged.offset() > (seen.isEmpty() ? floor - 1 : seen.getLast().offset())) {
+    if (staged.equals(Staged.NOTHING)) {
+      return;
+    }
+    if (staged.offset() < floor) {
+      // A late mark, or a topic made anew, whose chunks the old floor would delete unmerged.
+      forget();
+    }
+    if (seen.isEmpty() || staged.offset() > seen.getLast().offset()) {
       seen.add(new Seen(staged.offset(), pos));
     }
   }

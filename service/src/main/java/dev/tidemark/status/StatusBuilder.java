@@ -1,6 +1,5 @@
 package dev.tidemark.status;
 
-import java.util.stream.Stream;
 import dev.tidemark.chunk.CopyMap;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.progress.LaneProgress;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the catalog, the shards' progress and the cluster's view into a {@link Status}. */

@@ -1,11 +1,11 @@
 package dev.tidemark.status;
 
-import dev.tidemark.kafka.Problem;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.Problem;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.table.Placement;
 import java.util.List;

@@ -215,6 +215,27 @@ class ShardLogIT extends OnOneBroker {
   }
 
   @Test
+  void aTrimThatIsDoneIsNotRepeatedInAStagingTopicMadeAnew() throws Exception {
+    List<List<Segment>> rows = List.of(Samples.segments(1, Samples.images(10)));
+    Placement placement = placement(name, "t", 0);
+    append(9);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      Staged old = pipeline.stagingWriter().stage(placement, rows).getFirst();
+      log.trim(3, old.offset() + 1);
+      commit(pipeline, log, 1);
+      await(() -> log.staging().fetch(old).isEmpty());
+      admin.deleteTopics(List.of(name + "._staging")).all().get();
+      await(() -> !Futures.await("list", admin.listTopics().names()).contains(name + "._staging"));
+      pipeline.create();
+      Staged fresh = pipeline.stagingWriter().stage(placement, rows).getFirst();
+      log.trim(9, old.offset() + 1);
+      commit(pipeline, log, 2);
+      await(() -> committed(pipeline, name + "._journal", 0).size() == 1);
+      assertThat(log.staging().fetch(fresh)).contains(rows.getFirst());
+    }
+  }
+
+  @Test
   void theLargestUpdateFitsTheJournal() {
     byte[] batch = new byte[2 * Image.MAX_BYTES + (1 << 20)];
     try (JournalWriter writer = pipeline.journalWriter()) {

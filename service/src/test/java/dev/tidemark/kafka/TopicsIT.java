@@ -10,9 +10,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
 import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
 import dev.tidemark.shard.ShardLog;
+import dev.tidemark.status.Status;
+import dev.tidemark.status.StatusReader;
 import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
@@ -41,7 +47,10 @@ class TopicsIT extends OnOneBroker {
     }
     admin.deleteTopics(List.of(name + "._catalog")).all().get();
     await(() -> !pipeline.exists());
+    assertTheRemedyIsNamed();
+    assertThat(pipeline.exists()).as("looking changes nothing").isFalse();
     try (Pipeline restarted = Observe.create(broker.bootstrap(), name, Map.of())) {
+      assertTheRemedyIsNamed();
       assertThatThrownBy(() -> restarted.catalog().bind(new Catalog.Binding("a", "x", 1)))
           .hasMessageContaining("_catalog were deleted");
       assertThatThrownBy(restarted.catalog()::routes).hasMessageContaining("_catalog were deleted");
@@ -153,5 +162,36 @@ class TopicsIT extends OnOneBroker {
     assertThat(admin.listTopics().names().get())
         .filteredOn(topic -> topic.startsWith(name + "."))
         .containsExactly(name + ".foreign");
+  }
+
+  @Test
+  void oneTrimReachesSeveralPartitionsOfATopic() {
+    KafkaOptions options = new KafkaOptions(name, broker.bootstrap(), Map.of(), 2, false);
+    try (Clients clients = new Clients(options);
+        JournalWriter writer = pipeline.journalWriter()) {
+      List.of(0, 0, 0, 1, 1, 1).forEach(shard -> writer.append(shard, new byte[1]));
+      await(() -> writer.durable() == 6);
+      var topics = new Topics(options, clients);
+      TopicPartition first = topics.names().partition(Topic.JOURNAL, 0);
+      TopicPartition second = topics.names().partition(Topic.JOURNAL, 1);
+      topics.trim(Map.of(first, 1L, second, 2L));
+      await(() -> topics.extent(first).start() == 1 && topics.extent(second).start() == 2);
+    }
+  }
+
+  private void assertTheRemedyIsNamed() {
+    String remedy = "tidemark resnapshot --restore-catalog";
+    assertThat(pipeline.check())
+        .singleElement()
+        .extracting(Problem::fix)
+        .asString()
+        .contains(remedy);
+    String toml = "name = '%s'\nsource.url = 'store://127.0.0.1:1'\nkafka.bootstrap = '%s'";
+    try (var reader = new StatusReader(Config.parse(toml.formatted(name, broker.bootstrap())))) {
+      Status status = reader.read();
+      assertThat(status.warnings().getFirst()).contains(remedy);
+      assertThat(status.tables()).map(Status.Table::name).containsExactly("public.orders");
+      assertThatThrownBy(reader::placements).hasMessageContaining(remedy);
+    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import dev.tidemark.kafka.Problem;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Envelope;
@@ -8,6 +7,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.Epochs;
 import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.Problem;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Fetches;

@@ -49,12 +49,14 @@ public final class Topics {
   private final KafkaOptions options;
   private final Clients clients;
   private final TopicNames names;
+  private final Trimmer trimmer;
   private volatile @Nullable Layout knownLayout;
 
   public Topics(KafkaOptions options, Clients clients) {
     this.options = options;
     this.clients = clients;
     names = new TopicNames(options.name());
+    trimmer = new Trimmer(clients.links());
   }
 
   public TopicNames names() {
@@ -166,14 +168,7 @@ public final class Topics {
 
   /** Does not wait: what a failed trim leaves, the next one takes. */
   public void trim(Map<TopicPartition, Long> below) {
-    Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
-    below.forEach((partition, offset) -> {
-      // Kafka reads -1 as everything.
-      if (offset > 0) {
-        request.put(partition, RecordsToDelete.beforeOffset(offset));
-      }
-    });
-    clients.admin().deleteRecords(request);
+    trimmer.trim(below);
   }
 
   /** Deletes all records, and waits until that is done. */

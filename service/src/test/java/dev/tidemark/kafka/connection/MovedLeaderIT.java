@@ -10,6 +10,7 @@ import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.local.Broker;
 import dev.tidemark.output.Emitted;
 import dev.tidemark.output.Ending;
@@ -21,7 +22,10 @@ import dev.tidemark.staging.Staged;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
 import dev.tidemark.testing.Programs;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -193,6 +197,48 @@ class MovedLeaderIT {
     } finally {
       brokers.forEach(Broker::close);
     }
+  }
+
+  @Test
+  void trimsFollowTheLeaderAndDrawNoErrorFromADeposedOne(@TempDir Path directory) throws Exception {
+    List<Broker> brokers = Broker.startCluster(directory, 3);
+    var options = new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
+    PrintStream console = System.err;
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    try (Clients clients = new Clients(options);
+        Clients busy = new Clients(options)) {
+      System.setErr(new PrintStream(log, true, UTF_8));
+      Topics topics = new Topics(options, clients);
+      Topics watched = new Topics(options, busy);
+      topics.create(PARTITION.topic(), 1, Map.of());
+      long pid = brokers.get(leaders(busy.admin(), PARTITION.topic()).getFirst()).process().pid();
+      topics.trim(Map.of(PARTITION, append(busy)));
+      Observe.await(() -> watched.extent(PARTITION).start() == 1);
+      Programs.signal(pid, "STOP");
+      try {
+        long end = append(busy);
+        topics.trim(Map.of(PARTITION, end));
+        Programs.sleep(Duration.ofSeconds(5));
+        assertThat(watched.extent(PARTITION).start()).isEqualTo(end);
+      } finally {
+        Programs.signal(pid, "CONT");
+      }
+      Programs.sleep(Duration.ofSeconds(2));
+      assertThat(log.toString(UTF_8)).doesNotContain("ERROR", "WARN");
+    } finally {
+      System.setErr(console);
+      brokers.forEach(Broker::close);
+    }
+  }
+
+  /** Returns the partition's end. */
+  private static long append(Clients clients) {
+    var batch = Map.of(PARTITION, EncodedBatch.of(Slice.utf8("chunk")).seal());
+    return 1
+        + clients
+            .links()
+            .use(link -> new Appends(link, null, () -> {}).append(batch))
+            .get(PARTITION);
   }
 
   private static long emit(Pipeline pipeline, Lane lane, long seq) {
