@@ -186,8 +186,10 @@ class TopicsIT extends OnOneBroker {
         .extracting(Problem::fix)
         .asString()
         .contains(remedy);
-    String toml = "name = '%s'\nsource.url = 'store://127.0.0.1:1'\nkafka.bootstrap = '%s'";
-    try (var reader = new StatusReader(Config.parse(toml.formatted(name, broker.bootstrap())))) {
+    String toml =
+        "name = '%s'\nsource.url = 'store://127.0.0.1:1'\nkafka.bootstrap = '%s'"
+            .formatted(name, broker.bootstrap());
+    try (var reader = new StatusReader(Config.parse(toml))) {
       Status status = reader.read();
       assertThat(status.warnings().getFirst()).contains(remedy);
       assertThat(status.tables()).map(Status.Table::name).containsExactly("public.orders");

@@ -311,6 +311,20 @@ class RecoveryTest {
     assertThat(shard.lane().generation()).isEqualTo(generation);
   }
 
+  /** A repair would send each delete to the lane that the new key hashes to. */
+  @Test
+  void underANewKeyEachLaneRetractsItsOwnRows() {
+    Capture keyless = capture(TWO_LANES, Format.DEBEZIUM, "c");
+    start(keyless, false);
+    start(keyless, true);
+    Shape keyed =
+        new Shape(TWO_LANES.table(), 1, 1, keyless.shape().columns(), List.of(0), List.of());
+    start(new Capture(keyed, TWO_LANES, keyless.settings(), List.of()), true);
+    shard.settle();
+
+    assertThat(shard.lane().retracting()).isTrue();
+  }
+
   @Test
   void aRetractionThatOutlivesItsLaneDoesNotPlaceTheTable() {
     shard.mark(new Mark.Low(TWO_LANES.only(0), 1, 1, Range.ALL));

@@ -66,7 +66,7 @@ final class Application {
       return;
     }
     TableName name = relation.name;
-    switch (world.random.nextInt(8)) {
+    switch (world.random.nextInt(9)) {
       case 0 -> {
         relation.columns++;
         commit(List.of(altered(relation, false)), name);
@@ -90,6 +90,11 @@ final class Application {
         relation.published = false;
         commit(List.of(altered(relation, false)), name);
         world.after(world.random.nextInt(1000), this::repairAll);
+      }
+      case 6 -> {
+        // The same rows now hash to other lanes.
+        relation.keyed = false;
+        commit(List.of(altered(relation, false)), name);
       }
       default -> truncate(relation);
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Change;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Op;
@@ -84,6 +85,9 @@ final class Oracle {
         mirror.pos,
         sent);
     world.count(row.origin() == null ? row.op().name() : row.origin() + " " + row.op());
+    if (row.origin() == Change.Origin.REPAIR && row.before() != null && sent.id().lane() > 0) {
+      world.count("retraction in a later lane");
+    }
     if (jump) {
       world.count("seq jump");
     }

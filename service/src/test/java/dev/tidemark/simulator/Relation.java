@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 /** A simulated table. A row is (chunk value, payload, extra columns); rows have hidden ids. */
 final class Relation {
   final long id;
-  final boolean keyed;
   final boolean indexed;
+  boolean keyed;
   TableName name;
   int columns = 2;
   int renames;

@@ -39,6 +39,7 @@ class SimulatorTest {
             "REPAIR READ",
             "REPAIR TRUNCATE",
             "resend",
+            "retraction in a later lane",
             "seq jump",
             "state FAILED",
             "state RETIRED",
