@@ -66,6 +66,9 @@ public interface ShardLog extends AutoCloseable {
    */
   void commitPart(byte[] place, byte @Nullable [] state);
 
+  /** Whether output is made faster than Kafka takes it. */
+  boolean hasBacklog();
+
   /** How long output may stay uncommitted, with time to spare before Kafka would abort it. */
   int patienceMillis();
 

@@ -202,6 +202,11 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
+  public boolean hasBacklog() {
+    return false;
+  }
+
+  @Override
   public int patienceMillis() {
     return Integer.MAX_VALUE;
   }

@@ -34,6 +34,7 @@ final class ScriptedShard implements ShardLog, Output {
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
+  boolean backlog;
 
   private final Path spills;
   private final List<byte[]> journal = new ArrayList<>();
@@ -204,6 +205,11 @@ final class ScriptedShard implements ShardLog, Output {
     place = newPlace;
     committed.addAll(open);
     open.clear();
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return backlog;
   }
 
   @Override

@@ -28,6 +28,7 @@ final class SimulatedShardLog implements ShardLog, Output {
   private final Broker.Topics topics;
   private final int owner;
   private final int patienceMillis;
+  private final boolean backlog;
   private final List<Oracle.Sent> transaction = new ArrayList<>();
   private long offset;
 
@@ -36,6 +37,7 @@ final class SimulatedShardLog implements ShardLog, Output {
     this.host = host;
     topics = broker.shards.get(shard);
     patienceMillis = broker.world.pick(List.of(0, 100, 225_000));
+    backlog = broker.world.pick(List.of(false, false, false, true));
     owner = broker.call(host, () -> ++topics.owner);
   }
 
@@ -132,6 +134,11 @@ final class SimulatedShardLog implements ShardLog, Output {
   public void commitPart(byte[] place, byte[] state) {
     broker.world.count("commit inside a transaction");
     commit(place, state, null);
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return backlog;
   }
 
   @Override

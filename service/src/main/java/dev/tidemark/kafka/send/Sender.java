@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sender implements Drafts.Outlet, AutoCloseable {
   private static final long HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long PUT_OFF_NANOS = Duration.ofMillis(250).toNanos();
 
   private sealed interface Job {}
 
@@ -46,10 +45,6 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
   private final Buffers buffers;
   private final Thread thread;
   private final Deque<Job> jobs = new ArrayDeque<>();
-
-  // Only the sender's thread uses these two.
-  private final List<Runnable> afterCommit = new ArrayList<>();
-  private long committedNanos = System.nanoTime();
 
   private int waitingCommits;
   private long heldBytes;
@@ -105,6 +100,10 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
     notifyAll();
   }
 
+  public synchronized boolean hasBacklog() {
+    return heldBytes >= 2 * buffers.batchBytes();
+  }
+
   /** Throws if a write or a commit has failed. */
   public void check() {
     Throwable cause = failure;
@@ -151,6 +150,7 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
 
   private void turn(List<Job> taken) {
     Map<TopicPartition, Deque<Draft>> queues = new LinkedHashMap<>();
+    List<Runnable> afterCommit = new ArrayList<>();
     for (Job job : taken) {
       switch (job) {
         case Commit(Runnable then) -> afterCommit.add(then);
@@ -162,7 +162,6 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
         }
       }
     }
-    boolean endsAtCommit = taken.getLast() instanceof Commit;
     taken.clear();
     queues.values().forEach(queue -> queue.forEach(Draft::encodeAhead));
     if (transactions != null) {
@@ -175,28 +174,16 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
         overlapRest(queues, Math.min((System.nanoTime() - startNanos) / 3, HEAD_START_NANOS));
       }
     }
-    if (endsAtCommit && !mayPutOffCommit()) {
+    if (!afterCommit.isEmpty()) {
       if (transactions != null) {
         transactions.commit();
       }
       afterCommit.forEach(Runnable::run);
-      afterCommit.clear();
-      committedNanos = System.nanoTime();
       // Before the next turn is taken, so that it carries what arrives meanwhile.
       if (transactions != null) {
         transactions.awaitCompletion();
       }
     }
-  }
-
-  /**
-   * A partition takes no batch from the end of one transaction until the next has begun. While a
-   * backlog waits, the commit behind it therefore stands in for this one, for a limited time.
-   */
-  private synchronized boolean mayPutOffCommit() {
-    return waitingCommits > 0
-        && heldBytes >= 2 * buffers.batchBytes()
-        && System.nanoTime() - committedNanos < PUT_OFF_NANOS;
   }
 
   private void sendHeads(Map<TopicPartition, Deque<Draft>> queues) {

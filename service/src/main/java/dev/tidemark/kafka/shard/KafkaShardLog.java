@@ -201,6 +201,11 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
+  public boolean hasBacklog() {
+    return sender.hasBacklog();
+  }
+
+  @Override
   public int patienceMillis() {
     return patienceMillis;
   }
