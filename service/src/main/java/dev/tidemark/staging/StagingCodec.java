@@ -67,6 +67,10 @@ public final class StagingCodec {
 
   /** What {@link Staged#hash} holds for this record. */
   public static long hash(Slice record) {
-    return Hashing.xxh3_64().hashBytesToLong(record.array(), record.offset(), record.length());
+    // The one-call form is compiled for rows' short keys, and is then several times slower here.
+    return Hashing.xxh3_64()
+        .hashStream()
+        .putBytes(record.array(), record.offset(), record.length())
+        .getAsLong();
   }
 }
