@@ -175,10 +175,10 @@ public final class Planner implements Planning {
     }
   }
 
-  /** Each slot has a task in hand, and one that is queued or waits for the merger. */
+  /** Each slot has two tasks in hand, and one that is queued or waits for the merger. */
   private int unmergedLimit(TablePlan table) {
     int lanes = table.table().capture().placement().lanes();
-    return Math.clamp(2L * dispatcher.slots(), 4, MAX_TASKS_PER_LANE * lanes);
+    return Math.clamp(3L * dispatcher.slots(), 4, MAX_TASKS_PER_LANE * lanes);
   }
 
   /** As many again may be merged here, and wait for a commit or for another lane. */

@@ -10,6 +10,16 @@ interface Job extends AutoCloseable {
   /** Returns {@code IDLE} once the task is done. */
   Slot.Step step(long nowMillis);
 
+  /** Whether it has a read of about one chunk before it, for which another job's mark can wait. */
+  default boolean isReadingBriefly() {
+    return false;
+  }
+
+  /** Whether it is at work on another thread, and leaves the session to the next job meanwhile. */
+  default boolean isAside() {
+    return false;
+  }
+
   @Override
   default void close() {}
 

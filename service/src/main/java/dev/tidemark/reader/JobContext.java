@@ -7,6 +7,7 @@ import dev.tidemark.table.Capture;
 import dev.tidemark.table.Placement;
 import dev.tidemark.task.Work;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -23,6 +24,7 @@ record JobContext(
     Session session,
     LocalTask localTask,
     LongConsumer pace,
+    Executor aside,
     BooleanSupplier retiring) {
 
   Capture capture() {

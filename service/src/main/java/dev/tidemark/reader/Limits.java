@@ -22,6 +22,11 @@ public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
     return new Limits(Math.min(chunkBytes, share / 4), share, spillDirectory);
   }
 
+  /** Whether the next read may fill its tally while these rows are still being staged. */
+  boolean hasRoomBeside(Tally tally) {
+    return budgetBytes >= 10 * chunkBytes && !tally.spilled() && tally.memoryBytes() <= 2 * chunkBytes;
+  }
+
   /** It may take all of the budget that the chunk being staged does not need. */
   Tally newTally(Capture capture) {
     long tallyBytes = Math.max(budgetBytes / 2, budgetBytes - 5 * chunkBytes);

@@ -60,6 +60,11 @@ final class LocalTask {
         scan);
   }
 
+  /** How much would be lost if it were ended; above zero. */
+  synchronized long stake() {
+    return task.work() instanceof Work.Scan work && work.anchor() ? Long.MAX_VALUE : 1 + bytes;
+  }
+
   synchronized void amend(Work.Scan work) {
     task = task.withWork(work);
   }

@@ -36,12 +36,14 @@ final class Offering {
   private boolean hasRow;
   private Mark.@Nullable High staged;
 
+  /** Stages the first bucket. Only {@link #step} uses the session. */
   Offering(JobContext context, Terms terms, RowCursor rows, List<Chunk> chunks) {
     this.context = context;
     this.terms = terms;
     this.rows = rows;
     left = new ArrayDeque<>(chunks);
     hasRow = rows.next();
+    staged = stageNext();
   }
 
   Slot.Step step() {

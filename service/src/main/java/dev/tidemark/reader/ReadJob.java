@@ -2,6 +2,7 @@ package dev.tidemark.reader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.mark.Mark;
@@ -12,6 +13,7 @@ import dev.tidemark.task.Repair;
 import dev.tidemark.task.Work;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one range on one session, from its low mark to its last high mark. */
@@ -21,11 +23,16 @@ final class ReadJob implements Job {
 
   private static final int MARKS_AHEAD = 8;
 
+  /** If the next read took much longer than this, the mark that waits for it would be raced. */
+  private static final long BRIEF_MILLIS = 500;
+
   private enum Stage {
     SUBTRACT,
     OPEN_WINDOW,
     TAKE_SNAPSHOT,
     READ,
+    PACK,
+    ASIDE,
     OFFER
   }
 
@@ -38,6 +45,9 @@ final class ReadJob implements Job {
   private Range range;
   private long read;
   private @Nullable Snapshot snapshot;
+  private long readMillis;
+  private @Nullable Token token;
+  private @Nullable CompletableFuture<Offering> packing;
   private @Nullable Offering offering;
 
   ReadJob(JobContext context, Work.Read work) {
@@ -61,11 +71,25 @@ final class ReadJob implements Job {
         read = context.openWindow(range);
         yield next(Stage.TAKE_SNAPSHOT);
       }
-      case TAKE_SNAPSHOT ->
-          repair != null && repair.retracting() ? offer(context.session().token()) : takeSnapshot();
+      case TAKE_SNAPSHOT -> {
+        readMillis = nowMillis;
+        yield repair != null && repair.retracting() ? readNothing() : takeSnapshot();
+      }
       case READ -> read(requireNonNull(snapshot));
+      case PACK -> pack(nowMillis);
+      case ASIDE -> rejoin(requireNonNull(packing));
       case OFFER -> requireNonNull(offering).step();
     };
+  }
+
+  @Override
+  public boolean isReadingBriefly() {
+    return !work.whole() && stage.compareTo(Stage.PACK) < 0;
+  }
+
+  @Override
+  public boolean isAside() {
+    return stage == Stage.ASIDE;
   }
 
   @Override
@@ -102,23 +126,48 @@ final class ReadJob implements Job {
     return next(Stage.READ);
   }
 
+  private Slot.Step readNothing() {
+    token = context.session().token();
+    return next(Stage.PACK);
+  }
+
   private Slot.Step read(Snapshot open) {
-    Token token = open.token();
+    token = open.token();
     try (Intake intake = new Intake(context, tally)) {
       open.read(context.capture().chunkColumns(), range, intake);
       closeSnapshot();
     }
-    return offer(token);
+    return next(Stage.PACK);
   }
 
-  private Slot.Step offer(Token token) {
+  /** Sorting and staging take as long as the read did, and need no connection. */
+  private Slot.Step pack(long nowMillis) {
+    if (work.whole()
+        || nowMillis - readMillis > BRIEF_MILLIS
+        || !context.limits().hasRoomBeside(tally)) {
+      offering = offer();
+      return next(Stage.OFFER);
+    }
+    packing = CompletableFuture.supplyAsync(() -> LargeBuffers.step(this::offer), context.aside());
+    return next(Stage.ASIDE);
+  }
+
+  private Slot.Step rejoin(CompletableFuture<Offering> packed) {
+    if (!packed.isDone()) {
+      return Slot.Step.WAITING;
+    }
+    offering = packed.join();
+    return next(Stage.OFFER);
+  }
+
+  private Offering offer() {
     List<Chunk> chunks =
         work.chunks().stream()
             .map(part -> new Chunk(range, part.fromHash(), part.toHash()))
             .toList();
-    Offering.Terms terms = new Offering.Terms(read, token, repair != null, MARKS_AHEAD);
-    offering = new Offering(context, terms, tally.sorted(), chunks);
-    return next(Stage.OFFER);
+    Offering.Terms terms =
+        new Offering.Terms(read, requireNonNull(token), repair != null, MARKS_AHEAD);
+    return new Offering(context, terms, tally.sorted(), chunks);
   }
 
   private Slot.Step next(Stage following) {

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -20,6 +22,9 @@ final class ReaderPool implements AutoCloseable {
   private static final long NOTICE_MILLIS = 300;
 
   private static final long CLOSE_MILLIS = 500;
+
+  private static final Executor ASIDE =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("reader-aside").daemon().factory());
 
   private final ReadingPorts ports;
   private final Limits limits;
@@ -120,7 +125,7 @@ final class ReaderPool implements AutoCloseable {
     Worker() {
       RateCap cap = new RateCap(() -> bytesPerSecond);
       slot =
-          new Slot(ports, taskQueue, () -> limits.sharedBy(slots), cap, Thread::startVirtualThread);
+          new Slot(ports, taskQueue, () -> limits.sharedBy(slots), cap, ASIDE);
     }
 
     void retire() {

@@ -1,7 +1,5 @@
 package dev.tidemark.reader;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
@@ -11,6 +9,7 @@ import dev.tidemark.task.TaskStatus;
 import dev.tidemark.task.Work;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -20,6 +19,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs one task after another, on at most one connection. For one thread, but for {@link #abort}.
+ *
+ * <p>While one chunk is sorted and staged aside, the connection reads the next. A token may be
+ * logged only on the connection that took it, so whatever ends that ends both tasks.
+ *
+ * <pre>
+ * connection:  low 1, read 1 │ low 2, read 2 │ high 1 │ low 3, read 3 │ high 2
+ * aside:                     │ stage 1       │        │ stage 2       │
+ * </pre>
  */
 public final class Slot implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Slot.class);
@@ -37,20 +44,30 @@ public final class Slot implements AutoCloseable {
     IDLE
   }
 
+  private static final class Errand {
+    final LocalTask localTask;
+    @Nullable Job job;
+
+    Errand(LocalTask localTask) {
+      this.localTask = localTask;
+    }
+  }
+
   private final ReadingPorts ports;
   private final TaskQueue taskQueue;
   private final Supplier<Limits> limits;
   private final LongConsumer pace;
-  private final Executor closer;
+  private final Executor aside;
+
+  /** Oldest first. If there are two, the first has its rows already. */
+  private final List<Errand> errands = new CopyOnWriteArrayList<>();
   private volatile @Nullable Session session;
-  private volatile @Nullable LocalTask localTask;
   private volatile boolean retiring;
-  private @Nullable Job job;
   private long busyMillis;
   private long restMillis;
 
   /**
-   * {@code pace} is told of the bytes read, and may block. {@code closer} closes the connections of
+   * {@code pace} is told of the bytes read, and may block. {@code aside} stages chunks, and closes the connections of
    * cancelled tasks, which may block too.
    */
   public Slot(
@@ -58,45 +75,46 @@ public final class Slot implements AutoCloseable {
       TaskQueue taskQueue,
       Supplier<Limits> limits,
       LongConsumer pace,
-      Executor closer) {
+      Executor aside) {
     this.ports = ports;
     this.taskQueue = taskQueue;
     this.limits = limits;
     this.pace = pace;
-    this.closer = closer;
+    this.aside = aside;
   }
 
   /** Does a task's next stage, so that a simulator can put other events between any two. */
   public Step step(long nowMillis) {
-    LocalTask current = localTask;
-    if (current == null) {
-      return take(nowMillis);
+    if (errands.stream().allMatch(Slot::isAside) && errands.size() < 2 && take(nowMillis)) {
+      return Step.BUSY;
+    }
+    if (errands.isEmpty()) {
+      if (nowMillis - busyMillis > IDLE_SESSION_MILLIS) {
+        disconnect();
+      }
+      return Step.IDLE;
     }
     busyMillis = nowMillis;
+    Errand errand = errands.getLast();
     try {
-      if (job == null) {
-        job =
-            Job.of(
-                new JobContext(
-                    ports, taskQueue, limits.get(), session(), current, pace, () -> retiring));
-      }
-      current.checkCancelled();
-      Step step = job.step(nowMillis);
-      current.beat();
+      errand = job(errand).isReadingBriefly() ? errand : errands.getFirst();
+      errand.localTask.checkCancelled();
+      Step step = job(errand).step(nowMillis);
+      errand.localTask.beat();
       if (step != Step.IDLE) {
         return step;
       }
       restMillis = 0;
-      end(current, TaskStatus.Phase.FINISHED);
+      end(errand, TaskStatus.Phase.FINISHED);
     } catch (ShapeChangedException e) {
-      Task task = current.task();
-      stop(new Mark.Stale(task.capture().placement(), task.generation(), task.capture().shape()));
+      Task task = errand.localTask.task();
+      stop(errand, new Mark.Stale(task.capture().placement(), task.generation(), task.capture().shape()));
     } catch (TableException e) {
-      Task task = current.task();
+      Task task = errand.localTask.task();
       String reason = String.valueOf(e.getMessage());
-      stop(new Mark.Refuse(task.capture().placement(), task.generation(), reason, true));
+      stop(errand, new Mark.Refuse(task.capture().placement(), task.generation(), reason, true));
     } catch (RuntimeException e) {
-      fail(current, e);
+      fail(errand.localTask, e);
     }
     return Step.BUSY;
   }
@@ -106,51 +124,58 @@ public final class Slot implements AutoCloseable {
     retiring = true;
   }
 
-  /** Ends the task in hand. */
+  /** Ends the tasks in hand. */
   public void abort() {
-    Optional.ofNullable(localTask).ifPresent(LocalTask::cancel);
+    errands.forEach(errand -> errand.localTask.cancel());
   }
 
-  /** How much would be lost if the task in hand were ended; zero if there is none. */
+  /** How much would be lost if the tasks in hand were ended; zero if there are none. */
   long stake() {
-    LocalTask current = localTask;
-    if (current == null) {
-      return 0;
-    }
-    boolean anchor = current.task().work() instanceof Work.Scan scan && scan.anchor();
-    return anchor ? Long.MAX_VALUE : 1 + current.status().bytes();
+    return errands.stream().mapToLong(errand -> errand.localTask.stake()).max().orElse(0);
   }
 
   @Override
   public void close() {
     disconnect();
-    Optional.ofNullable(localTask).ifPresent(current -> end(current, TaskStatus.Phase.FAILED));
+    errands.forEach(errand -> end(errand, TaskStatus.Phase.FAILED));
   }
 
-  private Step take(long nowMillis) {
-    if (!retiring && nowMillis - busyMillis >= restMillis) {
-      localTask = taskQueue.take(this::closeSessionAside).orElse(null);
+  private static boolean isAside(Errand errand) {
+    return errand.job != null && errand.job.isAside();
+  }
+
+  private boolean take(long nowMillis) {
+    return !retiring
+        && nowMillis - busyMillis >= restMillis
+        && taskQueue.take(this::closeSessionAside).map(Errand::new).map(errands::add).isPresent();
+  }
+
+  private Job job(Errand errand) {
+    if (errand.job == null) {
+      errand.job =
+          Job.of(
+              new JobContext(
+                  ports, taskQueue, limits.get(), session(), errand.localTask, pace, aside, () -> retiring));
     }
-    if (localTask == null && nowMillis - busyMillis > IDLE_SESSION_MILLIS) {
-      disconnect();
-    }
-    return localTask == null ? Step.IDLE : Step.BUSY;
+    return errand.job;
   }
 
   /** The read may have spent its connection. These marks carry no token, so any will do. */
-  private void stop(Mark mark) {
-    LocalTask current = requireNonNull(localTask);
+  private void stop(Errand stopped, Mark mark) {
     try {
       disconnect();
-      current.marked(session().mark(List.of(mark.encode())));
-      end(current, TaskStatus.Phase.FINISHED);
+      errands.stream()
+          .filter(errand -> !errand.equals(stopped))
+          .forEach(errand -> end(errand, TaskStatus.Phase.FAILED));
+      stopped.localTask.marked(session().mark(List.of(mark.encode())));
+      end(stopped, TaskStatus.Phase.FINISHED);
     } catch (RuntimeException e) {
-      fail(current, e);
+      fail(stopped.localTask, e);
     }
   }
 
   private void fail(LocalTask current, RuntimeException cause) {
-    if (!current.cancelled()) {
+    if (errands.stream().noneMatch(errand -> errand.localTask.cancelled())) {
       // Resting leaves the tasks to nodes whose disk and connections work.
       restMillis = Math.clamp(2 * restMillis, 100, MAX_REST_MILLIS);
       LOG.warn(
@@ -159,16 +184,14 @@ public final class Slot implements AutoCloseable {
           cause.toString());
       LOG.debug("Where the read failed", cause);
     }
-    disconnect();
-    end(current, TaskStatus.Phase.FAILED);
+    close();
   }
 
-  private void end(LocalTask current, TaskStatus.Phase outcome) {
-    Job ended = job;
-    job = null;
-    localTask = null;
+  private void end(Errand errand, TaskStatus.Phase outcome) {
+    LocalTask current = errand.localTask;
+    errands.remove(errand);
     try {
-      Optional.ofNullable(ended).ifPresent(Job::close);
+      Optional.ofNullable(errand.job).ifPresent(Job::close);
     } catch (RuntimeException e) {
       disconnect();
     }
@@ -189,7 +212,7 @@ public final class Slot implements AutoCloseable {
   }
 
   private void closeSessionAside() {
-    Optional.ofNullable(session).ifPresent(open -> closer.execute(open::close));
+    Optional.ofNullable(session).ifPresent(open -> aside.execute(open::close));
   }
 
   private void disconnect() {
