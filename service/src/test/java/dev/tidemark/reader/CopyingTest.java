@@ -32,6 +32,22 @@ class CopyingTest {
   }
 
   @Test
+  void aSlotReadsOnWhileItsLastChunkIsStaged() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.copy.windows().size() > crew.nodes.size() * Crew.SLOTS);
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aChunkThatWaitsForItsMarkIsLostWithItsConnection() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    crew.failEvery = 20;
+    finish(crew);
+    assertThat(crew.table.rowsRead).isGreaterThan(ROWS);
+  }
+
+  @Test
   void chunksFindTheirSizeWhateverTheStatisticsSay() {
     for (long estimate : new long[] {0, 1000 * BYTES}) {
       Crew crew = crew(BY_ID, estimate, row -> (long) row);

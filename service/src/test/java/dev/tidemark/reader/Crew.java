@@ -8,7 +8,10 @@ import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.planner.Planner;
 import dev.tidemark.source.Session;
+import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.Token;
 import dev.tidemark.staging.Runs;
 import dev.tidemark.task.Message;
 import java.lang.reflect.Proxy;
@@ -28,7 +31,7 @@ import java.util.function.BooleanSupplier;
 /** A planner and three reader nodes on one thread and one clock, copying one table. */
 final class Crew implements Runs {
   static final long CHUNK_BYTES = 4096;
-  private static final int SLOTS = 2;
+  static final int SLOTS = 2;
   private static final int TICK_MILLIS = 10;
 
   final FakeTable table = new FakeTable();
@@ -36,11 +39,16 @@ final class Crew implements Runs {
   final Map<String, Node> nodes = new TreeMap<>();
   final Map<Long, byte[]> blocks = new HashMap<>();
   long nowMillis;
+
+  /** If above zero, about one in this many snapshots fails. */
+  int failEvery;
+
   Runnable eachTick = () -> {};
 
   private final Random random = new Random(7);
   private final Path spills;
   private final Deque<Runnable> mail = new ArrayDeque<>();
+  private final Map<Token, Object> takers = new HashMap<>();
   private Planner planner;
   private long nextOffset;
 
@@ -108,17 +116,33 @@ final class Crew implements Runs {
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, arguments) ->
+            (session, method, arguments) ->
                 switch (method.getName()) {
                   case "connect" -> only(Session.class);
-                  case "snapshot" -> table.snapshot();
+                  case "snapshot" -> snapshot(session);
                   case "join" -> table.join((String) arguments[1]);
                   case "mark" ->
-                      copy.apply(
+                      mark(session,
                           Mark.decode(Slice.of((byte[]) ((List<?>) arguments[0]).getFirst())));
                   case "close" -> null;
                   default -> throw new AssertionError(method);
                 }));
+  }
+
+  private Snapshot snapshot(Object session) {
+    if (failEvery > 0 && random.nextInt(failEvery) == 0) {
+      throw new SourceException("the connection broke");
+    }
+    Snapshot snapshot = table.snapshot();
+    takers.put(snapshot.token(), session);
+    return snapshot;
+  }
+
+  private long mark(Object session, Mark mark) {
+    if (failEvery > 0 && mark instanceof Mark.High high) {
+      assertThat(takers.get(high.token()) == session).as("the token's own session").isTrue();
+    }
+    return copy.apply(mark);
   }
 
   /** A stuck node still reports, but its slots stand still. */
