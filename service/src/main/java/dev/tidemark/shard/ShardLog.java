@@ -66,8 +66,8 @@ public interface ShardLog extends AutoCloseable {
    */
   void commitPart(byte[] place, byte @Nullable [] state);
 
-  /** Whether output is made faster than Kafka takes it. */
-  boolean hasBacklog();
+  /** How far apart commits should be, for them to cost little beside the output that they carry. */
+  int commitGapMillis();
 
   /** How long output may stay uncommitted, with time to spare before Kafka would abort it. */
   int patienceMillis();

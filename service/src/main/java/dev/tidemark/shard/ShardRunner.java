@@ -13,10 +13,6 @@ public final class ShardRunner implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
   private static final int IDLE_WAIT_MILLIS = 50;
   private static final int COMMIT_MILLIS = 20;
-
-  /** A commit cuts a batch short, and its partitions then take none until it is complete. */
-  private static final int BACKLOG_COMMIT_MILLIS = 250;
-
   private static final int PROGRESS_MILLIS = 200;
   private static final int PLAN_MILLIS = 20;
 
@@ -96,16 +92,16 @@ public final class ShardRunner implements AutoCloseable {
   /** Does a slice of work, waiting briefly if there is none. */
   public void step(long nowMillis) {
     planIfDue(nowMillis);
-    int gapMillis = log.hasBacklog() ? BACKLOG_COMMIT_MILLIS : COMMIT_MILLIS;
+    int gapMillis = Math.max(COMMIT_MILLIS, log.commitGapMillis());
     if (playback.isAtRest()
         && !merger.isDamaged()
         && (nowMillis >= committedMillis + gapMillis || playback.awaitsSave())) {
       commit(playback.here(), nowMillis);
     }
     commitPartIfDue(nowMillis);
-    boolean commitSoon = nowMillis < committedMillis + COMMIT_MILLIS;
-    int wait = commitSoon ? (int) (committedMillis + COMMIT_MILLIS - nowMillis) : IDLE_WAIT_MILLIS;
-    playback.advance(wait);
+    long dueMillis = committedMillis + gapMillis;
+    playback.advance(
+        nowMillis < dueMillis ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS) : IDLE_WAIT_MILLIS);
   }
 
   /** How many seqs the shard has used, up to where this run has come. */

@@ -202,8 +202,8 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
-  public boolean hasBacklog() {
-    return false;
+  public int commitGapMillis() {
+    return 0;
   }
 
   @Override

@@ -34,7 +34,6 @@ final class ScriptedShard implements ShardLog, Output {
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
-  boolean backlog;
 
   private final Path spills;
   private final List<byte[]> journal = new ArrayList<>();
@@ -208,8 +207,8 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public boolean hasBacklog() {
-    return backlog;
+  public int commitGapMillis() {
+    return 0;
   }
 
   @Override

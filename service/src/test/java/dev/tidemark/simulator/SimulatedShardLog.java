@@ -28,7 +28,7 @@ final class SimulatedShardLog implements ShardLog, Output {
   private final Broker.Topics topics;
   private final int owner;
   private final int patienceMillis;
-  private final boolean backlog;
+  private final int commitGapMillis;
   private final List<Oracle.Sent> transaction = new ArrayList<>();
   private long offset;
 
@@ -37,7 +37,7 @@ final class SimulatedShardLog implements ShardLog, Output {
     this.host = host;
     topics = broker.shards.get(shard);
     patienceMillis = broker.world.pick(List.of(0, 100, 225_000));
-    backlog = broker.world.pick(List.of(false, false, false, true));
+    commitGapMillis = broker.world.pick(List.of(0, 0, 100, 250));
     owner = broker.call(host, () -> ++topics.owner);
   }
 
@@ -137,8 +137,8 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public boolean hasBacklog() {
-    return backlog;
+  public int commitGapMillis() {
+    return commitGapMillis;
   }
 
   @Override

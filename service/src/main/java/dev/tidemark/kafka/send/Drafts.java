@@ -12,15 +12,23 @@ import org.apache.kafka.common.compress.Compression;
 
 /** One shard's records since the last hand-over to its sender, by partition. For one thread. */
 public final class Drafts {
+  private static final int BYTES_PER_GAP_MILLI = 40 << 10;
+  private static final int BULK_GAP_MILLIS = 100;
+  private static final int BACKLOG_GAP_MILLIS = 250;
+
   private final Outlet sender;
   private final Compression compression;
   private final Executor encoders;
   private final long batchBytes;
   private final Map<TopicPartition, Draft> open = new LinkedHashMap<>();
   private long openBytes;
+  private long uncommittedBytes;
 
   /** Where drafts go: a {@link Sender}, or a {@link Shredder}. */
   public interface Outlet {
+    /** Whether output is made faster than Kafka takes it. */
+    boolean hasBacklog();
+
     void awaitRoom();
 
     void write(Draft draft);
@@ -44,6 +52,7 @@ public final class Drafts {
     Draft draft = open.computeIfAbsent(partition, _ -> new Draft(partition, compression, encoders));
     draft.add(bytes, compressible, part);
     openBytes += bytes;
+    uncommittedBytes += bytes;
     return draft;
   }
 
@@ -53,7 +62,18 @@ public final class Drafts {
     sender.awaitRoom();
   }
 
+  /**
+   * A commit costs as much CPU as a megabyte of rows. It also cuts a batch short, and its partitions
+   * take none until it is complete.
+   */
+  public int commitGapMillis() {
+    return sender.hasBacklog()
+        ? BACKLOG_GAP_MILLIS
+        : (int) Math.min(uncommittedBytes / BYTES_PER_GAP_MILLI, BULK_GAP_MILLIS);
+  }
+
   public void commit(Runnable then) {
+    uncommittedBytes = 0;
     sender.commit(seal(), then);
   }
 

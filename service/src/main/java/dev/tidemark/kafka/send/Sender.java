@@ -100,6 +100,7 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
     notifyAll();
   }
 
+  @Override
   public synchronized boolean hasBacklog() {
     return heldBytes >= 2 * buffers.batchBytes();
   }

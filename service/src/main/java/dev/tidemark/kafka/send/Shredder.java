@@ -5,6 +5,11 @@ import java.util.Collection;
 /** Encodes drafts and drops them. Nothing is stored, so nothing that waits for that is run. */
 public final class Shredder implements Drafts.Outlet {
   @Override
+  public boolean hasBacklog() {
+    return false;
+  }
+
+  @Override
   public void awaitRoom() {}
 
   @Override

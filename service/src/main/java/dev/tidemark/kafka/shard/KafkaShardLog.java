@@ -45,6 +45,7 @@ public final class KafkaShardLog implements ShardLog {
   private final Links links;
   private final Transactions transactions;
   private final Sender sender;
+  private final Drafts drafts;
   private final Commits commits;
   private final KafkaOutput output;
   private final JournalReader journal;
@@ -85,7 +86,7 @@ public final class KafkaShardLog implements ShardLog {
       link.close();
       throw PipelineException.of("open shard " + shard, e);
     }
-    Drafts drafts =
+    drafts =
         new Drafts(
             sender,
             clients.settings().compression(),
@@ -201,8 +202,8 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public boolean hasBacklog() {
-    return sender.hasBacklog();
+  public int commitGapMillis() {
+    return drafts.commitGapMillis();
   }
 
   @Override

@@ -111,6 +111,11 @@ public final class ShardMirror implements ShardLog {
   public void commitPart(byte[] place, byte @Nullable [] state) {}
 
   @Override
+  public int commitGapMillis() {
+    return 0;
+  }
+
+  @Override
   public int patienceMillis() {
     return Integer.MAX_VALUE;
   }
