@@ -24,7 +24,9 @@ public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
 
   /** Whether the next read may fill its tally while these rows are still being staged. */
   boolean hasRoomBeside(Tally tally) {
-    return budgetBytes >= 10 * chunkBytes && !tally.spilled() && tally.memoryBytes() <= 2 * chunkBytes;
+    return budgetBytes >= 10 * chunkBytes
+        && !tally.spilled()
+        && tally.memoryBytes() <= 2 * chunkBytes;
   }
 
   /** It may take all of the budget that the chunk being staged does not need. */

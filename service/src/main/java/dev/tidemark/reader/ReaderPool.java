@@ -124,8 +124,7 @@ final class ReaderPool implements AutoCloseable {
 
     Worker() {
       RateCap cap = new RateCap(() -> bytesPerSecond);
-      slot =
-          new Slot(ports, taskQueue, () -> limits.sharedBy(slots), cap, ASIDE);
+      slot = new Slot(ports, taskQueue, () -> limits.sharedBy(slots), cap, ASIDE);
     }
 
     void retire() {

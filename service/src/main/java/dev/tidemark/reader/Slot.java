@@ -6,7 +6,6 @@ import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.TableException;
 import dev.tidemark.task.Task;
 import dev.tidemark.task.TaskStatus;
-import dev.tidemark.task.Work;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -61,14 +60,15 @@ public final class Slot implements AutoCloseable {
 
   /** Oldest first. If there are two, the first has its rows already. */
   private final List<Errand> errands = new CopyOnWriteArrayList<>();
+
   private volatile @Nullable Session session;
   private volatile boolean retiring;
   private long busyMillis;
   private long restMillis;
 
   /**
-   * {@code pace} is told of the bytes read, and may block. {@code aside} stages chunks, and closes the connections of
-   * cancelled tasks, which may block too.
+   * {@code pace} is told of the bytes read, and may block. {@code aside} stages chunks, and closes
+   * the connections of cancelled tasks, which may block too.
    */
   public Slot(
       ReadingPorts ports,
@@ -108,7 +108,9 @@ public final class Slot implements AutoCloseable {
       end(errand, TaskStatus.Phase.FINISHED);
     } catch (ShapeChangedException e) {
       Task task = errand.localTask.task();
-      stop(errand, new Mark.Stale(task.capture().placement(), task.generation(), task.capture().shape()));
+      stop(
+          errand,
+          new Mark.Stale(task.capture().placement(), task.generation(), task.capture().shape()));
     } catch (TableException e) {
       Task task = errand.localTask.task();
       String reason = String.valueOf(e.getMessage());
@@ -155,7 +157,14 @@ public final class Slot implements AutoCloseable {
       errand.job =
           Job.of(
               new JobContext(
-                  ports, taskQueue, limits.get(), session(), errand.localTask, pace, aside, () -> retiring));
+                  ports,
+                  taskQueue,
+                  limits.get(),
+                  session(),
+                  errand.localTask,
+                  pace,
+                  aside,
+                  () -> retiring));
     }
     return errand.job;
   }

@@ -101,7 +101,9 @@ public final class ShardRunner implements AutoCloseable {
     commitPartIfDue(nowMillis);
     long dueMillis = committedMillis + gapMillis;
     playback.advance(
-        nowMillis < dueMillis ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS) : IDLE_WAIT_MILLIS);
+        nowMillis < dueMillis
+            ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS)
+            : IDLE_WAIT_MILLIS);
   }
 
   /** How many seqs the shard has used, up to where this run has come. */

@@ -122,9 +122,11 @@ final class Crew implements Runs {
                   case "snapshot" -> snapshot(session);
                   case "join" -> table.join((String) arguments[1]);
                   case "mark" ->
-                      mark(session,
+                      mark(
+                          session,
                           Mark.decode(Slice.of((byte[]) ((List<?>) arguments[0]).getFirst())));
                   case "close" -> null;
+                  case "toString" -> type.getSimpleName();
                   default -> throw new AssertionError(method);
                 }));
   }
@@ -140,7 +142,7 @@ final class Crew implements Runs {
 
   private long mark(Object session, Mark mark) {
     if (failEvery > 0 && mark instanceof Mark.High high) {
-      assertThat(takers.get(high.token()) == session).as("the token's own session").isTrue();
+      assertThat(takers.get(high.token())).as("the token's own session").isSameAs(session);
     }
     return copy.apply(mark);
   }

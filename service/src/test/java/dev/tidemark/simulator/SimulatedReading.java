@@ -77,7 +77,8 @@ final class SimulatedReading {
       world.after(300, slot::abort);
     }
     while (slots.size() < share) {
-      Slot slot = new Slot(ports, taskQueue, () -> limits, _ -> {}, work -> world.spawn(host, work));
+      Slot slot =
+          new Slot(ports, taskQueue, () -> limits, _ -> {}, work -> world.spawn(host, work));
       slots.add(slot);
       world.spawn(host, () -> work(slot));
     }

@@ -63,8 +63,8 @@ public final class Drafts {
   }
 
   /**
-   * A commit costs as much CPU as a megabyte of rows. It also cuts a batch short, and its partitions
-   * take none until it is complete.
+   * A commit costs as much CPU as a megabyte of rows. It also cuts a batch short, and its
+   * partitions take none until it is complete.
    */
   public int commitGapMillis() {
     return sender.hasBacklog()
