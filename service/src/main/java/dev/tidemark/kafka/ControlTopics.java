@@ -76,6 +76,8 @@ public final class ControlTopics implements AutoCloseable {
     settings.put("enable.idempotence", false);
     settings.put("retries", 0);
     settings.put("linger.ms", 0);
+    // A node that no longer hears Kafka then falls silent at once, and not five beats later.
+    settings.put("max.in.flight.requests.per.connection", 1);
     settings.put("delivery.timeout.ms", 3000);
     settings.put("max.block.ms", 0);
     settings.put("compression.type", "none");

@@ -19,6 +19,8 @@ public final class ShardRunner implements AutoCloseable {
   /** Bounds the replay after a takeover. A chunk takes far longer to replay than a change. */
   private static final int SAVE_MILLIS = 2000;
 
+  private static final int BUSY_SAVE_MILLIS = 500;
+  private static final int BUSY_SEQS = 20_000;
   private static final int SAVE_AFTER_SEQS = 500_000;
 
   private final ShardLog log;
@@ -159,6 +161,7 @@ public final class ShardRunner implements AutoCloseable {
         merger.mustSave()
             || stateIsPartial
             || (moved && nowMillis >= savedMillis + SAVE_MILLIS)
+            || (merger.emitted() >= savedEmitted + BUSY_SEQS && nowMillis >= savedMillis + BUSY_SAVE_MILLIS)
             || merger.emitted() >= savedEmitted + SAVE_AFTER_SEQS;
     boolean full = save && nowMillis >= fullMillis + SAVE_MILLIS;
     boolean report =
