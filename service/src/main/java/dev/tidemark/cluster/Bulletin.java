@@ -1,9 +1,5 @@
 package dev.tidemark.cluster;
 
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +8,7 @@ import org.jspecify.annotations.Nullable;
  * threads.
  */
 public final class Bulletin {
-  /**
-   * A node that is cut off from Kafka may reconnect until it notices, so the connections of a dead
-   * node are ended twice, this far apart.
-   */
-  private static final long SECOND_ROUND_MILLIS = Membership.LEASE_MILLIS + 500;
-
-  private final Map<String, Dismissal> dismissals = new ConcurrentSkipListMap<>();
+  private final Dismissals dismissals = new Dismissals();
   private volatile @Nullable String error;
   private volatile boolean prepared;
   private volatile boolean settled;
@@ -29,37 +19,13 @@ public final class Bulletin {
   private volatile int readerSessions;
   private volatile @Nullable Long headroomBytes;
 
-  private record Dismissal(long dueMillis, boolean last) {}
-
   public Bulletin(int readerSlots, boolean prepared) {
     this.readerSlots = readerSlots;
     this.prepared = prepared;
   }
 
-  public void dismiss(String node, long nowMillis) {
-    dismissals.put(node, new Dismissal(nowMillis, false));
-  }
-
-  void pardon(String node) {
-    dismissals.remove(node);
-  }
-
-  List<String> dismissed() {
-    return List.copyOf(dismissals.keySet());
-  }
-
-  /** Ends the connections of each dead node whose turn it is. */
-  public void carryOutDismissals(Consumer<String> disconnect, long nowMillis) {
-    dismissals.forEach((node, dismissal) -> {
-      if (nowMillis >= dismissal.dueMillis()) {
-        disconnect.accept(node);
-        if (dismissal.last()) {
-          dismissals.remove(node, dismissal);
-        } else {
-          dismissals.replace(node, dismissal, new Dismissal(nowMillis + SECOND_ROUND_MILLIS, true));
-        }
-      }
-    });
+  public Dismissals dismissals() {
+    return dismissals;
   }
 
   /** Whether the last coordinator's connections have made room, and the spare one is free again. */
@@ -82,7 +48,7 @@ public final class Bulletin {
 
   /** Whether it has settled, and each dead node's connections have been ended at least once. */
   public boolean cleared() {
-    return settled && dismissals.values().stream().allMatch(Dismissal::last);
+    return settled && dismissals.allEndedOnce();
   }
 
   public void setError(@Nullable String error) {

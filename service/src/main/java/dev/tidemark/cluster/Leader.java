@@ -5,10 +5,8 @@ import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +31,7 @@ final class Leader {
   private final Slots slots;
   private final ProbePermit permit = new ProbePermit();
   private final Bulletin bulletin;
-  private final Set<String> sourceUsers = new HashSet<>();
-
-  private final Set<String> stranded = new HashSet<>();
+  private final Dismissals dismissals;
   private Fitness fittest = Fitness.FIT;
   private long number;
   private long nextDecreeMillis;
@@ -61,6 +57,7 @@ final class Leader {
     slots = new Slots(quotas.readerSlots(), inherited);
     bulletin = new Bulletin(quotas.readerSlots(), inherited != null && inherited.prepared());
 
+    dismissals = bulletin.dismissals();
     nextDecreeMillis = nowMillis;
     notLostMillis = nowMillis;
     census.presume(self, 0);
@@ -75,13 +72,13 @@ final class Leader {
     fittest = decree.fittest();
     if (decree.heir() == null) {
       census.presume(old.coordinator(), Election.SILENCE_MILLIS);
-      sourceUsers.add(old.coordinator());
+      dismissals.mayConnect(old.coordinator());
     }
     Roles.holders(old).forEach(node -> census.presume(node, 0));
     decree.draining().keySet().forEach(node -> census.presume(node, 0));
     census.setBusy(Roles.holders(old));
-    sourceUsers.add(old.relay());
-    decree.dismissed().forEach(node -> bulletin.dismiss(node, nowMillis));
+    dismissals.mayConnect(old.relay());
+    decree.dismissed().forEach(node -> dismissals.add(node, nowMillis));
     bulletin.setHeadroomBytes(decree.headroomBytes());
   }
 
@@ -109,9 +106,7 @@ final class Leader {
     }
     for (String node : census.expire()) {
       LOG.info("node {} has fallen silent", node);
-      if (sourceUsers.remove(node) || slots.mayHold(node)) {
-        bulletin.dismiss(node, nowMillis);
-      }
+      dismissals.died(node, slots.mayHold(node), nowMillis);
       if (node.equals(balancer.relay()) || balancer.mergers().contains(node)) {
         hurry();
       }
@@ -143,7 +138,7 @@ final class Leader {
             .orElse(null);
     String prober = permit.holder(nodes, reach == Reach.LOST, nowMillis);
     if (prober != null) {
-      sourceUsers.add(prober);
+      dismissals.mayConnect(prober);
     }
     voice.accept(
         new Decree(
@@ -155,7 +150,7 @@ final class Leader {
             nodes.size(),
             fittest,
             slots.draining(),
-            bulletin.dismissed(),
+            dismissals.nodes(),
             prober,
             announcedReady,
             bulletin.headroomBytes(),
@@ -168,25 +163,16 @@ final class Leader {
 
   private Assignment assign(List<Presence> nodes, Reach reach, long nowMillis) {
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
-    int sessions = 0;
-    Set<String> known = new HashSet<>();
-    for (Presence node : nodes) {
-      known.add(node.id());
-      if (node.beat() != null) {
-        sessions += node.beat().vitals().readerSessions();
-        review(node, sourceIsUp, nowMillis);
-      }
-    }
+    dismissals.review(nodes, self, sourceIsUp, nowMillis);
+    int sessions = nodes.stream().mapToInt(Presence::readerSessions).sum();
     bulletin.setReaderSessions(sessions);
     List<Presence> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
     int room =
         Math.clamp(quotas.readerSlots() - bulletin.borrowedSlots(), 0, bulletin.brakeSlots());
     slots.plan(workers, Math.min(room, bulletin.readerSlots()), sourceIsUp, balancer::load);
-    slots.grant(nodes, number, bulletin.dismissed().isEmpty());
-    sourceUsers.retainAll(known);
-    stranded.retainAll(known);
-    sourceUsers.add(balancer.relay());
+    slots.grant(nodes, number, dismissals.nodes().isEmpty());
+    dismissals.mayConnect(balancer.relay());
 
     long cap =
         LongStream.of(quotas.readBytesPerSecond(), bulletin.brakeBytesPerSecond())
@@ -200,16 +186,6 @@ final class Leader {
         new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach);
     census.setBusy(Roles.holders(assignment));
     return assignment;
-  }
-
-  /** A node that is cut off from the source cannot close its connections at the source's end. */
-  private void review(Presence node, boolean sourceIsUp, long nowMillis) {
-    if (node.reach() != Reach.LOST || node.id().equals(self)) {
-      stranded.remove(node.id());
-      bulletin.pardon(node.id());
-    } else if (sourceIsUp && stranded.add(node.id())) {
-      bulletin.dismiss(node.id(), nowMillis);
-    }
   }
 
   /** The nodes that may hold work. Until all have been heard, the predecessor's standard holds. */

@@ -23,6 +23,10 @@ record Presence(String id, @Nullable Beat beat, long silentMillis, boolean overd
     return beat != null && staying() && !overdue;
   }
 
+  int readerSessions() {
+    return beat == null ? 0 : beat.vitals().readerSessions();
+  }
+
   boolean cold() {
     return beat != null && beat.vitals().cold();
   }

@@ -38,7 +38,7 @@ public final class Guard implements AutoCloseable {
       firstMillis = OptionalLong.of(nowMillis);
       session.expireWhenIdle();
     }
-    bulletin.carryOutDismissals(session::disconnect, nowMillis);
+    bulletin.dismissals().carryOut(session::disconnect, nowMillis);
     if (!bulletin.settled()) {
       if (session.places().free() < NEEDED_PLACES
           && nowMillis - firstMillis.getAsLong() < SETTLE_MILLIS) {

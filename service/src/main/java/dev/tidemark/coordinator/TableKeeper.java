@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.config.Config;
 import dev.tidemark.coordinator.Judge.Ruling;
 import dev.tidemark.journal.Catalog;
@@ -13,18 +11,14 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
  * Keeps the captured tables the same as the source's included ones. Whatever goes wrong with a
@@ -42,18 +36,15 @@ public final class TableKeeper implements AutoCloseable {
   private final Session session;
   private final Config config;
   private final ProgressView progress;
-  private final TableTopics topics;
   private final Catalog catalog;
   private final Placements placements;
   private final Holds holds;
   private final Judge judge;
   private final Patrol patrol;
+  private final Clerk clerk;
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Exclusions exclusions;
   private long nextListMillis = Long.MIN_VALUE;
-
-  /** Rulings whose marks wait for their topics. */
-  private record Docket(List<Ruling> rulings, CompletableFuture<Void> topicsCreated) {}
 
   /** The source must have been set up. */
   public TableKeeper(
@@ -66,12 +57,12 @@ public final class TableKeeper implements AutoCloseable {
     this.session = session;
     this.config = config;
     this.progress = progress;
-    this.topics = topics;
     this.catalog = catalog;
     placements = new Placements(catalog, topics, shards);
     holds = new Holds(progress);
     judge = new Judge(config, placements::isRouted);
     patrol = new Patrol(session);
+    clerk = new Clerk(session, placements, topics, patrol, holds);
     exclusions = Exclusions.among(config, List.of());
   }
 
@@ -138,7 +129,7 @@ public final class TableKeeper implements AutoCloseable {
     if (!released.isEmpty()) {
       session.release(released);
     }
-    publish(rulings, nowMillis);
+    clerk.publish(rulings, nowMillis);
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */
@@ -148,20 +139,14 @@ public final class TableKeeper implements AutoCloseable {
     if (binding.isEmpty()) {
       return;
     }
-    Deque<Docket> dockets = new ArrayDeque<>();
     for (int from = 0; from < cases.size(); from += BATCH_TABLES) {
-      dockets.add(
-          rule(
-              cases.subList(from, Math.min(cases.size(), from + BATCH_TABLES)),
-              binding.get().epoch()));
-      while (!dockets.isEmpty() && dockets.getFirst().topicsCreated().isDone()) {
-        conclude(dockets.removeFirst(), nowMillis);
-      }
+      List<Case> batch = cases.subList(from, Math.min(cases.size(), from + BATCH_TABLES));
+      clerk.file(rule(batch, binding.get().epoch()), nowMillis);
     }
-    dockets.forEach(docket -> conclude(docket, nowMillis));
+    clerk.finish(nowMillis);
   }
 
-  private Docket rule(List<Case> batch, int epoch) {
+  private List<Ruling> rule(List<Case> batch, int epoch) {
     Map<TableName, Description> descriptions = new HashMap<>();
     for (Description description : session.capture(batch.stream().map(Case::name).toList())) {
       switch (description) {
@@ -170,77 +155,14 @@ public final class TableKeeper implements AutoCloseable {
         case Description.Dropped _ -> {}
       }
     }
-    List<Ruling> rulings = new ArrayList<>();
-    List<Catalog.Route> routes = new ArrayList<>();
-    for (Case table : batch) {
-      Ruling ruling =
-          judge.rule(
-              table,
-              descriptions.getOrDefault(table.name(), new Description.Dropped()),
-              epoch,
-              exclusions);
-      rulings.add(ruling);
-      if (ruling.mark() instanceof Mark.Start start) {
-        routes.add(new Catalog.Route(start.capture().shape().relation(), start.placement()));
-      }
-    }
-    placements.route(routes);
-    return new Docket(
-        rulings,
-        routes.isEmpty()
-            ? CompletableFuture.completedFuture(null)
-            : topics.create(routes.stream().map(Catalog.Route::placement).toList()));
-  }
-
-  private void conclude(Docket docket, long nowMillis) {
-    List<Ruling> rulings = docket.rulings();
-    if (failure(docket.topicsCreated()).isPresent()) {
-      rulings = rulings.stream().map(this::refuseWithoutTopic).toList();
-    }
-    publish(rulings, nowMillis);
-  }
-
-  /** A topic that Kafka will not create fails its own table, and not the rest of its batch. */
-  private Ruling refuseWithoutTopic(Ruling ruling) {
-    if (ruling.mark() instanceof Mark.Start start) {
-      Optional<String> reason = failure(topics.create(List.of(start.placement())));
-      if (reason.isPresent()) {
-        placements.requireKafka();
-        Mark refusal = new Mark.Refuse(start.placement(), start.basis(), reason.get(), true);
-        return new Ruling(start.placement(), refusal, ruling.restMillis());
-      }
-    }
-    return ruling;
-  }
-
-  private static Optional<String> failure(CompletableFuture<Void> creation) {
-    try {
-      creation.join();
-      return Optional.empty();
-    } catch (CompletionException e) {
-      return Optional.of(String.valueOf(requireNonNull(e.getCause()).getMessage()));
-    }
-  }
-
-  private void publish(List<Ruling> rulings, long nowMillis) {
-    if (rulings.isEmpty()) {
-      return;
-    }
-    List<byte[]> marks = new ArrayList<>();
-    List<Long> started = new ArrayList<>();
-    for (Ruling ruling : rulings) {
-      Optional.ofNullable(ruling.mark()).map(Mark::encode).ifPresent(marks::add);
-      if (ruling.mark() instanceof Mark.Start start) {
-        started.add(start.capture().shape().relation());
-      }
-    }
-    marks.addAll(patrol.baselines(started));
-    if (!marks.isEmpty()) {
-      session.mark(marks);
-    }
-    // A mark's own position is unknown, but the result of the next one lies above it.
-    long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
-    rulings.forEach(ruling -> holds.hold(ruling.placement(), pos, nowMillis + ruling.restMillis()));
+    return batch.stream()
+        .map(table ->
+            judge.rule(
+                table,
+                descriptions.getOrDefault(table.name(), new Description.Dropped()),
+                epoch,
+                exclusions))
+        .toList();
   }
 
   @Override

@@ -19,8 +19,7 @@ final class Checkup {
 
   private final Budgets budgets;
   private final Workers workers;
-  private final SourceHealth sourceHealth;
-  private final Gate readerGate;
+  private final Gates gates;
   private final Reading reading;
   private final DiskHealth diskHealth;
 
@@ -29,17 +28,10 @@ final class Checkup {
   private long sampledMillis;
   private long rowsRead;
 
-  Checkup(
-      Budgets budgets,
-      Workers workers,
-      SourceHealth sourceHealth,
-      Gate readerGate,
-      Reading reading,
-      DiskHealth diskHealth) {
+  Checkup(Budgets budgets, Workers workers, Gates gates, Reading reading, DiskHealth diskHealth) {
     this.budgets = budgets;
     this.workers = workers;
-    this.sourceHealth = sourceHealth;
-    this.readerGate = readerGate;
+    this.gates = gates;
     this.reading = reading;
     this.diskHealth = diskHealth;
   }
@@ -62,13 +54,13 @@ final class Checkup {
     if (reading.rowsRead() != rowsRead) {
       // A long scan is one call, and must not be doubted while its rows arrive.
       rowsRead = reading.rowsRead();
-      sourceHealth.answered();
+      gates.health.answered();
     }
-    int probes = sourceHealth.probes(nowMillis);
+    int probes = gates.health.probes(nowMillis);
     return new Vitals(
-        sourceHealth.reach(nowMillis),
+        gates.health.reach(nowMillis),
         probes,
-        readerGate.connections(),
+        gates.readers.connections(),
         budgets.readerCapacity(),
         shardLoads,
         relayLoad,

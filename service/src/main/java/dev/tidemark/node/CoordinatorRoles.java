@@ -23,8 +23,6 @@ import java.util.concurrent.Executors;
 
 /** The coordinator's three duties in one term, as roles for workers. */
 final class CoordinatorRoles {
-  static final String TABLES = "tables";
-
   private final String self;
   private final Config config;
   private final Pipeline pipeline;
@@ -64,7 +62,7 @@ final class CoordinatorRoles {
             this::heartbeats,
             () -> {}),
         new Role(
-            TABLES,
+            "tables",
             TableKeeper.INTERVAL_MILLIS,
             () -> gate.hasRoom() && bulletin.cleared(),
             this::tables,

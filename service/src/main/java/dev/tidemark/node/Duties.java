@@ -6,7 +6,6 @@ import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals;
-import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
@@ -30,18 +29,13 @@ import org.slf4j.LoggerFactory;
 final class Duties {
   private static final Logger LOG = LoggerFactory.getLogger(Duties.class);
   static final String RELAY = "relay";
-  private static final int OFFICE_CONNECTIONS = 3;
-  private static final long QUIET_READ_MILLIS = 5000;
 
   private final String self;
   private final Config config;
   private final Pipeline pipeline;
   private final Budgets budgets;
   private final Workers workers;
-  private final SourceHealth sourceHealth;
-  private final Gate relayGate;
-  private final Gate coordinatorGate;
-  private final Gate readerGate;
+  private final Gates gates;
   private final Reading reading;
   private final Understudy understudy;
   private final Checkup checkup;
@@ -49,7 +43,6 @@ final class Duties {
   private volatile boolean prepared;
   private @Nullable Assignment assignment;
   private @Nullable CoordinatorRoles coordinatorRoles;
-  private boolean mayProbe;
 
   Duties(
       Config config, Pipeline pipeline, Source source, Mailbox mailbox, Consumer<Throwable> onBug) {
@@ -58,14 +51,11 @@ final class Duties {
     this.pipeline = pipeline;
     budgets = new Budgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
     workers = new Workers(onBug);
-    sourceHealth = new SourceHealth(source, self);
-    relayGate = sourceHealth.newGate(SourceHealth.PROOF_LASTS_MILLIS);
-    coordinatorGate = sourceHealth.newGate(SourceHealth.PROOF_LASTS_MILLIS);
-    readerGate = sourceHealth.newGate(QUIET_READ_MILLIS);
+    gates = new Gates(source, self);
     reading =
         new Reading(
             new ReadingPorts(
-                readerGate,
+                gates.readers,
                 mailbox,
                 pipeline.stagingWriter(),
                 pipeline.runs(),
@@ -78,7 +68,7 @@ final class Duties {
     understudy = new Understudy(self, pipeline, budgets, config.node().spillDirectory());
     DiskHealth diskHealth =
         new DiskHealth(config.node().spillDirectory(), Thread::startVirtualThread);
-    checkup = new Checkup(budgets, workers, sourceHealth, readerGate, reading, diskHealth);
+    checkup = new Checkup(budgets, workers, gates, reading, diskHealth);
   }
 
   Reading reading() {
@@ -90,21 +80,9 @@ final class Duties {
    */
   void obey(Decree decree, Optional<Bulletin> bulletin, long newLeaseEndsMillis, long nowMillis) {
     Assignment next = decree.assignment();
-    int slots = next.readers().getOrDefault(self, 0);
     leaseEndsMillis = newLeaseEndsMillis;
     prepared = decree.prepared();
-    relayGate.allow(next.relay().equals(self) ? 1 : 0, newLeaseEndsMillis);
-    coordinatorGate.allow(bulletin.isPresent() ? OFFICE_CONNECTIONS : 0, newLeaseEndsMillis);
-    readerGate.allow(slots, newLeaseEndsMillis);
-    if (slots == 0 && sourceHealth.reach(nowMillis) == Reach.LOST) {
-      // These reads would hang, and their tasks would seem to be running.
-      readerGate.abort();
-    }
-    boolean permitted = self.equals(decree.prober()) && nowMillis < newLeaseEndsMillis;
-    if (permitted && !mayProbe) {
-      sourceHealth.probe(nowMillis);
-    }
-    mayProbe = permitted;
+    gates.obey(decree, bulletin.isPresent(), newLeaseEndsMillis, nowMillis);
     understudy.consider(decree, nowMillis);
     boolean newTerm =
         !bulletin.equals(Optional.ofNullable(coordinatorRoles).map(CoordinatorRoles::bulletin));
@@ -125,7 +103,7 @@ final class Duties {
     }
     coordinatorRoles =
         bulletin
-            .map(it -> new CoordinatorRoles(self, config, pipeline, coordinatorGate, it))
+            .map(it -> new CoordinatorRoles(self, config, pipeline, gates.coordinator, it))
             .orElse(null);
   }
 
@@ -147,8 +125,9 @@ final class Duties {
     List<Role> roles = new ArrayList<>();
     if (roster.relay().equals(self)) {
       roles.add(
-          new Role(RELAY, 0, () -> prepared && relayGate.hasRoom(), this::relay, relayGate::abort));
-      roles.add(new CatalogWatch(config, pipeline, relayGate::abort).role());
+          new Role(
+              RELAY, 0, () -> prepared && gates.relay.hasRoom(), this::relay, gates.relay::abort));
+      roles.add(new CatalogWatch(config, pipeline, gates.relay::abort).role());
     }
     if (coordinatorRoles != null) {
       roles.addAll(coordinatorRoles.duties());
@@ -171,7 +150,7 @@ final class Duties {
   private Run relay() {
     Relay relay =
         new Relay(
-            relayGate,
+            gates.relay,
             self,
             pipeline.journalWriter(),
             pipeline.catalog(),
@@ -218,14 +197,14 @@ final class Duties {
 
   /** Begins to stop every role. */
   void stop() {
-    readerGate.allow(0, 0);
-    readerGate.abort();
+    gates.readers.allow(0, 0);
+    gates.readers.abort();
     workers.atWork().forEach(Worker::stop);
     understudy.stop();
     reading.close();
   }
 
   boolean stopped() {
-    return workers.isEmpty() && readerGate.connections() == 0;
+    return workers.isEmpty() && gates.readers.connections() == 0;
   }
 }

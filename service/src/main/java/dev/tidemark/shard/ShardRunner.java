@@ -161,7 +161,8 @@ public final class ShardRunner implements AutoCloseable {
         merger.mustSave()
             || stateIsPartial
             || (moved && nowMillis >= savedMillis + SAVE_MILLIS)
-            || (merger.emitted() >= savedEmitted + BUSY_SEQS && nowMillis >= savedMillis + BUSY_SAVE_MILLIS)
+            || (merger.emitted() >= savedEmitted + BUSY_SEQS
+                && nowMillis >= savedMillis + BUSY_SAVE_MILLIS)
             || merger.emitted() >= savedEmitted + SAVE_AFTER_SEQS;
     boolean full = save && nowMillis >= fullMillis + SAVE_MILLIS;
     boolean report =

@@ -123,7 +123,7 @@ final class SimulatedCluster {
       if (connects) {
         membership
             .bulletin()
-            .ifPresent(bulletin -> bulletin.carryOutDismissals(this::disconnect, clock()));
+            .ifPresent(bulletin -> bulletin.dismissals().carryOut(this::disconnect, clock()));
       }
     }
 

@@ -1,0 +1,115 @@
+package dev.tidemark.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.coordinator.Judge.Ruling;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.source.Session;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Carries rulings out. A table's route and topic come first, and only then its start mark. */
+final class Clerk {
+  private final Session session;
+  private final Placements placements;
+  private final TableTopics topics;
+  private final Patrol patrol;
+  private final Holds holds;
+  private final Deque<Docket> dockets = new ArrayDeque<>();
+
+  /** Rulings whose marks wait for their topics. */
+  private record Docket(List<Ruling> rulings, CompletableFuture<Void> topicsCreated) {}
+
+  Clerk(Session session, Placements placements, TableTopics topics, Patrol patrol, Holds holds) {
+    this.session = session;
+    this.placements = placements;
+    this.topics = topics;
+    this.patrol = patrol;
+    this.holds = holds;
+  }
+
+  /** Does not wait for Kafka to create the topics. */
+  void file(List<Ruling> rulings, long nowMillis) {
+    List<Catalog.Route> routes = routes(rulings);
+    placements.route(routes);
+    dockets.add(
+        new Docket(
+            rulings,
+            routes.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : topics.create(routes.stream().map(Catalog.Route::placement).toList())));
+    while (!dockets.isEmpty() && dockets.getFirst().topicsCreated().isDone()) {
+      conclude(dockets.removeFirst(), nowMillis);
+    }
+  }
+
+  /** Returns once all that was filed has been carried out. */
+  void finish(long nowMillis) {
+    while (!dockets.isEmpty()) {
+      conclude(dockets.removeFirst(), nowMillis);
+    }
+  }
+
+  private static List<Catalog.Route> routes(List<Ruling> rulings) {
+    List<Catalog.Route> routes = new ArrayList<>();
+    for (Ruling ruling : rulings) {
+      if (ruling.mark() instanceof Mark.Start start) {
+        routes.add(new Catalog.Route(start.capture().shape().relation(), start.placement()));
+      }
+    }
+    return routes;
+  }
+
+  private void conclude(Docket docket, long nowMillis) {
+    List<Ruling> rulings = docket.rulings();
+    if (failure(docket.topicsCreated()).isPresent()) {
+      rulings = rulings.stream().map(this::refuseWithoutTopic).toList();
+    }
+    publish(rulings, nowMillis);
+  }
+
+  /** A topic that Kafka will not create fails its own table, and not the rest of its batch. */
+  private Ruling refuseWithoutTopic(Ruling ruling) {
+    if (ruling.mark() instanceof Mark.Start start) {
+      Optional<String> reason = failure(topics.create(List.of(start.placement())));
+      if (reason.isPresent()) {
+        placements.requireKafka();
+        Mark refusal = new Mark.Refuse(start.placement(), start.basis(), reason.get(), true);
+        return new Ruling(start.placement(), refusal, ruling.restMillis());
+      }
+    }
+    return ruling;
+  }
+
+  private static Optional<String> failure(CompletableFuture<Void> creation) {
+    try {
+      creation.join();
+      return Optional.empty();
+    } catch (CompletionException e) {
+      return Optional.of(String.valueOf(requireNonNull(e.getCause()).getMessage()));
+    }
+  }
+
+  /** For rulings that need no topic, or whose topics exist. */
+  void publish(List<Ruling> rulings, long nowMillis) {
+    if (rulings.isEmpty()) {
+      return;
+    }
+    List<byte[]> marks = new ArrayList<>();
+    rulings.forEach(
+        ruling -> Optional.ofNullable(ruling.mark()).map(Mark::encode).ifPresent(marks::add));
+    marks.addAll(patrol.baselines(routes(rulings).stream().map(Catalog.Route::relation).toList()));
+    if (!marks.isEmpty()) {
+      session.mark(marks);
+    }
+    // A mark's own position is unknown, but the result of the next one lies above it.
+    long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    rulings.forEach(ruling -> holds.hold(ruling.placement(), pos, nowMillis + ruling.restMillis()));
+  }
+}

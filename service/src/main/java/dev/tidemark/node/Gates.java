@@ -1,0 +1,44 @@
+package dev.tidemark.node;
+
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.source.Source;
+
+/** Holds a node's connections to the source to what the decree grants. For the control thread. */
+final class Gates {
+  private static final int COORDINATOR_CONNECTIONS = 3;
+  private static final long QUIET_READ_MILLIS = 5000;
+
+  final SourceHealth health;
+  final Gate relay;
+  final Gate coordinator;
+  final Gate readers;
+  private final String self;
+  private boolean mayProbe;
+
+  Gates(Source source, String self) {
+    this.self = self;
+    health = new SourceHealth(source, self);
+    relay = health.newGate(SourceHealth.PROOF_LASTS_MILLIS);
+    coordinator = health.newGate(SourceHealth.PROOF_LASTS_MILLIS);
+    readers = health.newGate(QUIET_READ_MILLIS);
+  }
+
+  void obey(Decree decree, boolean leading, long leaseEndsMillis, long nowMillis) {
+    Assignment assignment = decree.assignment();
+    int slots = assignment.readers().getOrDefault(self, 0);
+    relay.allow(assignment.relay().equals(self) ? 1 : 0, leaseEndsMillis);
+    coordinator.allow(leading ? COORDINATOR_CONNECTIONS : 0, leaseEndsMillis);
+    readers.allow(slots, leaseEndsMillis);
+    if (slots == 0 && health.reach(nowMillis) == Reach.LOST) {
+      // These reads would hang, and their tasks would seem to be running.
+      readers.abort();
+    }
+    boolean permitted = self.equals(decree.prober()) && nowMillis < leaseEndsMillis;
+    if (permitted && !mayProbe) {
+      health.probe(nowMillis);
+    }
+    mayProbe = permitted;
+  }
+}
