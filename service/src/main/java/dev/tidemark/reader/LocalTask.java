@@ -23,7 +23,9 @@ final class LocalTask {
   private long bytes;
   private @Nullable ScanState scan;
   private boolean paced;
+  private boolean aside;
   private boolean cancelled;
+  private boolean aborted;
   private Runnable abort = () -> {};
 
   LocalTask(int shard, Task task) {
@@ -82,7 +84,20 @@ final class LocalTask {
 
   synchronized void cancel() {
     cancelled = true;
-    abort.run();
+    if (!aside) {
+      aborted = true;
+      abort.run();
+    }
+  }
+
+  /** While it is aside, the connection is another task's, and cancelling leaves that alone. */
+  synchronized void setAside(boolean now) {
+    aside = now;
+  }
+
+  /** Whether cancelling has closed its connection. */
+  synchronized boolean aborted() {
+    return aborted;
   }
 
   synchronized boolean cancelled() {

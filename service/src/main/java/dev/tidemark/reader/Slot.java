@@ -50,6 +50,10 @@ public final class Slot implements AutoCloseable {
     Errand(LocalTask localTask) {
       this.localTask = localTask;
     }
+
+    boolean isAside() {
+      return job != null && job.isAside();
+    }
   }
 
   private final ReadingPorts ports;
@@ -85,7 +89,7 @@ public final class Slot implements AutoCloseable {
 
   /** Does a task's next stage, so that a simulator can put other events between any two. */
   public Step step(long nowMillis) {
-    if (errands.stream().allMatch(Slot::isAside) && errands.size() < 2 && take(nowMillis)) {
+    if (errands.stream().allMatch(Errand::isAside) && errands.size() < 2 && take(nowMillis)) {
       return Step.BUSY;
     }
     if (errands.isEmpty()) {
@@ -98,9 +102,13 @@ public final class Slot implements AutoCloseable {
     Errand errand = errands.getLast();
     try {
       errand = job(errand).isReadingBriefly() ? errand : errands.getFirst();
+      if (errand.isAside()) {
+        return rejoin(errand, nowMillis);
+      }
       errand.localTask.checkCancelled();
       Step step = job(errand).step(nowMillis);
       errand.localTask.beat();
+      errand.localTask.setAside(errand.isAside());
       if (step != Step.IDLE) {
         return step;
       }
@@ -126,9 +134,10 @@ public final class Slot implements AutoCloseable {
     retiring = true;
   }
 
-  /** Ends the tasks in hand. */
+  /** Ends the tasks in hand, and the connection even if they are aside. */
   public void abort() {
     errands.forEach(errand -> errand.localTask.cancel());
+    closeSessionAside();
   }
 
   /** How much would be lost if the tasks in hand were ended; zero if there are none. */
@@ -142,8 +151,18 @@ public final class Slot implements AutoCloseable {
     errands.forEach(errand -> end(errand, TaskStatus.Phase.FAILED));
   }
 
-  private static boolean isAside(Errand errand) {
-    return errand.job != null && errand.job.isAside();
+  /**
+   * Waiting is no progress, so a chunk that cannot be staged is raced. Even if it is cancelled it
+   * keeps its place until then, as it still holds its rows.
+   */
+  private Step rejoin(Errand errand, long nowMillis) {
+    Step step = job(errand).step(nowMillis);
+    if (step == Step.BUSY && errand.localTask.cancelled()) {
+      end(errand, TaskStatus.Phase.FAILED);
+    } else if (step == Step.BUSY) {
+      errand.localTask.setAside(false);
+    }
+    return step;
   }
 
   private boolean take(long nowMillis) {
@@ -205,7 +224,7 @@ public final class Slot implements AutoCloseable {
       disconnect();
     }
     current.end(outcome);
-    if (current.cancelled()) {
+    if (current.aborted()) {
       disconnect();
     }
     taskQueue.report(current.shard());

@@ -3,7 +3,12 @@ package dev.tidemark.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
 import dev.tidemark.mark.Mark;
+import dev.tidemark.task.Message;
+import dev.tidemark.task.Task;
+import dev.tidemark.task.Work;
 import dev.tidemark.node.Node;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -45,6 +50,49 @@ class CopyingTest {
     crew.failEvery = 20;
     finish(crew);
     assertThat(crew.table.rowsRead).isGreaterThan(ROWS);
+  }
+
+  @Test
+  void aChunkThatCannotBeStagedIsRacedAndItsSlotTakesNoMore() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    Crew.Node cutOff = crew.nodes.get("a");
+    cutOff.aside = _ -> {};
+    finish(crew);
+    assertThat(cutOff.taskQueue.bytesRead()).isBetween(1L, 2 * Crew.SLOTS * Crew.CHUNK_BYTES);
+  }
+
+  /** As happens when the next read is of a large tie, and takes seconds. */
+  @Test
+  void aChunkThatIsTakenBackLeavesTheNextReadAlone() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    Crew.Node node = crew.nodes.get("a");
+    Slot slot = node.slots.getFirst();
+    order(crew, node, 1);
+    order(crew, node, 2);
+    while (crew.copy.windows().size() < 2) {
+      slot.step(0);
+    }
+    node.taskQueue.accept(0, new Message.Release(List.of(1L)), 0);
+    while (slot.stake() > 0) {
+      slot.step(0);
+    }
+    assertThat(crew.copy.output.keySet())
+        .containsExactlyInAnyOrderElementsOf(
+            crew.table.rows.subList(20, 29).stream().map(FakeTable.Row::image).toList());
+  }
+
+  @Test
+  void aSlotThatIsTakenAwayClosesItsConnectionWhileItsChunkCannotBeStaged() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    Crew.Node node = crew.nodes.get("a");
+    Slot slot = node.slots.getFirst();
+    node.aside = _ -> node.aside = Runnable::run;
+    order(crew, node, 1);
+    while (slot.step(0) == Slot.Step.BUSY) {
+      assertThat(crew.closed).isEmpty();
+    }
+    slot.abort();
+    assertThat(crew.closed).hasSize(1);
   }
 
   @Test
@@ -231,5 +279,12 @@ class CopyingTest {
         .isTrue();
     assertThat(crew.copy.chunkSizes).allMatch(bytes -> bytes < 2 * Crew.CHUNK_BYTES);
     assertThat(crew.table.openSnapshots).isZero();
+  }
+
+  private static void order(Crew crew, Crew.Node node, int id) {
+    Range range = new Range(List.of(id + "0"), List.of(id + "9"));
+    Work work = new Work.Read(List.of(Chunk.of(range)), false, 50, null);
+    Task task = new Task(id, crew.copy.capture(), FakeCopy.GENERATION, Task.Urgency.BULK, work);
+    node.taskQueue.accept(0, new Message.Order(task), 0);
   }
 }

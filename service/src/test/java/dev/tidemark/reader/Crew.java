@@ -18,7 +18,11 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,7 @@ final class Crew implements Runs {
   final FakeCopy copy;
   final Map<String, Node> nodes = new TreeMap<>();
   final Map<Long, byte[]> blocks = new HashMap<>();
+  final Set<Object> closed = Collections.newSetFromMap(new IdentityHashMap<>());
   long nowMillis;
 
   /** If above zero, about one in this many snapshots fails. */
@@ -125,7 +130,7 @@ final class Crew implements Runs {
                       mark(
                           session,
                           Mark.decode(Slice.of((byte[]) ((List<?>) arguments[0]).getFirst())));
-                  case "close" -> null;
+                  case "close" -> closed.add(session);
                   case "toString" -> type.getSimpleName();
                   default -> throw new AssertionError(method);
                 }));
@@ -141,6 +146,9 @@ final class Crew implements Runs {
   }
 
   private long mark(Object session, Mark mark) {
+    if (closed.contains(session)) {
+      throw new SourceException("the connection is closed");
+    }
     if (failEvery > 0 && mark instanceof Mark.High high) {
       assertThat(takers.get(high.token())).as("the token's own session").isSameAs(session);
     }
@@ -151,8 +159,9 @@ final class Crew implements Runs {
   final class Node implements Mailbox {
     final TaskQueue taskQueue = new TaskQueue(this);
     boolean stuck;
+    Executor aside = Runnable::run;
+    final List<Slot> slots = new ArrayList<>();
     private final String name;
-    private final List<Slot> slots = new ArrayList<>();
 
     Node(String name) {
       this.name = name;
@@ -160,7 +169,7 @@ final class Crew implements Runs {
           new ReadingPorts(only(Source.class), this, copy, Crew.this, copy, copy, random);
       Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
       while (slots.size() < SLOTS) {
-        slots.add(new Slot(ports, taskQueue, () -> limits, _ -> {}, Runnable::run));
+        slots.add(new Slot(ports, taskQueue, () -> limits, _ -> {}, work -> aside.execute(work)));
       }
     }
 
