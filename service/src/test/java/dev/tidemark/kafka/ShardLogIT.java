@@ -11,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.kafka.connection.Futures;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -113,6 +115,29 @@ class ShardLogIT extends OnOneBroker {
         return offsets.size() >= 200;
       });
       assertThat(offsets).isEqualTo(LongStream.range(0, 200).boxed().toList());
+    }
+  }
+
+  @Test
+  void aPollEndsWhileItsStepHasTheTurnAndSmallBatchesTrickleIn() throws Exception {
+    try (ShardLog log = pipeline.openShard(0, "a");
+        JournalWriter writer = pipeline.journalWriter()) {
+      log.seek(-1);
+      var polled =
+          CompletableFuture.supplyAsync(
+              () ->
+                  LargeBuffers.step(() -> {
+                    LargeBuffers.awaitTurn();
+                    return log.poll(50);
+                  }),
+              Thread::startVirtualThread);
+      for (int batch = 0; batch < 100 && !polled.isDone(); batch++) {
+        writer.append(0, new byte[100]);
+        Thread.sleep(100);
+      }
+      boolean ended = polled.isDone();
+      assertThat(polled.get()).isNotEmpty();
+      assertThat(ended).as("the poll ended while batches still came").isTrue();
     }
   }
 

@@ -91,10 +91,12 @@ final class JournalReader implements AutoCloseable {
   /** A fetch is compressed, so it is opened one batch at a time, until there is enough to merge. */
   private List<ShardLog.Stored> unpack(Duration wait) {
     List<ShardLog.Stored> batches = new ArrayList<>();
+    boolean waited = false;
     for (long bytes = 0; bytes < FETCH_BYTES; ) {
       var records = consumer.poll(batches.isEmpty() ? wait : Duration.ZERO);
-      if (records.isEmpty() && LargeBuffers.hasTurn()) {
-        // A large batch has begun to arrive, and must be merged within this turn.
+      if (records.isEmpty() && LargeBuffers.hasTurn() && !waited) {
+        // A large batch may have begun to arrive, and must be merged within this turn.
+        waited = true;
         records = consumer.poll(LARGE_BATCH_WAIT);
       }
       if (records.isEmpty()) {
