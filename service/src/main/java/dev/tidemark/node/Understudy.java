@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import java.util.function.BooleanSupplier;
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals.Fitness;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 final class Understudy {
   private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
   private static final int TAKEOVERS = 3;
-  private static final long PLAY_MILLIS = 1000;
+  private static final long LONGEST_REPLAY_MILLIS = 2000;
+  private static final long EMIT_MILLIS = 800;
   private static final long IDLE_MILLIS = 300;
 
   /** Also the longest that a rehearsal keeps shards from this node. */
@@ -98,18 +100,22 @@ final class Understudy {
             (_, _, _) -> {},
             budgets.shardBytes(),
             spillDirectory)) {
-      long startMillis = Clock.nowMillis();
       long emittedBefore = runner.emitted();
-      while (!merging && !stopped && Clock.nowMillis() - startMillis < PLAY_MILLIS) {
-        LargeBuffers.step(() -> {
-          runner.step(Clock.nowMillis());
-          return runner;
-        });
-        if (runner.emitted() == emittedBefore && Clock.nowMillis() - startMillis > IDLE_MILLIS) {
-          return false;
-        }
-      }
-      return true;
+      play(runner, LONGEST_REPLAY_MILLIS, runner::isAtRest);
+      play(runner, IDLE_MILLIS, () -> runner.emitted() > emittedBefore);
+      boolean busy = merging || runner.emitted() > emittedBefore;
+      play(runner, EMIT_MILLIS, () -> !busy);
+      return busy;
+    }
+  }
+
+  private void play(ShardRunner runner, long longestMillis, BooleanSupplier enough) {
+    long deadlineMillis = Clock.nowMillis() + longestMillis;
+    while (!merging && !stopped && !enough.getAsBoolean() && Clock.nowMillis() < deadlineMillis) {
+      LargeBuffers.step(() -> {
+        runner.step(Clock.nowMillis());
+        return runner;
+      });
     }
   }
 }

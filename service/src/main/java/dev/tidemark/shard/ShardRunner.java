@@ -108,6 +108,11 @@ public final class ShardRunner implements AutoCloseable {
             : IDLE_WAIT_MILLIS);
   }
 
+  /** Whether the replay is over, and no transaction is half merged. */
+  public boolean isAtRest() {
+    return playback.isAtRest();
+  }
+
   /** How many seqs the shard has used, up to where this run has come. */
   public long emitted() {
     return merger.emitted();
