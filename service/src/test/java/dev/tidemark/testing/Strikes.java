@@ -5,6 +5,15 @@ import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.JavaProcess;
+import dev.tidemark.config.Addresses;
+import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Link;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,8 +45,9 @@ record Strikes(
     String how = fault.substring(0, fault.indexOf('-'));
     String whom = fault.substring(how.length() + 1);
     if (whom.startsWith("broker")) {
-      JavaProcess broker = brokers.get(Integer.parseInt(whom.substring(6))).process();
-      measure(fault, List.of(), () -> Programs.signal(broker.pid(), "STOP"));
+      int index = Integer.parseInt(whom.substring(6));
+      JavaProcess broker = brokers.get(index).process();
+      measure(fault, List.of(), () -> freezeBroker(index));
       measure("  its return", List.of(), () -> Programs.signal(broker.pid(), "CONT"));
       Programs.sleep(SETTLE.multipliedBy(5));
       return;
@@ -75,6 +85,26 @@ record Strikes(
           default -> throw new IllegalArgumentException("there is no fault " + fault);
         });
     measure("  its return", List.of(), () -> heal(how, node));
+  }
+
+  /** Prints how long Kafka itself takes, which no client can beat. */
+  private void freezeBroker(int index) {
+    String witness = brokers.get(index).bootstrap().split(",")[(index + 1) % brokers.size()];
+    InetSocketAddress address = Addresses.parse("a broker", witness);
+    Node other = new Node(-1, address.getHostString(), address.getPort());
+    try (Clients clients = new Clients(new KafkaOptions("p", witness, Map.of(), 1, false));
+        Link link = clients.link("witness")) {
+      Instant began = Instant.now();
+      Programs.signal(brokers.get(index).process().pid(), "STOP");
+      Programs.await(
+          "Kafka gives the broker up",
+          () ->
+              link.call(other, new MetadataRequest.Builder(List.of(), false))
+                      instanceof MetadataResponse answer
+                  && answer.brokers().size() < brokers.size());
+      System.out.printf(
+          "Kafka gave it up after %d ms%n", Duration.between(began, Instant.now()).toMillis());
+    }
   }
 
   /** A relay goes on for a while after this, and the lag comes when it is replaced. */
