@@ -36,24 +36,16 @@ public final class Node implements AutoCloseable {
   private static final long RELAY_HANDOVER_MILLIS = 1500;
   private static final long WIND_DOWN_MILLIS = 1000;
 
-  /** A first coordinator this young that cannot set the source up was started wrongly. */
-  private static final long START_UP_MILLIS = 10_000;
-
   private final Identity identity;
   private final ControlTopics control;
   private final Duties duties;
   private final Membership membership;
   private final Inbox inbox = new Inbox();
-  private final long startedMillis;
-  private final BooleanSupplier reachedBefore;
+  private final Probation probation;
   private volatile Optional<Assignment> assignment = Optional.empty();
   private volatile @Nullable String error;
   private volatile long leaseEndsMillis;
   private boolean joined;
-
-  /** Whether this node is known not to have been started wrongly. */
-  private boolean trusted;
-
   private volatile boolean leaving;
   private volatile @Nullable Throwable bug;
 
@@ -78,7 +70,7 @@ public final class Node implements AutoCloseable {
    */
   public Node(Config config, Pipeline pipeline, Source source, @Nullable String http) {
     Preflight.checkSpillDirectory(config.node().spillDirectory());
-    reachedBefore = () -> Preflight.hasReached(pipeline, source);
+    BooleanSupplier reachedBefore = () -> Preflight.hasReached(pipeline, source);
     Preflight.checkSource(source, reachedBefore);
     pipeline.create();
     Preflight.checkPartitions(config, pipeline.shards());
@@ -92,7 +84,8 @@ public final class Node implements AutoCloseable {
             pipeline.shards(),
             config.source().maxConnections(),
             config.source().maxReadBytesPerSecond());
-    startedMillis = Clock.nowMillis();
+    long startedMillis = Clock.nowMillis();
+    probation = new Probation(reachedBefore, startedMillis);
     membership = new Membership(identity, quotas, control::say, random, startedMillis);
     leaseEndsMillis = startedMillis + Membership.LEASE_MILLIS;
   }
@@ -112,9 +105,7 @@ public final class Node implements AutoCloseable {
     LOG.info("node {} is running", identity.id());
     while (!leaving) {
       turn();
-      if (!trusted && Clock.nowMillis() - startedMillis < START_UP_MILLIS) {
-        duties.setUpFailure().ifPresent(this::refuseToStart);
-      }
+      probation.check(duties::setUpFailure, Clock.nowMillis());
     }
     membership.leave();
     duties.leave();
@@ -128,13 +119,6 @@ public final class Node implements AutoCloseable {
     return roles().isEmpty()
         ? duties.relaying() && elapsedMillis < RELAY_HANDOVER_MILLIS
         : elapsedMillis < HANDOVER_MILLIS;
-  }
-
-  private void refuseToStart(RuntimeException failure) {
-    if (!reachedBefore.getAsBoolean()) {
-      throw failure;
-    }
-    trusted = true;
   }
 
   private void turn() {
@@ -228,10 +212,11 @@ public final class Node implements AutoCloseable {
 
     @Override
     public void hear(Signal message) {
-      trusted |=
-          joined
-              && message instanceof Decree decree
-              && !decree.assignment().coordinator().equals(self());
+      if (joined
+          && message instanceof Decree decree
+          && !decree.assignment().coordinator().equals(self())) {
+        probation.end();
+      }
       membership.hear(message, Clock.nowMillis());
     }
 

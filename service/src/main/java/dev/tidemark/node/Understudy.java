@@ -1,12 +1,12 @@
 package dev.tidemark.node;
 
-import java.util.function.BooleanSupplier;
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.shard.ShardRunner;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

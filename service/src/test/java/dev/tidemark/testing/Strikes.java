@@ -2,24 +2,24 @@ package dev.tidemark.testing;
 
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterView;
-import dev.tidemark.kafka.ClusterWatch;
-import dev.tidemark.local.Broker;
-import dev.tidemark.local.JavaProcess;
 import dev.tidemark.config.Addresses;
+import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.KafkaOptions;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.local.Broker;
+import dev.tidemark.local.JavaProcess;
 import java.net.InetSocketAddress;
-import java.util.Map;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.MetadataResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Inflicts and heals {@link FailoverBenchmark}'s faults, and prints the lag that each causes.

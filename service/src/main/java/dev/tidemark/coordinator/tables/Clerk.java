@@ -1,8 +1,8 @@
-package dev.tidemark.coordinator;
+package dev.tidemark.coordinator.tables;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.coordinator.Judge.Ruling;
+import dev.tidemark.coordinator.tables.Judge.Ruling;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session;

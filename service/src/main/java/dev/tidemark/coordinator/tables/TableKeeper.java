@@ -1,7 +1,7 @@
-package dev.tidemark.coordinator;
+package dev.tidemark.coordinator.tables;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.coordinator.Judge.Ruling;
+import dev.tidemark.coordinator.tables.Judge.Ruling;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.LaneProgress;

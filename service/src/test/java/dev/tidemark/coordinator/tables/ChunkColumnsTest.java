@@ -1,4 +1,4 @@
-package dev.tidemark.coordinator;
+package dev.tidemark.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

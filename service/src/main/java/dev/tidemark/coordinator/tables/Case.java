@@ -1,4 +1,4 @@
-package dev.tidemark.coordinator;
+package dev.tidemark.coordinator.tables;
 
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.source.Session.Listing;

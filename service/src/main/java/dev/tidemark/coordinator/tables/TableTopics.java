@@ -1,4 +1,4 @@
-package dev.tidemark.coordinator;
+package dev.tidemark.coordinator.tables;
 
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;

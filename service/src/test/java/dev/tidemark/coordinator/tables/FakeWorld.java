@@ -1,4 +1,4 @@
-package dev.tidemark.coordinator;
+package dev.tidemark.coordinator.tables;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package dev.tidemark.coordinator;
+package dev.tidemark.coordinator.tables;
 
 import dev.tidemark.source.TableException;
 import dev.tidemark.table.Column;
