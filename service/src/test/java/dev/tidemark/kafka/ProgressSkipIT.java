@@ -73,6 +73,16 @@ class ProgressSkipIT extends OnOneBroker {
     }
   }
 
+  @Test
+  void aPlannerIsNotKeptWaitingByADeadNodesTransaction() throws Exception {
+    reportInFull(10, 1);
+    producer.beginTransaction();
+    send(REPORT.formatted(20, false, ""));
+    assertThat(pipeline.progressSoFar().pos(0)).isLessThanOrEqualTo(10);
+    producer.commitTransaction();
+    await(() -> pipeline.progressSoFar().pos(0) == 20);
+  }
+
   /** The open transaction keeps readers back until its first report is gone. */
   private void skipAChange() throws Exception {
     producer.beginTransaction();

@@ -89,7 +89,7 @@ record Strikes(
 
   /** Prints how long Kafka itself takes, which no client can beat. */
   private void freezeBroker(int index) {
-    String witness = brokers.get(index).bootstrap().split(",")[(index + 1) % brokers.size()];
+    String witness = brokers.get(index).bootstrap().split(",", -1)[(index + 1) % brokers.size()];
     InetSocketAddress address = Addresses.parse("a broker", witness);
     Node other = new Node(-1, address.getHostString(), address.getPort());
     try (Clients clients = new Clients(new KafkaOptions("p", witness, Map.of(), 1, false));
