@@ -38,9 +38,12 @@ at that size, and is no measure of its speed.
 - `eventsFromNow()` took a bookmark with no lanes for none at all, so it passed over the events of a table
   that appeared while the consumer was down. A bookmark that has reached any position now counts.
 - A lane whose report lies beyond the cut was called exact unless its topic had been trimmed. A topic that
-  was deleted and made again starts at offset 0, and so seemed whole. Such a lane is now not exact if its
-  next record is plainly missing. In a shared topic that shows only if no other table's record comes first;
-  otherwise the error comes with the next cut that the report falls in.
+  was deleted and made again starts at offset 0, and so seemed whole. Looking at the partition's next record
+  was not enough: in a shared topic it can be another table's, and seed 28 of `SubscriptionTest` then had a wrong
+  row in an exact cut. Comparing topic ids would have needed a call for each cut, and a new bookmark. Now a cut
+  waits for each such lane's own next record. If the buffer fills first, that table is not called exact.
+  The same test showed that an offset beyond the new topic's end counted as having fetched everything, and that
+  a round could wait for good for an end that the old topic had.
 
 ## What Debezium's own output showed
 

@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** How far one lane has been delivered. It drops resends, and decides what a hole means. */
 final class Cursor {
@@ -110,9 +111,14 @@ final class Cursor {
     }
   }
 
-  /** In doubt, the records that are still owed may lie below the position, and be gone. */
-  boolean isExactAt(long pos) {
-    return !wantsEvents && claim.liveSincePos() <= pos && !(doubtOffset > 0 && owes(false));
+  /**
+   * Records that are still owed may lie below the position, and be gone. Only the first of them can
+   * show that they do not, so {@code next} is the first at hand.
+   */
+  boolean isExactAt(long pos, @Nullable Parcel next) {
+    boolean whole =
+        !owes(false) || (next != null && next.seq() <= seq + 1 && !isDue(next, false, pos));
+    return !wantsEvents && claim.liveSincePos() <= pos && whole;
   }
 
   Optional<Schema> schemaAt(long pos) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,6 +25,10 @@ final class Feed {
   private long queuedBytes;
   private long fetchedTo;
   private long trimmedTo;
+  private long end;
+
+  /** The topic was made again, and a fetch has yet to find that out. */
+  private boolean beyondEnd;
 
   Feed(TopicPartition partition, boolean early, Selection selection, long offset) {
     this.partition = partition;
@@ -47,10 +52,12 @@ final class Feed {
       }
     }
     fetchedTo = nextOffset;
+    beyondEnd = false;
   }
 
   void trimmed(long startOffset) {
     fetchedTo = startOffset;
+    beyondEnd = false;
     if (!early) {
       trimmedTo = startOffset;
       cursors.values().forEach(cursor -> cursor.doubt(startOffset));
@@ -86,22 +93,42 @@ final class Feed {
     drop();
   }
 
-  /**
-   * For a lane that is owed records, at the end of a round: whether the next is plainly not there.
-   * It may have been due.
-   */
-  boolean lacksNext(Cursor lane) {
-    Parcel head = head();
-    return head == null
-        || (head.lane().equals(lane.claim.id()) && head.seq() > lane.delivered(early) + 1);
+  /** The next record at hand of each lane that is owed some. */
+  Map<Cursor, Parcel> nextParcels() {
+    Map<Cursor, Parcel> next = new HashMap<>();
+    long wanted = owedLanes();
+    for (Iterator<Parcel> parcels = queue.iterator(); next.size() < wanted && parcels.hasNext(); ) {
+      Parcel parcel = parcels.next();
+      Cursor lane = cursors.get(parcel.lane());
+      if (lane != null && lane.owes(early) && parcel.lastSeq() > lane.delivered(early)) {
+        next.putIfAbsent(lane, parcel);
+      }
+    }
+    return next;
+  }
+
+  long owedLanes() {
+    return cursors.values().stream().filter(cursor -> cursor.owes(early)).count();
   }
 
   boolean owes() {
     return cursors.values().stream().anyMatch(cursor -> cursor.owes(early));
   }
 
-  long fetchedTo() {
-    return fetchedTo;
+  /** Takes the partition's end, as of a moment after the last fetch. */
+  void endsAt(long offset) {
+    end = offset;
+    beyondEnd = fetchedTo > offset;
+  }
+
+  /** As above, but what was written meanwhile is not waited for. */
+  void endsBy(long offset) {
+    end = Math.min(end, offset);
+    beyondEnd = fetchedTo > offset;
+  }
+
+  boolean isFetched() {
+    return fetchedTo >= end && !beyondEnd;
   }
 
   long queuedBytes() {

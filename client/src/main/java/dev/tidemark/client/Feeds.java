@@ -83,17 +83,16 @@ final class Feeds {
     return requireNonNull(cursors.get(lane));
   }
 
-  /** Whether a lane, with all that is due taken, equals the source. */
-  boolean isExactAt(Cursor lane, long pos) {
-    return lane.isExactAt(pos) && !(lane.owes(false) && of(lane.claim.partition()).lacksNext(lane));
-  }
-
   /** The partitions that have used their share of the buffer. */
   Set<TopicPartition> full() {
     return feeds.values().stream()
-        .filter(feed -> feed.queuedBytes() > BUFFER_BYTES / feeds.size())
+        .filter(this::isFull)
         .map(feed -> feed.partition)
         .collect(Collectors.toSet());
+  }
+
+  boolean isFull(Feed feed) {
+    return feed.queuedBytes() > BUFFER_BYTES / feeds.size();
   }
 
   Map<TopicPartition, Long> offsets() {

@@ -25,7 +25,7 @@ final class Round {
   private final Target target;
   private final Selection selection;
   private final Feeds feeds;
-  private final Map<TopicPartition, Long> ends;
+  private final List<Feed> owing;
   private final PriorityQueue<Head> due = new PriorityQueue<>(ORDER);
 
   /** Feeds whose next record is not fetched yet. It could be the earliest, so all wait for it. */
@@ -33,16 +33,11 @@ final class Round {
 
   private record Head(Feed feed, Parcel parcel) {}
 
-  Round(
-      Target target,
-      Selection selection,
-      Feeds feeds,
-      List<Feed> owing,
-      Map<TopicPartition, Long> ends) {
+  Round(Target target, Selection selection, Feeds feeds, List<Feed> owing) {
     this.target = target;
     this.selection = selection;
     this.feeds = feeds;
-    this.ends = ends;
+    this.owing = owing;
     starved = new ArrayList<>(owing);
   }
 
@@ -58,7 +53,28 @@ final class Round {
         starved.add(head.feed);
       }
     }
-    return starved.isEmpty() && due.isEmpty() ? Optional.of(cut(changes)) : Optional.empty();
+    return starved.isEmpty() && due.isEmpty()
+        ? lookAhead().map(next -> cut(next, changes))
+        : Optional.empty();
+  }
+
+  /**
+   * Each lane's first record beyond the target. Empty while a fetch may bring one that is missing.
+   */
+  private Optional<Map<Cursor, Parcel>> lookAhead() {
+    Map<Cursor, Parcel> all = new HashMap<>();
+    for (Feed feed : selection.wantsEvents() ? List.<Feed>of() : owing) {
+      Map<Cursor, Parcel> next = feed.nextParcels();
+      if (next.size() < feed.owedLanes() && !feed.isFetched() && !feeds.isFull(feed)) {
+        return Optional.empty();
+      }
+      all.putAll(next);
+    }
+    return Optional.of(all);
+  }
+
+  List<TopicPartition> partitions() {
+    return owing.stream().map(feed -> feed.partition).toList();
   }
 
   /** Whether it can go on without a fetch. */
@@ -70,7 +86,7 @@ final class Round {
   private boolean place(Feed feed) {
     Parcel head = feed.head();
     if (head == null) {
-      return !feed.owes() || feed.fetchedTo() >= ends.getOrDefault(feed.partition, 0L);
+      return !feed.owes() || feed.isFetched();
     }
     if (feed.isDue(head, target.place().pos())) {
       due.add(new Head(feed, head));
@@ -78,7 +94,7 @@ final class Round {
     return true;
   }
 
-  private Cut cut(List<Change> changes) {
+  private Cut cut(Map<Cursor, Parcel> next, List<Change> changes) {
     long pos = target.place().pos();
     Map<String, List<Cursor>> lanes = new HashMap<>();
     selection.tables().forEach(table -> lanes.put(table, new ArrayList<>()));
@@ -88,16 +104,16 @@ final class Round {
       lanes.computeIfAbsent(claim.id().table(), unused -> new ArrayList<>()).add(cursor);
     }
     Map<String, TablePosition> tables = new TreeMap<>();
-    lanes.forEach((table, cursors) -> tables.put(table, position(pos, cursors)));
+    lanes.forEach((table, cursors) -> tables.put(table, position(pos, cursors, next)));
     return new Cut(
         target.place().epoch(), pos, target.commitMicros(), Collections.unmodifiableMap(tables));
   }
 
-  private TablePosition position(long pos, List<Cursor> lanes) {
+  private static TablePosition position(long pos, List<Cursor> lanes, Map<Cursor, Parcel> next) {
     boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).claim.shards().size();
     return new TablePosition(
         pos,
-        allLanes && lanes.stream().allMatch(lane -> feeds.isExactAt(lane, pos)),
+        allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
         lanes.stream()
             .map(lane -> lane.claim.state())
             .min(Comparator.naturalOrder())

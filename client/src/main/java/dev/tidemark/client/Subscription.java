@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Subscription implements AutoCloseable {
+  /** A round that waits this many fetches asks again where its partitions end. */
+  private static final int PATIENT_FETCHES = 64;
+
+  private static final Duration ROUND_WAIT = Duration.ofMillis(100);
+
   private final Topics topics;
   private final Topics.Identity identity;
   private final Selection selection;
@@ -44,6 +50,7 @@ public final class Subscription implements AutoCloseable {
   private Place reached;
 
   private boolean announced;
+  private int idleFetches;
   private @Nullable Round round;
   private @Nullable SubscriptionException failure;
 
@@ -87,10 +94,10 @@ public final class Subscription implements AutoCloseable {
         Optional<Cut> cut = advance(changes);
         Duration left = timeout.minusNanos(System.nanoTime() - start);
         if (cut.isPresent() || !changes.isEmpty() || (fetched && left.isNegative())) {
+          idleFetches = cut.isEmpty() && changes.isEmpty() ? idleFetches : 0;
           return new Batch(changes, cut);
         }
-        boolean busy = round != null && round.isReady();
-        topics.poll(busy || left.isNegative() ? Duration.ZERO : left, feeds.full(), receiver);
+        fetch(left.isNegative() ? Duration.ZERO : left);
         fetched = true;
       } catch (SubscriptionException e) {
         failure = e;
@@ -131,6 +138,18 @@ public final class Subscription implements AutoCloseable {
     return cut;
   }
 
+  /** A topic that is made again during a round may never reach the end that it had. */
+  private void fetch(Duration left) {
+    Duration wait = left;
+    if (round != null) {
+      if (++idleFetches % PATIENT_FETCHES == 0) {
+        topics.ends(round.partitions()).forEach((where, end) -> feeds.of(where).endsBy(end));
+      }
+      wait = round.isReady() ? Duration.ZERO : Collections.min(List.of(left, ROUND_WAIT));
+    }
+    topics.poll(wait, feeds.full(), receiver);
+  }
+
   private void begin(Target target) {
     List<Feed> owing = feeds.aim(target);
     List<TopicPartition> described = target.shards().stream().map(schemaPartitions::get).toList();
@@ -140,7 +159,8 @@ public final class Subscription implements AutoCloseable {
     Map<TopicPartition, Long> ends = topics.ends(asked);
     awaited = new HashMap<>(ends);
     awaited.keySet().retainAll(described);
-    round = new Round(target, selection, feeds, owing, ends);
+    owing.forEach(feed -> feed.endsAt(ends.getOrDefault(feed.partition, 0L)));
+    round = new Round(target, selection, feeds, owing);
     reached = target.place();
   }
 

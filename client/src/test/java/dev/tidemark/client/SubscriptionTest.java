@@ -51,6 +51,21 @@ class SubscriptionTest {
   }
 
   @Test
+  void topicsThatAreMadeAgainGiveAnErrorOrNoHarm() {
+    int refused = 0;
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      Run run = new Run(seed, false);
+      run.deletion = run.pipeline::recreateTopics;
+      try {
+        run.play(true);
+      } catch (MissingRecordsException e) {
+        refused++;
+      }
+    }
+    assertThat(refused).isGreaterThan(SEEDS);
+  }
+
+  @Test
   void emptiedTopicsGiveAnErrorThoughNothingFollows() {
     FakePipeline pipeline = new Run(1, false).play(false).pipeline;
     pipeline.deleteAllRecords();
@@ -80,6 +95,26 @@ class SubscriptionTest {
         run.poll();
       }
       assertThat(run.cut.tables().get("s.busy").exact()).isFalse();
+    }
+  }
+
+  @Test
+  void aCutIsExactThoughATablesNextRecordIsFarBehindAnothers() {
+    for (int seed = 0; seed < 20; seed++) {
+      Run run = new Run(seed, false).play(false);
+      run.pipeline.idle();
+      run.pipeline.merge(1, 1, true);
+      run.pipeline.merge(2, 1, true);
+      for (int row = 0; row < 100; row++) {
+        run.pipeline.insert("s.busy", row);
+      }
+      run.pipeline.insert("s.idle", 1);
+      run.pipeline.merge(0, 102, true);
+      Cut before = run.cut;
+      while (run.cut.equals(before)) {
+        run.poll();
+      }
+      assertThat(run.cut.isExact()).isTrue();
     }
   }
 
@@ -136,6 +171,7 @@ class SubscriptionTest {
     Subscription subscription;
     Cut cut;
     long exactTables;
+    Runnable deletion;
 
     private final int seed;
     private final Random random;
@@ -150,6 +186,7 @@ class SubscriptionTest {
       this.wantsEvents = wantsEvents;
       random = new Random(seed);
       pipeline = new FakePipeline(random);
+      deletion = pipeline::deleteOldRecords;
     }
 
     void select(List<String> names) {
@@ -170,7 +207,7 @@ class SubscriptionTest {
         } else if (draw == 300) {
           pipeline.restore();
         } else if (draw < 305 && deleting) {
-          pipeline.deleteOldRecords();
+          deletion.run();
         } else if (step > lateness && (subscription == null || draw < 315)) {
           reopen();
         } else if (step > lateness) {
