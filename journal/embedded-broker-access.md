@@ -33,4 +33,5 @@ when it is nearly empty, a failover opens several connections in a row, and a re
 ## What stays open
 - A broker on any address but loopback, as a caller on another machine has no owner to ask for. Whoever names
   such an address means it to be reached. `up` warns, as it does on a system without `sock_diag`.
-- The store on loopback, unless it is given a secret. It holds test data.
+
+The store on loopback asks the same question of each client, unless it is given a secret.

@@ -2,15 +2,19 @@ package dev.tidemark.cli;
 
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.ConfigException;
+import dev.tidemark.local.SocketOwner;
 import dev.tidemark.store.client.StoreUrl;
 import dev.tidemark.store.server.StoreOptions;
 import dev.tidemark.store.server.StoreServer;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -61,7 +65,17 @@ final class StoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    try (StoreServer server = StoreServer.start(options())) {
+    StoreOptions options = options();
+    Optional<Predicate<Socket>> trusted = SocketOwner.ownOrRoot();
+    if (trusted.isEmpty() && options.secret().isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "warning: on this system, every local user can use the store unless "
+                  + SECRET_VARIABLE
+                  + " is set");
+    }
+    try (StoreServer server = StoreServer.start(options, trusted.orElse(_ -> true))) {
       spec.commandLine().getOut().println("The store is ready at " + server.url());
       Throwable failure = server.awaitFailure();
       throw new IllegalStateException("the store stopped: " + Main.oneLine(failure), failure);

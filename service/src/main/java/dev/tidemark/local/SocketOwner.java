@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Asks Linux which user of this machine opened a TCP connection. The messages are those of {@code
@@ -32,7 +33,7 @@ import java.util.Optional;
  * socket:   own port: 2 | other port: 2 | own address: 16 | other: 16 | interface: 4 | cookie: 8
  * </pre>
  */
-final class SocketOwner {
+public final class SocketOwner {
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
   private static final int AF_NETLINK = 16;
@@ -55,6 +56,18 @@ final class SocketOwner {
   private static final MethodHandle CLOSE = libc("close", JAVA_INT, JAVA_INT);
 
   private SocketOwner() {}
+
+  /** Accepts the connections of this process's user and root. Empty if the system cannot tell. */
+  public static Optional<Predicate<Socket>> ownOrRoot() {
+    return self()
+        .map(self ->
+            accepted ->
+                of(
+                        (InetSocketAddress) accepted.getRemoteSocketAddress(),
+                        (InetSocketAddress) accepted.getLocalSocketAddress())
+                    .filter(user -> user.equals(self) || user.equals("0"))
+                    .isPresent());
+  }
 
   /** This process's user id. Empty on a system that does not say whose a connection is. */
   static Optional<String> self() {

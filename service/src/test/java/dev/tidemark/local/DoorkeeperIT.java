@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.store.client.StoreClient;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,10 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stock clients of several users against the broker of {@code up}. Only root can change user. */
+/**
+ * Stock clients of several users against the broker of {@code up}, and the store. Only root can
+ * change user.
+ */
 class DoorkeeperIT {
   private static final String SERVED = "create: done, write: done, read: done, delete: done";
 
@@ -47,13 +51,30 @@ class DoorkeeperIT {
           .isEqualTo(PosixFilePermissions.fromString("rwx------"));
 
       assumeTrue(SocketOwner.self().equals(Optional.of("0")));
-      String classPath = readableClassPath();
-      assertThat(tryAs(4001, classPath)).isEqualTo(SERVED);
+      String classPath = readableClassPath(Client.class);
+      assertThat(tryAs(4001, classPath, Client.class)).isEqualTo(SERVED);
       try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
         admin.createTopics(List.of(new NewTopic("rows", 1, (short) 1))).all().get();
-        assertThat(tryAs(4002, classPath)).isEqualTo(SERVED.replace("done", "refused"));
+        assertThat(tryAs(4002, classPath, Client.class))
+            .isEqualTo(SERVED.replace("done", "refused"));
         assertThat(admin.listTopics().names().get()).containsExactly("rows");
       }
+    }
+  }
+
+  @Test
+  void aStoreWithNoSecretServesOnlyItsOwnUser() throws Exception {
+    Path data = directory.resolve("store");
+    String[] command = {"store", "--dir", data.toString(), "--listen", bootstrap};
+    try (var store = JavaProcess.tidemark(directory.resolve("store.log"), List.of(), command)) {
+      store.awaitOutput("ready", Duration.ofMinutes(1));
+      assertThat(StoreUser.logIn(bootstrap)).isEqualTo("served");
+      assertThat(Files.getPosixFilePermissions(data))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+
+      assumeTrue(SocketOwner.self().equals(Optional.of("0")));
+      assertThat(tryAs(4002, readableClassPath(StoreUser.class), StoreUser.class))
+          .contains("the store serves only its own user");
     }
   }
 
@@ -70,24 +91,24 @@ class DoorkeeperIT {
   }
 
   /** The build's own jars may lie in a home folder. */
-  private String readableClassPath() throws IOException {
+  private String readableClassPath(Class<?> program) throws IOException {
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
     List<String> entries = new ArrayList<>(List.of(directory.toString()));
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      if (entry.matches(".*/(kafka-clients|slf4j-api)-[^/]*jar")) {
+      if (entry.matches(".*/((kafka-clients|slf4j-api|jackson)-[^/]*|tidemark[.])jar")) {
         Path jar = Path.of(entry);
         entries.add(Files.copy(jar, directory.resolve(jar.getFileName())).toString());
       }
     }
-    Path client = directory.resolve(Client.class.getName().replace('.', '/') + ".class");
+    Path client = directory.resolve(program.getName().replace('.', '/') + ".class");
     Files.createDirectories(client.getParent());
-    try (var bytes = Client.class.getResourceAsStream(client.getFileName().toString())) {
+    try (var bytes = program.getResourceAsStream(client.getFileName().toString())) {
       Files.copy(bytes, client);
     }
     return String.join(File.pathSeparator, entries);
   }
 
-  private String tryAs(int userId, String classPath) throws IOException {
+  private String tryAs(int userId, String classPath, Class<?> program) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     Process process =
         new ProcessBuilder(
@@ -97,11 +118,27 @@ class DoorkeeperIT {
                 "-XX:-UsePerfData",
                 "-cp",
                 classPath,
-                Client.class.getName(),
+                program.getName(),
                 bootstrap)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     return new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+  }
+
+  static final class StoreUser {
+    private StoreUser() {}
+
+    public static void main(String[] arguments) {
+      System.out.println(logIn(arguments[0]));
+    }
+
+    static String logIn(String address) {
+      try (StoreClient _ = StoreClient.connect("store://" + address, "test")) {
+        return "served";
+      } catch (RuntimeException e) {
+        return String.valueOf(e.getMessage());
+      }
+    }
   }
 
   /** Creating and deleting go through the controller, and the others do not. */

@@ -78,7 +78,7 @@ public final class EmbeddedStore implements AutoCloseable {
   }
 
   public void start() {
-    server = StoreServer.start(options);
+    server = StoreServer.start(options, _ -> true);
     options = options.withListen(StoreUrl.socketAddress(server.address()), options.secret());
     client = connect();
   }

@@ -16,6 +16,7 @@ import java.security.MessageDigest;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class Conversation {
   record Context(
       Role role,
       String secret,
+      Predicate<Socket> trusted,
       ConcurrentMap<String, Sighting> snapshots,
       Set<Conversation> conversations) {}
 
@@ -101,6 +103,11 @@ final class Conversation {
       throw new StoreException(
           StoreException.Reason.DENIED,
           "the store refused the secret; give it as in store://:SECRET@host:port");
+    }
+    if (context.secret().isEmpty() && !context.trusted().test(socket)) {
+      throw new StoreException(
+          StoreException.Reason.DENIED,
+          "the store serves only its own user and root; to let others in, start it with TIDEMARK_STORE_SECRET");
     }
     owner = login.owner();
     socket.setSoTimeout(0);

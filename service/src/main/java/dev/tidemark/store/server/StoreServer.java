@@ -12,10 +12,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** A running store. */
 public final class StoreServer implements AutoCloseable {
@@ -32,21 +35,29 @@ public final class StoreServer implements AutoCloseable {
       ServerSocket listener,
       Role role,
       String secret,
+      Predicate<Socket> trusted,
       CompletableFuture<Throwable> failure) {
     this.folderLock = folderLock;
     this.listener = listener;
     this.failure = failure;
     context =
         new Conversation.Context(
-            role, secret, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+            role, secret, trusted, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     acceptor = new Worker("store-listener", failure::complete, this::accept);
   }
 
-  /** Recovers the data folder, or makes it, and only then listens. */
-  public static StoreServer start(StoreOptions options) {
+  /**
+   * Recovers the data folder, or makes it, and only then listens. Without a secret, it serves the
+   * connections that are {@code trusted}.
+   */
+  public static StoreServer start(StoreOptions options, Predicate<Socket> trusted) {
     Deque<AutoCloseable> opened = new ArrayDeque<>();
     try {
-      DurableFiles.createDirectory(options.directory());
+      if (Files.notExists(options.directory())) {
+        DurableFiles.createDirectory(options.directory());
+        Files.setPosixFilePermissions(
+            options.directory(), PosixFilePermissions.fromString("rwx------"));
+      }
       FileChannel lock = FileChannel.open(options.directory().resolve("lock"), CREATE, WRITE);
       opened.push(lock);
       if (!tryLock(lock)) {
@@ -62,7 +73,7 @@ public final class StoreServer implements AutoCloseable {
       opened.push(listener);
       listener.setReuseAddress(true);
       listener.bind(options.listen(), MAX_CONNECTIONS);
-      return new StoreServer(lock, listener, role, options.secret(), failure);
+      return new StoreServer(lock, listener, role, options.secret(), trusted, failure);
     } catch (IOException e) {
       closeAll(opened, e);
       throw new UncheckedIOException(
