@@ -14,6 +14,9 @@ the internal topics lose them by their own trimming. Only a pipeline with a new 
 - **A command, and a note from `check` until it has been run (chosen).** Only the operator knows when all have
   read. `purge` refuses while a consumer group is behind, which is all that it can know.
 
+It goes by the `schemas` topic, and at first by names alone. So it missed the topic of a table's former name, and
+records in `early` from before a column was renamed, or of a table whose own topic had been deleted.
+
 A table in a shared topic cannot be purged: Kafka deletes only a partition's beginning, which holds the other
 tables' rows.
 
@@ -27,5 +30,8 @@ Excluding a partitioned table did nothing, as only its partitions are tables her
 - **Fail the table before it is first published (chosen).** Nothing is read, the error names both remedies, and
   tables that are captured already go on.
 
-A plain misspelling still excludes nothing: `public.orders_old`, which was dropped, is as near to `public.orders`
-as a typo is.
+## A misspelt pattern
+A typo looks like the name of a table that was dropped, or is yet to come, so nothing can prove it one. But holding a
+table back costs a line of config, and letting it out cannot be undone. So a table waits if a pattern matches
+nothing at all and is one slip from it. Two slips, digits and short patterns are left out, as they would stop honest
+tables: `events_2025` once the excluded `events_2024` is dropped, or `emp_pay` beside `tmp_*`.

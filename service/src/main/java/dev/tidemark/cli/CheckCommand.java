@@ -46,13 +46,14 @@ final class CheckCommand implements Callable<Integer> {
     return sound ? 0 : 1;
   }
 
-  private static boolean report(PrintWriter out, String subject, List<Source.Problem> problems) {
-    out.println(
-        subject + ": " + (problems.isEmpty() ? "ok" : Units.count(problems.size(), "problem")));
-    for (Source.Problem problem : problems) {
-      out.println("  problem: " + Units.printable(problem.cause()));
+  private static boolean report(PrintWriter out, String subject, List<Source.Problem> found) {
+    long problems = found.stream().filter(problem -> !problem.tolerated()).count();
+    out.println(subject + ": " + (problems == 0 ? "ok" : Units.count(problems, "problem")));
+    for (Source.Problem problem : found) {
+      String label = problem.tolerated() ? "     note: " : "  problem: ";
+      out.println(label + Units.printable(problem.cause()));
       out.println("      fix: " + Units.printable(problem.remedy()));
     }
-    return problems.isEmpty();
+    return problems == 0;
   }
 }

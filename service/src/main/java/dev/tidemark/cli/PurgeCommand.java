@@ -10,8 +10,6 @@ import dev.tidemark.table.Placement;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,9 +35,7 @@ final class PurgeCommand implements Runnable {
     Config config = configOption.loadRunning();
     PrintWriter out = spec.commandLine().getOut();
     try (StatusReader reader = new StatusReader(config)) {
-      Map<String, Placement> tables = new TreeMap<>();
-      TableChoice.among(reader.placements(), names)
-          .forEach(table -> tables.put(table.table().toString(), table));
+      List<Placement> tables = TableChoice.among(reader.placements(), names);
       Purge purge = new Leftovers(config, reader.pipeline(), tables).purge();
       if (purge.plan().isEmpty()) {
         out.println("No record holds an excluded column.");

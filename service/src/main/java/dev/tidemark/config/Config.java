@@ -2,7 +2,6 @@ package dev.tidemark.config;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Settings;
@@ -132,31 +131,6 @@ public record Config(
   }
 
   /**
-   * Why an included table may be one that {@code source.exclude} was meant for. Output cannot be
-   * taken back, so it waits until it is excluded, or included more closely than its parents.
-   */
-  Optional<Problem> doubt(TableName table, List<TableName> parents) {
-    Optional<String> inclusion = source.include().closest(table);
-    if (inclusion.equals(Optional.of(table.toString()))) {
-      return Optional.empty();
-    }
-    return parents.stream()
-        .filter(parent -> source.exclude().matches(parent))
-        .filter(parent -> source.include().closest(parent).equals(inclusion))
-        .findFirst()
-        .map(parent -> "%s is a partition of %s, which is excluded".formatted(table, parent))
-        .or(() ->
-            source
-                .exclude()
-                .nearMiss(table)
-                .map(pattern ->
-                    "\"%s\" in source.exclude seems meant for %s, but must match to the letter, with * as its only wildcard"
-                        .formatted(pattern, table)))
-        .map(cause ->
-            new Problem(cause, "add it to source.exclude, or name it in source.include", false));
-  }
-
-  /**
    * The closest section that sets {@code exclude_columns}, so that no other can lift it by chance.
    */
   public Optional<String> excludingSection(TableName table) {
@@ -200,6 +174,6 @@ public record Config(
         node.spillDirectory(),
         source.maxConnections(),
         (_, _) -> List.of(),
-        this::doubt);
+        new MissedExclusions(source.include(), source.exclude()));
   }
 }

@@ -22,6 +22,50 @@ public final class Spelling {
         .orElse("");
   }
 
+  /**
+   * Whether a pattern with {@code *} would match the name if one character were added, dropped or
+   * changed, or two were swapped. A digit is never a slip, as it tells one of a series from the
+   * next.
+   */
+  static boolean isOneSlipFrom(String pattern, String name) {
+    // The fewest slips between each prefix of the pattern and each of the name, up to two.
+    int[][] slips = new int[pattern.length() + 1][name.length() + 1];
+    for (int typed = 0; typed <= pattern.length(); typed++) {
+      int fewest = 2;
+      for (int meant = 0; meant <= name.length(); meant++) {
+        slips[typed][meant] = typed + meant == 0 ? 0 : slips(slips, pattern, typed, name, meant);
+        fewest = Math.min(fewest, slips[typed][meant]);
+      }
+      if (fewest > 1) {
+        return false;
+      }
+    }
+    return slips[pattern.length()][name.length()] == 1;
+  }
+
+  private static int slips(int[][] known, String pattern, int typed, String name, int meant) {
+    char got = typed == 0 ? 0 : pattern.charAt(typed - 1);
+    char wanted = meant == 0 ? 0 : name.charAt(meant - 1);
+    int extra = typed == 0 ? 2 : known[typed - 1][meant] + (got == '*' ? 0 : cost(got));
+    int missing = meant == 0 ? 2 : known[typed][meant - 1] + (got == '*' ? 0 : cost(wanted));
+    int best = Math.min(extra, missing);
+    if (typed > 0 && meant > 0) {
+      int change = got == wanted ? 0 : Math.max(cost(got), cost(wanted));
+      best = Math.min(best, known[typed - 1][meant - 1] + change);
+      if (typed > 1
+          && meant > 1
+          && got == name.charAt(meant - 2)
+          && wanted == pattern.charAt(typed - 2)) {
+        best = Math.min(best, known[typed - 2][meant - 2] + change);
+      }
+    }
+    return Math.min(best, 2);
+  }
+
+  private static int cost(char slipped) {
+    return Character.isDigit(slipped) ? 2 : 1;
+  }
+
   private static int distance(String left, String right) {
     int[] above = new int[right.length() + 1];
     Arrays.setAll(above, column -> column);

@@ -63,6 +63,15 @@ public final class Checks {
                 false));
       }
     }
+    for (String pattern : config.source().exclude().patterns()) {
+      if (!pattern.contains("*") && !names.contains(pattern)) {
+        problems.add(
+            Source.Problem.note(
+                pattern + " in source.exclude names no table that could be captured",
+                "correct the name, or remove it if it is not needed"
+                    + Spelling.suggestion(pattern, names)));
+      }
+    }
     return problems;
   }
 
@@ -88,7 +97,7 @@ public final class Checks {
     try (StatusReader reader = new StatusReader(config)) {
       Pipeline pipeline = reader.pipeline();
       return pipeline.exists() && !pipeline.isCatalogLost()
-          ? new Leftovers(config, pipeline, reader.placements()).notes()
+          ? new Leftovers(config, pipeline, reader.placements().values()).notes()
           : List.of();
     }
   }

@@ -3,16 +3,48 @@ package dev.tidemark.control;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.journal.Catalog.Route;
+import dev.tidemark.kafka.Exposure;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.Purge;
 import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.TableState;
 import dev.tidemark.table.Placement;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** What Kafka holds of columns that were excluded only after their table had been captured. */
-public record Leftovers(Config config, Pipeline pipeline, Map<String, Placement> tables) {
+public final class Leftovers {
+  private final Pipeline pipeline;
+  private final Map<String, Placement> tables = new HashMap<>();
+  private final Map<String, Set<String>> excluded = new HashMap<>();
+
+  /** What a table emitted under a name that it no longer has counts as its own. */
+  public Leftovers(Config config, Pipeline pipeline, Collection<Placement> chosen) {
+    this.pipeline = pipeline;
+    Map<Placement, Long> relations = new HashMap<>();
+    for (Route route : pipeline.catalog().routes()) {
+      relations.put(route.placement(), route.relation());
+    }
+    Map<Long, List<Placement>> names =
+        relations.keySet().stream().collect(Collectors.groupingBy(relations::get));
+    for (Placement table : chosen) {
+      for (Placement name : names.getOrDefault(relations.get(table), List.of(table))) {
+        if (name.equals(table) || isRetired(name)) {
+          tables.put(name.table().toString(), name);
+          excluded
+              .computeIfAbsent(name.table().toString(), _ -> new TreeSet<>())
+              .addAll(config.table(table.table()).excludeColumns());
+        }
+      }
+    }
+  }
+
   /** A line for each table whose topic has some. */
   public List<String> notes() {
     Purge purge = pipeline.purge();
@@ -28,27 +60,37 @@ public record Leftovers(Config config, Pipeline pipeline, Map<String, Placement>
   /** Throws if one table's records cannot go without rows that consumers still need. */
   public Purge purge() {
     Purge purge = pipeline.purge();
-    for (Purge.Exposure exposure : exposures(purge)) {
+    for (Exposure exposure : exposures(purge)) {
       Placement table = table(exposure);
-      if (table.shared()) {
-        throw new IllegalStateException(
-            "%s shares its partition of %s with other tables' rows; start a pipeline with a new name, and destroy this one"
-                .formatted(exposure.table(), table.topic()));
+      if (purge.hasTopic(table)) {
+        requireCleanCopy(table, exposure);
+        purge.includeOwn(table, exposure);
       }
-      if (exposure.cleanSeq() == 0 || firstSeq(table, exposure.lane()) < exposure.cleanSeq()) {
-        throw new IllegalStateException(
-            "%s is not being copied without %s yet; restart the nodes with this config, or delete the topic %s if the table is gone"
-                .formatted(exposure.table(), String.join(", ", exposure.columns()), table.topic()));
-      }
-      purge.include(table, exposure);
+      purge.includeEarly(table, exposure);
     }
     return purge;
   }
 
-  private List<Purge.Exposure> exposures(Purge purge) {
-    return purge.exposures(this::excluded).stream()
-        .filter(exposure -> purge.hasTopic(table(exposure)))
-        .toList();
+  private void requireCleanCopy(Placement table, Exposure exposure) {
+    if (table.shared()) {
+      throw new IllegalStateException(
+          "%s shares its partition of %s with other tables' rows; start a pipeline with a new name, and destroy this one"
+              .formatted(exposure.table(), table.topic()));
+    }
+    if (exposure.cleanSeq() == 0 || firstSeq(table, exposure.lane()) < exposure.cleanSeq()) {
+      throw new IllegalStateException(
+          "%s is not being copied without %s yet; restart the nodes with this config, or delete the topic %s if the table is gone or renamed"
+              .formatted(exposure.table(), String.join(", ", exposure.columns()), table.topic()));
+    }
+  }
+
+  private List<Exposure> exposures(Purge purge) {
+    return purge.exposures(name -> excluded.getOrDefault(name, Set.of()));
+  }
+
+  private boolean isRetired(Placement table) {
+    return pipeline.progress().lanes(table).stream()
+        .anyMatch(lane -> lane.state() == TableState.RETIRED);
   }
 
   private long firstSeq(Placement table, int lane) {
@@ -59,12 +101,7 @@ public record Leftovers(Config config, Pipeline pipeline, Map<String, Placement>
         .orElse(0);
   }
 
-  private Set<String> excluded(String name) {
-    Placement table = tables.get(name);
-    return table == null ? Set.of() : config.table(table.table()).excludeColumns();
-  }
-
-  private Placement table(Purge.Exposure exposure) {
+  private Placement table(Exposure exposure) {
     return requireNonNull(tables.get(exposure.table()));
   }
 }

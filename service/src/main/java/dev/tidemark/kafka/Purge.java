@@ -31,15 +31,6 @@ import tools.jackson.databind.json.JsonMapper;
  * partition's beginning, so all that comes before them goes too. For one thread.
  */
 public final class Purge {
-  /**
-   * A lane that was once emitted with these columns.
-   *
-   * @param cleanSeq its first seq without them; zero if it has them still
-   * @param keptSeq the first seq that may stay, which is the truncate if the format has one
-   */
-  public record Exposure(
-      String table, int lane, Set<String> columns, long cleanSeq, long keptSeq) {}
-
   private final Clients clients;
   private final Topics topics;
   private final CommittedReads reads;
@@ -57,29 +48,20 @@ public final class Purge {
   public List<Exposure> exposures(Function<String, Set<String>> excluded) {
     List<Exposure> all = new ArrayList<>();
     for (int shard = 0; shard < topics.shards(); shard++) {
-      Map<String, Exposure> latest = new TreeMap<>();
-      Map<String, Boolean> truncates = new HashMap<>();
+      Map<String, List<JsonNode>> schemas = new TreeMap<>();
       reads.committed(
           topics.names().partition(Topic.SCHEMAS, shard),
           0,
           record -> {
             JsonNode schema = JsonMapper.shared().readTree(record.value());
             String table = schema.path("table").asString();
-            int lane = schema.path("lane").asInt();
-            Set<String> columns = excluded.apply(table);
-            Exposure open = latest.get(table);
-            if (schema.path("columns").findValuesAsString("name").stream()
-                .anyMatch(columns::contains)) {
-              latest.put(table, new Exposure(table, lane, columns, 0, 0));
-              truncates.put(table, !schema.path("format").asString().equals("debezium"));
-            } else if (open != null && open.cleanSeq() == 0) {
-              long seq = schema.path("seq").asLong();
-              long kept = truncates.getOrDefault(table, false) ? seq - 1 : seq;
-              latest.put(table, new Exposure(table, lane, columns, seq, kept));
+            if (!excluded.apply(table).isEmpty()) {
+              schemas.computeIfAbsent(table, _ -> new ArrayList<>()).add(schema);
             }
             return true;
           });
-      all.addAll(latest.values());
+      schemas.forEach(
+          (table, own) -> Exposure.among(table, own, excluded.apply(table)).ifPresent(all::add));
     }
     return all;
   }
@@ -90,13 +72,14 @@ public final class Purge {
 
   /** Whether the table's topic still has such records. A shared one is taken to. */
   public boolean remains(Placement table, Exposure exposure) {
-    return exposure.cleanSeq() == 0
-        || table.shared()
-        || isOld(partition(table, exposure), 0, exposure);
+    return hasTopic(table)
+        && (exposure.cleanSeq() == 0
+            || table.shared()
+            || isOld(partition(table, exposure), 0, exposure));
   }
 
-  /** Adds the lane's old records, in its own topic and in early, to what will be deleted. */
-  public void include(Placement table, Exposure exposure) {
+  /** Adds the old records in the lane's own topic to what will be deleted. */
+  public void includeOwn(Placement table, Exposure exposure) {
     TopicPartition own = partition(table, exposure);
     Topics.Extent extent = topics.extent(own);
     long low = extent.start();
@@ -111,6 +94,9 @@ public final class Purge {
     if (low > extent.start()) {
       cuts.put(own, low);
     }
+  }
+
+  public void includeEarly(Placement table, Exposure exposure) {
     TopicPartition early =
         topics.names().partition(Topic.EARLY, table.shards().get(exposure.lane()));
     reads.committed(
@@ -119,7 +105,7 @@ public final class Purge {
         record -> {
           if (header(record, Headers.TABLE.text()).equals(exposure.table())) {
             JsonNode change = JsonMapper.shared().readTree(record.value());
-            if (exposure.columns().stream()
+            if (exposure.names().stream()
                 .anyMatch(
                     name -> change.path("before").has(name) || change.path("after").has(name))) {
               cuts.put(early, record.offset() + 1);

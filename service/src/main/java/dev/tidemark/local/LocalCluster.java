@@ -58,7 +58,10 @@ public final class LocalCluster {
     }
     try (var _ = lock()) {
       // Nodes that run will wait for the source, so an outage must not keep their peers down.
-      List<Source.Problem> problems = nodes().isEmpty() ? Checks.source(config) : List.of();
+      List<Source.Problem> problems =
+          nodes().isEmpty()
+              ? Checks.source(config).stream().filter(problem -> !problem.tolerated()).toList()
+              : List.of();
       refuseIfFatal(problems);
       startBroker(config);
       List<Integer> missing =

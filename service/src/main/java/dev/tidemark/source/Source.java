@@ -39,6 +39,17 @@ public interface Source {
   /** Lists what Tidemark made in the source and, if {@code remove}, removes it. */
   List<String> destroy(boolean remove);
 
-  /** Something wrong with the source. A fatal problem stops all capture. */
-  record Problem(String cause, String remedy, boolean fatal) {}
+  /**
+   * Something wrong with the source. A fatal problem stops all capture. One that is tolerated is
+   * only worth a mention, as the user has accepted it or may have meant it.
+   */
+  record Problem(String cause, String remedy, boolean fatal, boolean tolerated) {
+    public Problem(String cause, String remedy, boolean fatal) {
+      this(cause, remedy, fatal, false);
+    }
+
+    public static Problem note(String cause, String remedy) {
+      return new Problem(cause, remedy, false, true);
+    }
+  }
 }

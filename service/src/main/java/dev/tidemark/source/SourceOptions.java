@@ -3,7 +3,6 @@ package dev.tidemark.source;
 import dev.tidemark.table.TableName;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -20,7 +19,6 @@ import java.util.stream.Stream;
  * @param maxConnections for the whole cluster
  * @param formerNames the names under which a relation was captured before it got this one, latest
  *     first
- * @param doubts why an included table, which is a partition of these, may be meant to be left out
  * @param acceptedRisks names of the unsafe server settings that the user accepts
  */
 public record SourceOptions(
@@ -32,7 +30,7 @@ public record SourceOptions(
     Path spillDirectory,
     int maxConnections,
     BiFunction<Long, TableName, List<TableName>> formerNames,
-    BiFunction<TableName, List<TableName>, Optional<Source.Problem>> doubts) {
+    Doubts doubts) {
 
   /** For a pipeline that has captured nothing. */
   public SourceOptions(
@@ -52,7 +50,7 @@ public record SourceOptions(
         spillDirectory,
         maxConnections,
         (_, _) -> List.of(),
-        (_, _) -> Optional.empty());
+        Doubts.NONE);
   }
 
   public SourceOptions withFormerNames(BiFunction<Long, TableName, List<TableName>> names) {

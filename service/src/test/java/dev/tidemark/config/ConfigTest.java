@@ -145,15 +145,34 @@ class ConfigTest {
           public.scan_%               | true
           public\\.scan_.*            | true
           .*\\.scan_log               | true
+          public.scan_logs            | true
+          public.sacn_log             | true
+          pubilc.scan_log             | true
+          public.scanlog              | true
+          public.scam_*               | true
+          *.scan_lpg                  | true
+          public.scan_lag             | false
+          public.scan_log2            | false
+          public.scan_log_old         | false
+          public.scam*                | false
           public.scan                 | false
           public.tmp_*                | false
           pub.*                       | false
           """)
   void doubtsATableThatAnExclusionNearlyMatches(String pattern, boolean doubted) {
     String toml = SMALLEST.replace("[kafka]", "exclude = ['" + pattern + "']\n[kafka]");
-    assertThat(Config.parse(toml).doubt(SCANS, List.of()).isPresent()).isEqualTo(doubted);
+    assertThat(isDoubted(toml)).isEqualTo(doubted);
     String named = toml.replace("[kafka]", "include = ['*', 'public.scan_log']\n[kafka]");
-    assertThat(Config.parse(named).doubt(SCANS, List.of())).isEmpty();
+    assertThat(isDoubted(named)).isFalse();
+  }
+
+  private static boolean isDoubted(String toml) {
+    List<TableName> all = List.of(SCANS, new TableName("public", "scan_lag"));
+    return Config.parse(toml)
+        .sourceOptions()
+        .doubts()
+        .about(SCANS, List.of(), () -> all)
+        .isPresent();
   }
 
   @Test

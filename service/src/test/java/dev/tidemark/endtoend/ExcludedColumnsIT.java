@@ -84,7 +84,7 @@ class ExcludedColumnsIT {
         Rig.on(Kind.POSTGRES)
             .nodes(1)
             .set("kafka.properties.\"compression.type\"", "none")
-            .set("source.exclude", List.of("public.cards", "public.Secret_*"))
+            .set("source.exclude", List.of("public.cards", "public.Secret_*", "public.pasports"))
             .set("source.include", List.of("*", "public.cards_1"))
             .build()) {
       ((TestPostgres) rig.source())
@@ -98,11 +98,14 @@ class ExcludedColumnsIT {
               CREATE TABLE secret_keys (key text); ALTER TABLE secret_keys REPLICA IDENTITY FULL;
               ALTER TABLE cards_1 REPLICA IDENTITY FULL; ALTER TABLE rest_0 REPLICA IDENTITY FULL;
               INSERT INTO cards VALUES ('visible'), ('withheld');
+              CREATE TABLE passports AS SELECT 'withheld' AS number;
+              ALTER TABLE passports REPLICA IDENTITY FULL;
               INSERT INTO secret_keys VALUES ('withheld')
               """);
       String[] reasons = {
         "public.rest_0 is a partition of public.cards, which is excluded",
-        "\"public.Secret_*\" in source.exclude seems meant for public.secret_keys"
+        "\"public.Secret_*\" in source.exclude seems meant for public.secret_keys",
+        "\"public.pasports\" in source.exclude matches no table, and may be a misspelling of public.passports"
       };
       assertThat(rig.run("check").out()).contains(reasons);
       rig.startNodes();
@@ -111,6 +114,26 @@ class ExcludedColumnsIT {
       assertThat(rig.run("status").out()).contains(reasons);
       assertThat(filesThatHold(rig, "visible")).isNotEmpty();
       assertThat(filesThatHold(rig, "withheld")).isEmpty();
+
+      rig.set("source.include", List.of("*"));
+      assertThat(rig.run("check").out())
+          .contains(
+              "public.cards_1 is a partition of public.cards, which is excluded; it is being captured");
+    }
+  }
+
+  @Test
+  void checkPassesWithANoteOnAnExclusionOfNothingAndOnAnAcceptedRisk() {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .set("source.exclude", List.of("public.gone"))
+            .set("source.accept_risks", List.of("uncapped_slot"))
+            .build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute("ALTER SYSTEM SET max_slot_wal_keep_size = -1");
+      server.execute("SELECT pg_reload_conf()");
+      assertThat(rig.run("check").succeeded().out())
+          .contains("note: public.gone in source.exclude", "note: max_slot_wal_keep_size");
     }
   }
 

@@ -62,6 +62,34 @@ class PurgeIT {
     }
   }
 
+  @Test
+  void theValuesAlsoLeaveUnderFormerNames() throws Exception {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", rig.bootstrap()))) {
+      captureWithTheColumn(rig);
+      ((TestPostgres) rig.source())
+          .server()
+          .execute(
+              """
+              ALTER TABLE in_json RENAME TO renamed;
+              ALTER TABLE in_arrow RENAME phone TO mobile; ALTER TABLE in_debezium RENAME phone TO mobile
+              """);
+      Programs.await(
+          "it has its new name", () -> rig.run("tail", "renamed").out().contains("withheld"));
+      rig.set("tables.\"public.renamed\".exclude_columns", List.of("phone"));
+      rig.set("tables.\"public.in_arrow\".exclude_columns", List.of("mobile"));
+      rig.set("tables.\"public.in_debezium\".exclude_columns", List.of("mobile"));
+      rig.restartNodesInTurn();
+      rig.run("status", "--wait-live=120").succeeded();
+
+      assertThat(rig.run("check").out()).contains("earlier records of public.in_json hold");
+      assertThat(rig.run("purge", "renamed").err()).contains("delete the topic rig.public.in_json");
+      admin.deleteTopics(List.of("rig.public.in_json")).all().get();
+      Programs.await("it purges", () -> rig.run("purge", "--yes").code() == 0);
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+    }
+  }
+
   /** A change during a paused repair goes to early. */
   private static void captureWithTheColumn(Rig rig) {
     PostgresServer server = ((TestPostgres) rig.source()).server();

@@ -47,7 +47,7 @@ class ServerChecksIT {
       assertThatThrownBy(database::session).hasMessageContainingAll(setting, risk);
       assertThatThrownBy(database::log).hasMessageContaining(risk);
       Source accepting = database.source(SERVER.url(database.name), database.name, risk);
-      assertThat(accepting.check()).noneMatch(Problem::fatal);
+      assertThat(accepting.check()).noneMatch(Problem::fatal).allMatch(Problem::tolerated);
       accepting.tail("relay").close();
     } finally {
       set(setting, old);

@@ -5,12 +5,9 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.table.TableName;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The included tables as they stand, for {@code check}, which must work before set-up. */
@@ -31,17 +28,6 @@ public record Inventory(List<Table> tables, SourceOptions options, String role) 
       "EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication b ON b.oid = prpubid"
           + " WHERE prrelid = c.oid AND pubname = ?)";
 
-  /** The schemas, and then the names, of the tables that {@code c} is a partition of. */
-  public static final String PARENTS =
-      """
-      (WITH RECURSIVE line (oid) AS (
-         SELECT c.oid WHERE c.relispartition
-         UNION ALL SELECT inhparent FROM line JOIN pg_inherits ON inhrelid = line.oid)
-       SELECT coalesce(array_agg(s.nspname::text) || array_agg(p.relname::text), '{}')
-       FROM line JOIN pg_class p USING (oid) JOIN pg_namespace s ON s.oid = p.relnamespace
-       WHERE p.oid <> c.oid)
-      """;
-
   /** {@code restoreIdentity} is the clause that gives the table its present replica identity. */
   public record Table(
       TableName name,
@@ -54,7 +40,14 @@ public record Inventory(List<Table> tables, SourceOptions options, String role) 
       List<String> columns,
       List<String> virtualColumns,
       List<String> unloggedColumns,
-      Optional<Problem> doubt) {}
+      boolean published,
+      Optional<Problem> doubt) {
+
+    /** One that is being captured goes on, as a guess must not end its output. */
+    public boolean isHeldBack() {
+      return doubt.isPresent() && !published;
+    }
+  }
 
   public static Inventory take(Database database, SourceOptions options, String role) {
     String columns =
@@ -70,7 +63,8 @@ public record Inventory(List<Table> tables, SourceOptions options, String role) 
           %4$s, %5$s
         %3$s AND c.relkind IN ('r', 'm', 'f') ORDER BY 1, 2
         """
-            .formatted(READABLE, columns, TABLES, PARENTS, PUBLISHED);
+            .formatted(READABLE, columns, TABLES, Doubter.PARENTS, PUBLISHED);
+    Doubter doubter = new Doubter(database, options);
     List<Table> all =
         database.query(
             sql,
@@ -86,7 +80,8 @@ public record Inventory(List<Table> tables, SourceOptions options, String role) 
                     List.of((String[]) row.getArray(9).getArray()),
                     List.of((String[]) row.getArray(10).getArray()),
                     List.of((String[]) row.getArray(11).getArray()),
-                    row.getBoolean(13) ? Optional.empty() : doubt(row, 12, options)),
+                    row.getBoolean(13),
+                    doubter.about(row, 12)),
             Names.of(options.pipeline()).object());
     return new Inventory(
         all.stream().filter(table -> options.included().test(table.name())).toList(),
@@ -94,28 +89,19 @@ public record Inventory(List<Table> tables, SourceOptions options, String role) 
         role);
   }
 
-  /** For a row that begins with a table's schema and name, and has {@link #PARENTS} in a column. */
-  public static Optional<Problem> doubt(ResultSet row, int parentsColumn, SourceOptions options)
-      throws SQLException {
-    String[] parts = (String[]) row.getArray(parentsColumn).getArray();
-    int count = parts.length / 2;
-    return options
-        .doubts()
-        .apply(
-            new TableName(row.getString(1), row.getString(2)),
-            IntStream.range(0, count)
-                .mapToObj(index -> new TableName(parts[index], parts[count + index]))
-                .toList());
-  }
-
   public List<Problem> problems() {
     List<Problem> problems = new ArrayList<>();
     for (Table table : tables) {
       TableName name = table.name();
-      if (table.doubt().isPresent()) {
-        problems.add(table.doubt().get());
+      if (table.isHeldBack()) {
+        problems.add(table.doubt().orElseThrow());
         continue;
       }
+      table
+          .doubt()
+          .map(
+              doubt -> new Problem(doubt.cause() + "; it is being captured", doubt.remedy(), false))
+          .ifPresent(problems::add);
       if (!table.ordinary()) {
         problems.add(
             new Problem(

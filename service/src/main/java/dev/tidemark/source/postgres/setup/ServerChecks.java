@@ -211,7 +211,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
 
   private Problem risk(String name, String cause, String remedy) {
     return options.acceptedRisks().contains(name)
-        ? new Problem(cause + " (accepted)", remedy, false)
+        ? Problem.note(cause + " (accepted)", remedy)
         : new Problem(cause, remedy + ", or add \"" + name + "\" to source.accept_risks", true);
   }
 }

@@ -62,7 +62,7 @@ public final class SetUpScript {
     steps.add("-- ALTER TABLE needs a moment of exclusive lock. If one times out, run it again.");
     add("SET lock_timeout = '500ms';", "SET lock_timeout = '500ms';");
     for (Inventory.Table table : inventory.tables()) {
-      if (table.doubt().isPresent()) {
+      if (table.isHeldBack()) {
         continue;
       }
       String name = Names.quote(table.name());

@@ -1,0 +1,51 @@
+package dev.tidemark.kafka;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A lane that was once emitted with these columns, which are now excluded.
+ *
+ * @param names those columns, and any other that it has lost, as they may have been renamed
+ * @param cleanSeq its first seq without them; zero if it has them still
+ * @param keptSeq the first seq that may stay, which is the truncate if the format has one
+ */
+public record Exposure(
+    String table, int lane, Set<String> columns, Set<String> names, long cleanSeq, long keptSeq) {
+
+  /** Goes by the lane's records in the schemas topic, oldest first. */
+  static Optional<Exposure> among(String table, List<JsonNode> schemas, Set<String> excluded) {
+    int clean = schemas.size();
+    while (clean > 0 && Collections.disjoint(names(schemas.get(clean - 1)), excluded)) {
+      clean--;
+    }
+    if (clean == 0) {
+      return Optional.empty();
+    }
+    Set<String> names = new HashSet<>();
+    schemas.subList(0, clean).forEach(schema -> names.addAll(names(schema)));
+    schemas
+        .subList(Math.min(clean, schemas.size() - 1), schemas.size())
+        .forEach(schema -> names.removeAll(names(schema)));
+    names.addAll(excluded);
+    JsonNode last = schemas.get(clean - 1);
+    long cleanSeq = clean < schemas.size() ? schemas.get(clean).path("seq").asLong() : 0;
+    boolean truncates = cleanSeq > 0 && !last.path("format").asString().equals("debezium");
+    return Optional.of(
+        new Exposure(
+            table,
+            last.path("lane").asInt(),
+            excluded,
+            names,
+            cleanSeq,
+            truncates ? cleanSeq - 1 : cleanSeq));
+  }
+
+  private static Set<String> names(JsonNode schema) {
+    return Set.copyOf(schema.path("columns").findValuesAsString("name"));
+  }
+}
