@@ -39,8 +39,8 @@ high mark and asserts that it saw the first delete and not the second.
   for readers waited for a spill that never came, until its tie was made a small part of the table.
 - Stopping mergers by setting `max.message.bytes` to 1 on the progress topic also refused the
   broker's own transaction markers, which wedged the shards for good. At 90 bytes the markers fit.
-- The progress topic is trimmed, and may begin with partial reports. The checker follows it from the
-  start, and skips a shard's reports until its first full one.
+- The progress topic is trimmed, and may begin with partial reports. Passing over those only at the
+  start was not enough: see [the overloaded run](overloaded-fault-run.md).
 - `seq` in `early` jumps after a lost journal, with no truncate there to announce it. The checker
   allows it only to a `seq` that the table's own topic jumped to.
 
