@@ -34,5 +34,24 @@ Logs had `OFFSET_OUT_OF_RANGE` errors from Kafka's admin client. They had two ca
   the new topic had grown to it, it deleted chunks that were yet to be merged: a needless fresh copy. A trim that
   has succeeded is no longer repeated, and a chunk below the floor resets it.
 
+## A trim inside a batch
+With brokers frozen in turn, a woken one once never got back in sync. Kafka's source shows a way for our
+trims to cause that. A trim moves the start of the leader's epoch up to itself, so a former leader drops
+only those of its unreplicated records that lie above the trim, and fetches from there. If the trim is inside one
+of the new leader's batches, that batch overlaps the replica's log. Kafka allows that only for an empty
+log, so it marks the partition as failed and stops fetching it. Nothing is lost, but the journal has two
+copies, and the next broker to fail stops the shard.
+
+`DivergedReplicaIT` sets this up, and got `UnexpectedAppendOffsetException` and a replica that was still
+out after 90 s. The failed run's broker logs were not kept, so it is the likely cause of that one, not a proven one.
+Our first guess, the journal's compression, has nothing to do with it: the test's batches are plain.
+
+- *One record to a batch.* A partition has one batch in flight, so that would cap the relay's rate.
+- *Trim only where a batch starts.* Chosen (`BatchStarts`). The journal keeps about a second more.
+
+Staging and runs have one record to a batch, and checkpoints and progress are trimmed at the offset
+that the broker gave a batch, so they were safe already.
+
 ## What is left
-Two brokers that are both out of date could still agree.
+Two brokers that are both out of date could still agree. `purge` and the audit's deleting of what it has summed
+can cut inside a batch. That matters only while a broker is away with unreplicated records at that very offset.

@@ -27,6 +27,8 @@ import dev.tidemark.staging.Staged;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
+import dev.tidemark.testing.Programs;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -72,16 +74,11 @@ class ShardLogIT extends OnOneBroker {
 
   @Test
   void theJournalKeepsOrderAndItsLastBatchOutlivesATrim() {
-    append(500);
+    appendWithAPauseBeforeTheLast(500);
     try (ShardLog log = pipeline.openShard(0, "a");
         JournalWriter writer = pipeline.journalWriter()) {
-      log.seek(-1);
-      List<String> read = new ArrayList<>();
-      await(() -> {
-        log.poll(50).forEach(stored -> read.add(stored.offset() + "=" + stored.batch().text()));
-        return read.size() >= 500;
-      });
-      assertThat(read).isEqualTo(IntStream.range(0, 500).mapToObj(n -> n + "=" + n).toList());
+      assertThat(read(log, 500))
+          .isEqualTo(IntStream.range(0, 500).mapToObj(n -> n + "=" + n).toList());
       log.trim(500, 0);
       commit(pipeline, log, 1);
       await(() -> committed(pipeline, name + "._journal", 0).size() == 1);
@@ -143,13 +140,13 @@ class ShardLogIT extends OnOneBroker {
 
   @Test
   void aJournalMadeAnewIsLostEvenIfItHasTheOffset() throws Exception {
-    append(3);
+    append(0, 3);
     try (ShardLog log = pipeline.openShard(0, "a")) {
       commit(pipeline, log, 1);
       admin.deleteTopics(List.of(name + "._journal")).all().get();
       assertLost(log);
     }
-    append(10);
+    append(0, 10);
     try (ShardLog log = pipeline.openShard(0, "b")) {
       assertThat(log.recover()).isPresent();
       log.seek(3);
@@ -243,8 +240,9 @@ class ShardLogIT extends OnOneBroker {
   void aTrimThatIsDoneIsNotRepeatedInAStagingTopicMadeAnew() throws Exception {
     List<List<Segment>> rows = List.of(Samples.segments(1, Samples.images(10)));
     Placement placement = placement(name, "t", 0);
-    append(9);
+    appendWithAPauseBeforeTheLast(9);
     try (ShardLog log = pipeline.openShard(0, "a")) {
+      read(log, 9);
       Staged old = pipeline.stagingWriter().stage(placement, rows).getFirst();
       log.trim(3, old.offset() + 1);
       commit(pipeline, log, 1);
@@ -270,13 +268,30 @@ class ShardLogIT extends OnOneBroker {
     }
   }
 
-  private void append(int batches) {
+  private void append(int from, int to) {
     try (JournalWriter writer = pipeline.journalWriter()) {
-      for (int index = 0; index < batches; index++) {
+      for (int index = from; index < to; index++) {
         writer.append(0, String.valueOf(index).getBytes(UTF_8));
       }
-      await(() -> writer.durable() == batches);
+      await(() -> writer.durable() == to - from);
     }
+  }
+
+  /** The journal is trimmed only at the first record of a second. */
+  private void appendWithAPauseBeforeTheLast(int batches) {
+    append(0, batches - 1);
+    Programs.sleep(Duration.ofSeconds(1));
+    append(batches - 1, batches);
+  }
+
+  private static List<String> read(ShardLog log, int batches) {
+    log.seek(-1);
+    List<String> read = new ArrayList<>();
+    await(() -> {
+      log.poll(50).forEach(stored -> read.add(stored.offset() + "=" + stored.batch().text()));
+      return read.size() >= batches;
+    });
+    return read;
   }
 
   private long endOffset(String topic) {

@@ -82,10 +82,8 @@ final class Commits {
   }
 
   void trimAfterNext(long journalOffset, long stagingOffset) {
-    // One more batch stays, as a relay starts from the last one.
     trims =
-        Map.of(
-            partition(Topic.JOURNAL), journalOffset - 1, partition(Topic.STAGING), stagingOffset);
+        Map.of(partition(Topic.JOURNAL), journalOffset, partition(Topic.STAGING), stagingOffset);
   }
 
   private void trimNow(Map<TopicPartition, Long> due) {

@@ -37,6 +37,7 @@ final class JournalReader implements AutoCloseable {
   private Uuid journal;
 
   private Uuid present;
+  private BatchStarts starts = new BatchStarts();
   private long checkedNanos = System.nanoTime();
   private @Nullable CompletableFuture<Boolean> check;
 
@@ -60,7 +61,13 @@ final class JournalReader implements AutoCloseable {
     journal = saved;
   }
 
+  /** Where the journal may be trimmed, at or below this offset. */
+  long trimPoint(long offset) {
+    return starts.floor(offset);
+  }
+
   void seek(long offset) {
+    starts = new BatchStarts();
     if (offset < 0) {
       present = topics.id(partition.topic());
       journal = present;
@@ -105,6 +112,7 @@ final class JournalReader implements AutoCloseable {
       for (var record : records) {
         batches.add(new ShardLog.Stored(record.offset(), Slice.of(record.value())));
         bytes += record.value().length;
+        starts.saw(record);
       }
     }
     if (!batches.isEmpty()) {

@@ -213,7 +213,8 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public void trim(long journalOffset, long stagingOffset) {
-    commits.trimAfterNext(journalOffset, stagingOffset);
+    // One more batch stays, as a relay starts from the last one.
+    commits.trimAfterNext(journal.trimPoint(journalOffset - 1), stagingOffset);
   }
 
   @Override
