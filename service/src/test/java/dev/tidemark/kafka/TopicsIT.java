@@ -23,6 +23,7 @@ import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,13 +32,28 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The catalog, and the making, checking and removing of topics. */
 class TopicsIT extends OnOneBroker {
+  @Test
+  void aSavedCatalogIsReadWhole() throws Exception {
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats/catalog-1.bin"));
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
+      producer.send(new ProducerRecord<>(name + "._catalog", saved)).get();
+    }
+    assertThat(pipeline.catalog().binding()).contains(new Catalog.Binding("db:5432/d", "id", 3));
+    assertThat(pipeline.catalog().routes())
+        .containsExactly(new Catalog.Route(7, Samples.placement("p", "t", 0)));
+  }
+
   @Test
   void aCatalogMadeAnewIsNotTakenForANewPipeline() throws Exception {
     Lane lane = lane("orders", Format.JSON);

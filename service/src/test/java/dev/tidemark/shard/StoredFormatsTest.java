@@ -18,12 +18,17 @@ import dev.tidemark.merger.CopyView;
 import dev.tidemark.merger.Merger;
 import dev.tidemark.merger.MergerState;
 import dev.tidemark.output.MutedOutput;
+import dev.tidemark.row.Digest;
 import dev.tidemark.row.Image;
+import dev.tidemark.row.RowHasher;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Token;
+import dev.tidemark.staging.Runs;
 import dev.tidemark.staging.Staged;
+import dev.tidemark.staging.StagingCodec;
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Column;
+import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Format;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.Settings;
@@ -33,13 +38,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What release 0.1 stored in the journal and in checkpoints must always be readable. */
+/** What a release has stored in the journal and in checkpoints must always be readable. */
 class StoredFormatsTest {
   private static final Path SAMPLES = Path.of("src/test/resources/formats");
   private static final Placement PLACEMENT =
@@ -100,6 +107,52 @@ class StoredFormatsTest {
       assertThat(copy.uncovered()).containsExactly(Chunk.of(new Range(List.of("5"), List.of())));
       assertThat(copy.windows()).containsOnlyKeys(1L);
     }
+  }
+
+  @Test
+  void theSavedMarksOfAScanAreReadWhole() throws IOException {
+    assertThat(Files.readAllLines(SAMPLES.resolve("marks-1.hex")))
+        .map(line -> Mark.decode(Slice.of(HexFormat.of().parseHex(line))))
+        .isEqualTo(
+            List.of(
+                new Mark.Heartbeat(
+                    TOKEN,
+                    100,
+                    List.of(
+                        new Fingerprint(
+                            7, 8, 9, List.of(new Fingerprint.Field(1, 2, true)), List.of(3L)))),
+                new Mark.Scanned(
+                    PLACEMENT, 100, 1, TOKEN, 2, List.of(new Runs.Address(3, 4, 5)), true),
+                new Mark.Fold(PLACEMENT, 2, 1),
+                new Mark.High(
+                    PLACEMENT,
+                    100,
+                    2,
+                    TOKEN,
+                    new Chunk(LOWER, 3, 4),
+                    List.of(new Staged(5, 6)),
+                    true,
+                    true)));
+  }
+
+  @Test
+  void aSavedPlaceIsReadWhole() throws IOException {
+    assertThat(Checkpoint.Place.decode(sample("place-2.bin")))
+        .isEqualTo(new Checkpoint.Place(new Bookmark(1, 1, 2, new Cursor(100, 7)), 9));
+  }
+
+  /** Lanes, covered buckets, digests and high marks hold what these gave. */
+  @Test
+  void hashesKeepTheirSavedValues() {
+    Slice row = Image.of(Arrays.asList("8", null, "x".repeat(300)));
+    long hash = new RowHasher(List.of()).hash(row);
+    assertThat(hash).isEqualTo(3427546712491304440L);
+    assertThat(RowHasher.lane(hash, 7)).isEqualTo(2);
+    assertThat(new RowHasher(List.of(0, 1)).hash(row)).isEqualTo(3891189980843926668L);
+    assertThat(Digest.EMPTY.plus(row, 3).hex()).isEqualTo("3b03258b1cc58e5d3acd1ae6ad39c7a3");
+    byte[] staged = new byte[100_000];
+    new Random(1).nextBytes(staged);
+    assertThat(StagingCodec.hash(new Slice(staged, 3, 99_990))).isEqualTo(7464358381650424512L);
   }
 
   @Test
