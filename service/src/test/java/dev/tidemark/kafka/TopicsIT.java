@@ -195,6 +195,26 @@ class TopicsIT extends OnOneBroker {
     }
   }
 
+  @Test
+  void aFetchOpensLittleOfACompressedJournal() {
+    KafkaOptions options = new KafkaOptions(name, broker.bootstrap(), Map.of(), 2, false);
+    try (Clients clients = new Clients(options);
+        JournalWriter writer = pipeline.journalWriter()) {
+      for (int batch = 1; batch <= 40; batch++) {
+        int sent = batch;
+        writer.append(0, new byte[512 << 10]);
+        await(() -> writer.durable() == sent);
+      }
+      var topics = new Topics(options, clients);
+      TopicPartition journal = topics.names().partition(Topic.JOURNAL, 0);
+      int opened = topics.fromLeader(journal, fetches -> fetches.from(journal, 0, 128 << 10)).size();
+      assertThat(opened).isEqualTo(2);
+      List<Integer> lengths = new ArrayList<>();
+      topics.readAll(Topic.JOURNAL, 0, batch -> lengths.add(batch.length()));
+      assertThat(lengths).hasSize(40).containsOnly(512 << 10);
+    }
+  }
+
   private void assertTheRemedyIsNamed() {
     String remedy = "tidemark resnapshot --restore-catalog";
     assertThat(pipeline.check())

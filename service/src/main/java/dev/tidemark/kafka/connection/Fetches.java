@@ -38,8 +38,10 @@ public final class Fetches {
    */
   private static final short FETCH_VERSION = 10;
 
-  /** Small, as what is fetched may be compressed, and is opened all at once. */
-  private static final int BULK_BYTES = 128 << 10;
+  /** A compressed answer is opened only this far, and the rest is fetched again. */
+  private static final int OPENED_BYTES = 1 << 20;
+
+  private static final int BULK_BYTES = OPENED_BYTES / 8;
 
   private final Link link;
   private final Runnable recreateTopics;
@@ -167,8 +169,12 @@ public final class Fetches {
 
   private static List<Fetched> parse(Records stored, long offset) {
     List<Fetched> records = new ArrayList<>();
+    long openedBytes = 0;
     try {
       for (RecordBatch batch : stored.batches()) {
+        if (openedBytes >= OPENED_BYTES) {
+          break;
+        }
         batch.ensureValid();
         for (Record record : batch) {
           if (record.offset() >= offset) {
@@ -176,6 +182,7 @@ public final class Fetches {
                 record.hasValue() && !batch.isControlBatch()
                     ? record.value()
                     : ByteBuffer.allocate(0);
+            openedBytes += value.remaining();
             int start = value.arrayOffset() + value.position();
             records.add(
                 new Fetched(record.offset(), new Slice(value.array(), start, value.remaining())));
