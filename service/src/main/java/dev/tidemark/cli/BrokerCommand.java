@@ -4,7 +4,7 @@ import dev.tidemark.config.Addresses;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.local.BrokerMain;
 import dev.tidemark.local.BrokerSettings;
-import dev.tidemark.local.Doorkeeper;
+import dev.tidemark.local.access.Doorkeeper;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;

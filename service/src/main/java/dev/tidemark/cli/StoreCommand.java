@@ -2,7 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.ConfigException;
-import dev.tidemark.local.SocketOwner;
+import dev.tidemark.local.access.SocketOwner;
 import dev.tidemark.store.client.StoreUrl;
 import dev.tidemark.store.server.StoreOptions;
 import dev.tidemark.store.server.StoreServer;

@@ -2,8 +2,8 @@ package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
-import dev.tidemark.local.Doorkeeper;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.access.Doorkeeper;
 import dev.tidemark.status.Units;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.local.access.Doorkeeper;
 import dev.tidemark.source.Source;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -207,7 +207,8 @@ class TopicsIT extends OnOneBroker {
       }
       var topics = new Topics(options, clients);
       TopicPartition journal = topics.names().partition(Topic.JOURNAL, 0);
-      int opened = topics.fromLeader(journal, fetches -> fetches.from(journal, 0, 128 << 10)).size();
+      int opened =
+          topics.fromLeader(journal, fetches -> fetches.from(journal, 0, 128 << 10)).size();
       assertThat(opened).isEqualTo(2);
       List<Integer> lengths = new ArrayList<>();
       topics.readAll(Topic.JOURNAL, 0, batch -> lengths.add(batch.length()));

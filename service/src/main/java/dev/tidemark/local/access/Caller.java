@@ -1,4 +1,4 @@
-package dev.tidemark.local;
+package dev.tidemark.local.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package dev.tidemark.local;
+package dev.tidemark.local.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.local.JavaProcess;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.Ports;
 import dev.tidemark.store.client.StoreClient;
 import java.io.File;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.tidemark.local;
+package dev.tidemark.local.access;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;

@@ -1,4 +1,4 @@
-package dev.tidemark.local;
+package dev.tidemark.local.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;

@@ -1,4 +1,4 @@
-package dev.tidemark.local;
+package dev.tidemark.local.access;
 
 import dev.tidemark.config.ConfigException;
 import java.io.IOException;
