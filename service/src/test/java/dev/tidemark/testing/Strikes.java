@@ -41,6 +41,9 @@ record Strikes(
     LongSupplier copiedBytes) {
   private static final Duration SETTLE = Duration.ofSeconds(3);
 
+  /** Long enough for a shard that went on under its spare id to start over. */
+  private static final Duration BROKER_ABSENCE = Duration.ofSeconds(60);
+
   void strike(String fault) {
     String how = fault.substring(0, fault.indexOf('-'));
     String whom = fault.substring(how.length() + 1);
@@ -48,6 +51,7 @@ record Strikes(
       int index = Integer.parseInt(whom.substring(6));
       JavaProcess broker = brokers.get(index).process();
       measure(fault, List.of(), () -> freezeBroker(index));
+      measure("  its absence", List.of(), () -> Programs.sleep(BROKER_ABSENCE));
       measure("  its return", List.of(), () -> Programs.signal(broker.pid(), "CONT"));
       Programs.sleep(SETTLE.multipliedBy(5));
       return;

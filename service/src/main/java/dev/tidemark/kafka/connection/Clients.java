@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -24,6 +25,7 @@ public final class Clients implements AutoCloseable {
   private final String bootstrap;
   private final ClientSettings settings;
   private final Buffers buffers = new Buffers(Runtime.getRuntime().maxMemory());
+  private final Lookout lookout = new Lookout(() -> link("lookout"));
   private final Links links = new Links(() -> link("shared"));
   private final ExecutorService encoders =
       pool("encoder-", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
@@ -62,7 +64,8 @@ public final class Clients implements AutoCloseable {
   }
 
   public Link link(String role) {
-    return connect(() -> new Link(settings.forLink(role), settings.requestMillis()));
+    return connect(
+        () -> new Link(avoidingLost(settings.forLink(role)), settings.requestMillis(), lookout));
   }
 
   /** A consumer of committed records with no group, and so with no thread. */
@@ -73,7 +76,8 @@ public final class Clients implements AutoCloseable {
   /** As above. Each poll decompresses at most {@code pollRecords}. */
   public KafkaConsumer<byte[], byte[]> consumer(
       String role, int fetchBytes, int pollRecords, Duration fetchWait) {
-    Map<String, Object> properties = settings.forConsumer(role, fetchBytes, fetchWait);
+    Map<String, Object> properties =
+        avoidingLost(settings.forConsumer(role, fetchBytes, fetchWait));
     properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, pollRecords);
     return connect(() ->
         Receipts.budget(
@@ -91,6 +95,11 @@ public final class Clients implements AutoCloseable {
         Thread.currentThread().interrupt();
       }
     }
+  }
+
+  /** Rises whenever Kafka gives a broker up. A client that was idle then would still ask it. */
+  public int brokersLost() {
+    return lookout.losses();
   }
 
   public Links links() {
@@ -115,8 +124,15 @@ public final class Clients implements AutoCloseable {
     // Queued work still runs, so that no sender waits for a batch that will never come.
     encoders.shutdown();
     fetchers.shutdownNow();
+    lookout.close();
     links.close();
     admins.values().forEach(admin -> admin.close(Duration.ZERO));
+  }
+
+  /** A client that first asks a silent broker waits for seconds. */
+  private Map<String, Object> avoidingLost(Map<String, Object> properties) {
+    properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, lookout.withoutLost(bootstrap));
+    return properties;
   }
 
   private <T> T connect(Supplier<T> client) {

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -22,12 +21,10 @@ import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
@@ -40,28 +37,26 @@ public final class Link implements AutoCloseable {
   private static final int POLL_MILLIS = 100;
   private static final int DOUBT_MILLIS = 500;
 
-  private final Set<String> topics = new HashSet<>();
+  /** A write that only waited for a lost broker's replicas is answered within this. */
+  private static final int GRACE_MILLIS = 250;
+
   private final Set<Node> used = new HashSet<>();
   private final Metrics metrics = new Metrics();
-  private final Metadata metadata;
+  private final Lookout lookout;
+  private final ClusterMap metadata;
   private final NetworkClient client;
   private final String bootstrap;
   private final int requestTimeoutMillis;
 
-  Link(Map<String, Object> properties, int requestTimeoutMillis) {
+  Link(Map<String, Object> properties, int requestTimeoutMillis, Lookout lookout) {
+    this.lookout = lookout;
     ProducerConfig config = new ProducerConfig(properties);
     List<String> servers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
     bootstrap = String.join(",", servers);
     this.requestTimeoutMillis = requestTimeoutMillis;
     LogContext context = new LogContext();
     long maxAgeMillis = config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG);
-    metadata =
-        new Metadata(5, 250, maxAgeMillis, context, new ClusterResourceListeners()) {
-          @Override
-          protected MetadataRequest.Builder newMetadataRequestBuilder() {
-            return new MetadataRequest.Builder(List.copyOf(topics), false);
-          }
-        };
+    metadata = new ClusterMap(maxAgeMillis, context, lookout);
     ClientUtils.maybeBootstrapMetadataSynchronously(config, servers, metadata);
     client =
         ClientUtils.createNetworkClient(
@@ -86,11 +81,8 @@ public final class Link implements AutoCloseable {
 
   /** The leaders that are known. Topics not seen before are first looked up, all in one request. */
   public Map<TopicPartition, Node> leaders(Collection<TopicPartition> partitions) {
-    boolean unseen = false;
-    for (TopicPartition partition : partitions) {
-      unseen |= topics.add(partition.topic());
-    }
-    if (unseen) {
+    heedLookout();
+    if (metadata.want(partitions.stream().map(TopicPartition::topic).toList())) {
       refresh();
     }
     Cluster cluster = metadata.fetch();
@@ -110,7 +102,7 @@ public final class Link implements AutoCloseable {
    */
   public void confirmLeaders(Collection<TopicPartition> partitions) {
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
-    topics.addAll(names);
+    metadata.want(names);
     for (MetadataResponse answer : Opinions.ofTwo(this, names)) {
       metadata.updateWithCurrentRequestVersion(answer, true, now());
     }
@@ -118,19 +110,11 @@ public final class Link implements AutoCloseable {
 
   /** Why {@link #leaders} left this partition out. */
   public Errors absence(TopicPartition partition) {
-    Cluster cluster = metadata.fetch();
-    if (cluster.unauthorizedTopics().contains(partition.topic())) {
-      return Errors.TOPIC_AUTHORIZATION_FAILED;
-    }
-    if (cluster.isBootstrapConfigured()) {
-      return Errors.NETWORK_EXCEPTION;
-    }
-    return cluster.partition(partition) == null
-        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
-        : Errors.LEADER_NOT_AVAILABLE;
+    return metadata.absence(partition);
   }
 
   public @Nullable Node anyBroker() {
+    heedLookout();
     return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
   }
 
@@ -154,11 +138,15 @@ public final class Link implements AutoCloseable {
     Map<Node, AbstractResponse> answers = new HashMap<>();
     Map<Node, ClientResponse> ended = new HashMap<>();
     Map<Node, AbstractRequest.Builder<?>> unsent = new HashMap<>(requests);
-    long connectBy = now() + requestTimeoutMillis;
-    long doubtAt = now() + DOUBT_MILLIS;
+    long startedAt = now();
+    long connectBy = startedAt + requestTimeoutMillis;
+    long doubtAt = startedAt + DOUBT_MILLIS;
+    long giveUpAt = Long.MAX_VALUE;
     int version = metadata.updateVersion();
     used.addAll(requests.keySet());
-    List<Node> brokers = metadata.fetch().nodes();
+    // A request to a living broker may be waiting for one that it has sent to a dead one.
+    List<Node> involved =
+        Stream.concat(metadata.fetch().nodes().stream(), requests.keySet().stream()).toList();
     int sent = 0;
     while (true) {
       for (Node broker : List.copyOf(unsent.keySet())) {
@@ -184,13 +172,14 @@ public final class Link implements AutoCloseable {
       }
       if (now() > doubtAt) {
         doubtAt = now() + DOUBT_MILLIS;
-        // A request to a living broker may be waiting for one that it has sent to the dead one.
-        if (metadata.updateVersion() != version
-            && Stream.concat(brokers.stream(), requests.keySet().stream())
-                .anyMatch(this::isDropped)) {
-          requests.keySet().forEach(broker -> client.disconnect(broker.idString()));
-        }
-        version = metadata.requestUpdate(false);
+        lookout.watch(now());
+        metadata.requestUpdate(false);
+      }
+      if (metadata.updateVersion() != version && involved.stream().anyMatch(metadata::isDropped)) {
+        giveUpAt = Math.min(giveUpAt, Math.max(now() + GRACE_MILLIS, startedAt + DOUBT_MILLIS));
+      }
+      if (now() > giveUpAt) {
+        requests.keySet().forEach(broker -> client.disconnect(broker.idString()));
       }
       poll(POLL_MILLIS);
       if (unsent.isEmpty() && ended.size() == sent) {
@@ -208,21 +197,10 @@ public final class Link implements AutoCloseable {
     return answers;
   }
 
-  /**
-   * A broker whose machine has died closes no connection. The others know of it long before a
-   * request to it would time out.
-   */
-  private boolean isDropped(Node broker) {
-    Cluster cluster = metadata.fetch();
-    return broker.id() >= 0
-        && !cluster.isBootstrapConfigured()
-        && cluster.nodeById(broker.id()) == null;
-  }
-
   /** Whether Kafka has given up a broker that this link has used. Asks it afresh. */
   public boolean missesBroker() {
     refresh();
-    return used.stream().anyMatch(this::isDropped);
+    return used.stream().anyMatch(metadata::isDropped);
   }
 
   /** Asks for the topics' leaders again, and waits a little for the answer. */
@@ -261,7 +239,17 @@ public final class Link implements AutoCloseable {
     if (Thread.currentThread().isInterrupted()) {
       throw new PipelineException("interrupted while waiting for Kafka");
     }
+    heedLookout();
     client.poll(millis, now());
+  }
+
+  private void heedLookout() {
+    for (Node gone : metadata.heedLookout(now())) {
+      // The delay is zero for a broker that was never called, and disconnecting that would throw.
+      if (client.connectionDelay(gone, now()) > 0) {
+        client.disconnect(gone.idString());
+      }
+    }
   }
 
   private static long now() {

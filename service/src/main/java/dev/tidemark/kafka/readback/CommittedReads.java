@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -25,6 +26,7 @@ public final class CommittedReads implements AutoCloseable {
   private final Clients clients;
   private final Topics topics;
   private final Deque<KafkaConsumer<byte[], byte[]>> idle = new ConcurrentLinkedDeque<>();
+  private final AtomicInteger brokersLost = new AtomicInteger();
 
   public CommittedReads(Clients clients, Topics topics) {
     this.clients = clients;
@@ -45,6 +47,10 @@ public final class CommittedReads implements AutoCloseable {
     long start = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
     if (start >= extent.end()) {
       return;
+    }
+    int lost = clients.brokersLost();
+    if (brokersLost.getAndSet(lost) != lost) {
+      closeIdle();
     }
     KafkaConsumer<byte[], byte[]> spare = idle.poll();
     KafkaConsumer<byte[], byte[]> consumer =
@@ -107,6 +113,10 @@ public final class CommittedReads implements AutoCloseable {
 
   @Override
   public void close() {
+    closeIdle();
+  }
+
+  private void closeIdle() {
     for (var consumer = idle.poll(); consumer != null; consumer = idle.poll()) {
       Clients.close(consumer);
     }
