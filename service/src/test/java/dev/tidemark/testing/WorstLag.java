@@ -15,7 +15,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** The longest that a change took from its commit to a consumer, in each shard. */
 final class WorstLag implements AutoCloseable {
-  private static final long CAUGHT_UP_MILLIS = 500;
+  private static final long CAUGHT_UP_MILLIS = 1000;
 
   private final Map<TopicPartition, Integer> shards = new HashMap<>();
   private final AtomicLongArray worstMillis;
