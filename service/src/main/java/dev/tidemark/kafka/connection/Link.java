@@ -120,8 +120,9 @@ public final class Link implements AutoCloseable {
 
   /** Connects if need be. If this is false, a request would not have left. */
   public boolean reaches(Node broker) {
+    heedLookout();
     try {
-      return NetworkClientUtils.awaitReady(client, broker, SteadyTime.CLOCK, requestTimeoutMillis);
+      return !metadata.isDropped(broker) && NetworkClientUtils.awaitReady(client, broker, SteadyTime.CLOCK, requestTimeoutMillis);
     } catch (IOException e) {
       return false;
     }
