@@ -94,9 +94,9 @@ final class Checkup {
     for (int shard : shards) {
       workers
           .worker(Duties.shardRole(shard))
-          .ifPresent(it -> loads.put(shard, it.sampleLoad(intervalMillis)));
+          .ifPresent(it -> loads.put(shard, it.coreUse().sample(intervalMillis)));
     }
     shardLoads = loads;
-    relayLoad = workers.worker(Duties.RELAY).map(it -> it.sampleLoad(intervalMillis)).orElse(0);
+    relayLoad = workers.worker(Duties.RELAY).map(it -> it.coreUse().sample(intervalMillis)).orElse(0);
   }
 }

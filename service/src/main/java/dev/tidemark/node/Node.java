@@ -33,7 +33,10 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long HANDOVER_MILLIS = 700;
+
+  /** A relay works on until its successor has connected, which takes longer than the decree. */
   private static final long RELAY_HANDOVER_MILLIS = 1500;
+
   private static final long WIND_DOWN_MILLIS = 1000;
 
   private final Identity identity;

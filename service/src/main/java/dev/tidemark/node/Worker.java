@@ -32,13 +32,12 @@ final class Worker {
 
   private final Role role;
   private final Thread thread;
+  private final CoreUse coreUse;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean stopped;
   private volatile boolean retiring;
   private volatile @Nullable Trouble trouble;
   private long loggedMillis;
-  private long cpuNanos;
-  private double load;
 
   /** One attempt at a role. */
   record Run(LongConsumer step, Runnable close) {}
@@ -68,6 +67,7 @@ final class Worker {
             .daemon()
             .uncaughtExceptionHandler((_, bug) -> onBug.accept(bug))
             .unstarted(() -> work(turn));
+    coreUse = new CoreUse(thread);
     thread.start();
   }
 
@@ -191,12 +191,7 @@ final class Worker {
     return now == null || now.failures() < 2 ? null : role.name() + ": " + now.cause().getMessage();
   }
 
-  /** The thread's recent use of a core in thousandths. Call it at intervals, from one thread. */
-  int sampleLoad(long intervalMillis) {
-    long nanos =
-        Math.max(cpuNanos, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
-    load += ((nanos - cpuNanos) / 1000.0 / intervalMillis - load) / 10;
-    cpuNanos = nanos;
-    return (int) load;
+  CoreUse coreUse() {
+    return coreUse;
   }
 }
