@@ -48,8 +48,12 @@ final class ControlReader implements AutoCloseable {
     settings.put("request.timeout.ms", 3000);
     settings.put("socket.connection.setup.timeout.ms", 2000);
     settings.put("socket.connection.setup.timeout.max.ms", 3000);
+    // A client asks for metadata over a connection that it is already opening. So it must be due
+    // to ask before it may call a silent broker again, or it would never hear of the new leader.
+    settings.put("retry.backoff.ms", 100);
+    settings.put("retry.backoff.max.ms", 100);
+    settings.put("reconnect.backoff.ms", 250);
     settings.put("reconnect.backoff.max.ms", 500);
-    settings.put("retry.backoff.max.ms", 500);
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     return settings;

@@ -97,6 +97,7 @@ final class Checkup {
           .ifPresent(it -> loads.put(shard, it.coreUse().sample(intervalMillis)));
     }
     shardLoads = loads;
-    relayLoad = workers.worker(Duties.RELAY).map(it -> it.coreUse().sample(intervalMillis)).orElse(0);
+    relayLoad =
+        workers.worker(Duties.RELAY).map(it -> it.coreUse().sample(intervalMillis)).orElse(0);
   }
 }

@@ -8,7 +8,6 @@ import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.TableException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;

@@ -122,7 +122,8 @@ public final class Link implements AutoCloseable {
   public boolean reaches(Node broker) {
     heedLookout();
     try {
-      return !metadata.isDropped(broker) && NetworkClientUtils.awaitReady(client, broker, SteadyTime.CLOCK, requestTimeoutMillis);
+      return !metadata.isDropped(broker)
+          && NetworkClientUtils.awaitReady(client, broker, SteadyTime.CLOCK, requestTimeoutMillis);
     } catch (IOException e) {
       return false;
     }
