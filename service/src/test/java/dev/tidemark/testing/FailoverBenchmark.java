@@ -88,7 +88,7 @@ final class FailoverBenchmark {
     try (Pipeline pipeline = Pipeline.open(config)) {
       Programs.await("every small table is live", () -> live(pipeline).size() == smallTables);
       try (ClusterWatch cluster = ClusterWatch.open(pipeline);
-          WorstLag lag = new WorstLag(pipeline, live(pipeline));
+          WorstLag lag = new WorstLag(pipeline, live(pipeline), copying ? 1000 : 400);
           Traffic traffic = load.start(writesPerSecond)) {
         Programs.sleep(WARM_UP);
         Strikes strikes = new Strikes(nodes, brokers, cluster, lag, () -> copiedBytes(pipeline));

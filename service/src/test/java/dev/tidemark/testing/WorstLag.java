@@ -15,14 +15,14 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** The longest that a change took from its commit to a consumer, in each shard. */
 final class WorstLag implements AutoCloseable {
-  private static final long CAUGHT_UP_MILLIS = 1000;
-
+  private final long caughtUpMillis;
   private final Map<TopicPartition, Integer> shards = new HashMap<>();
   private final AtomicLongArray worstMillis;
   private final AtomicLongArray committedMillis;
   private volatile boolean closed;
 
-  WorstLag(Pipeline pipeline, List<Placement> tables) {
+  WorstLag(Pipeline pipeline, List<Placement> tables, long caughtUpMillis) {
+    this.caughtUpMillis = caughtUpMillis;
     worstMillis = new AtomicLongArray(pipeline.shards());
     committedMillis = new AtomicLongArray(pipeline.shards());
     for (Placement table : tables) {
@@ -48,7 +48,7 @@ final class WorstLag implements AutoCloseable {
   boolean isCaughtUp() {
     long nowMillis = System.currentTimeMillis();
     return IntStream.range(0, committedMillis.length())
-        .allMatch(index -> nowMillis - committedMillis.get(index) < CAUGHT_UP_MILLIS);
+        .allMatch(index -> nowMillis - committedMillis.get(index) < caughtUpMillis);
   }
 
   @Override
