@@ -59,7 +59,8 @@ class LongTrialsIT {
         Fault.LOSE_CHECKPOINTS,
         Fault.LOSE_STAGING,
         Fault.LOSE_CATALOG,
-        Fault.LOSE_JOURNAL);
+        Fault.LOSE_JOURNAL,
+        Fault.LOSE_CHECKPOINTS_AND_JOURNAL);
   }
 
   @ParameterizedTest
@@ -73,6 +74,34 @@ class LongTrialsIT {
         Fault.REWRITE_WITH_TRIGGERS_OFF,
         Fault.UNPUBLISH,
         Fault.REWRITE_WITH_TRIGGERS_DISABLED);
+  }
+
+  /** Readers that no cap holds back have several chunks in hand, and mergers have a backlog. */
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @CsvSource({"postgres, json", "postgres, debezium", "store, arrow"})
+  void withBulkyTables(String source, String format) throws Exception {
+    List<Fault> amidCopies =
+        new ArrayList<>(
+            List.of(
+                Fault.KILL_MERGER,
+                Fault.CRASH_SOURCE,
+                Fault.FREEZE_RELAY,
+                Fault.TERMINATE_RELAY,
+                Fault.CRASH_BROKER,
+                Fault.FREEZE_MERGER,
+                Fault.LEAVE_A_NEWCOMER_ALONE,
+                Fault.KILL_COORDINATOR));
+    amidCopies.addAll(
+        source.equals("postgres")
+            ? List.of(Fault.END_CONNECTIONS, Fault.END_RELAY_CONNECTION, Fault.END_CONNECTIONS)
+            : List.of(Fault.CRASH_SOURCE));
+    judge(
+        new Trial(
+            new Setup("trial", source, format, "per-table", 4, true),
+            1,
+            List.of(Fault.KILL_MERGER, Fault.CRASH_SOURCE),
+            amidCopies));
   }
 
   private void inBothPhases(Setup setup, Fault... faults) throws Exception {

@@ -6,7 +6,9 @@ import dev.tidemark.acceptance.history.Delivery;
 import dev.tidemark.acceptance.history.Event;
 import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Lane;
 import dev.tidemark.acceptance.history.Outcome;
+import dev.tidemark.acceptance.history.Purge;
 import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Setup;
@@ -15,10 +17,13 @@ import dev.tidemark.acceptance.history.Stretch;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.promises.Conduct;
 import dev.tidemark.acceptance.promises.Promise;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Faults to plant in a sound history, each with the promise that it breaks. */
 enum Plant {
@@ -52,7 +57,11 @@ enum Plant {
   NEEDLESS_JUMP(Promise.STABLE),
   POS_FALLS_AFTER_A_LOST_TOPIC(Promise.STABLE),
   ABANDONED_RECORD(Promise.STABLE),
-  FIRST_SEQ_TOO_HIGH(Promise.PROGRESS);
+  FIRST_SEQ_TOO_HIGH(Promise.PROGRESS),
+  PURGE_MISSES_EARLY(Promise.PURGED),
+  PURGE_MISSES_THE_TABLE(Promise.PURGED),
+  PURGE_TAKES_A_ROW(Promise.PURGED),
+  PURGE_LEAVES_FIRST_SEQ_BEHIND(Promise.PURGED);
 
   final Promise breaks;
 
@@ -168,6 +177,29 @@ enum Plant {
         history.uncommitted.add(
             new Delivery(new Delivery.Id(sent.id().lane(), false, 0, 0), sent.topic(), 0, 0));
       }
+      case PURGE_MISSES_EARLY ->
+          history.purges.replaceAll(p ->
+              new Purge(
+                  p.holdersBefore(),
+                  Set.of(history.setup.topic("early")),
+                  p.events(),
+                  p.progress()));
+      case PURGE_MISSES_THE_TABLE ->
+          history.purges.replaceAll(p ->
+              p.with(
+                  Stream.concat(
+                          events.stream().filter(e -> e.lane().table() == Purge.TABLE),
+                          p.events().stream())
+                      .toList()));
+      case PURGE_TAKES_A_ROW ->
+          history.purges.replaceAll(p -> p.with(p.events().subList(0, p.events().size() - 1)));
+      case PURGE_LEAVES_FIRST_SEQ_BEHIND ->
+          history.purges.replaceAll(p -> {
+            Map<Lane, Claim> progress = new HashMap<>(p.progress());
+            progress.replaceAll((_, c) -> copy(c, c.seq(), 1, c.gap()));
+            List<Event> rows = p.events().stream().filter(e -> !e.is("truncate")).toList();
+            return new Purge(p.holdersBefore(), p.holdersAfter(), rows, progress);
+          });
       case FIRST_SEQ_TOO_HIGH ->
           replace(history.claims, Claim::live, c -> copy(c, c.seq(), c.seq(), c.gap()));
     }

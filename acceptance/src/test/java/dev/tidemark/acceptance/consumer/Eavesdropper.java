@@ -27,13 +27,17 @@ public final class Eavesdropper implements AutoCloseable {
   }
 
   private void search(ConsumerRecord<byte[], byte[]> record) {
-    String text = record.value() == null ? "" : new String(record.value(), ISO_8859_1);
+    String text = text(record);
     if (text.contains(Conduct.SECRET)) {
       history.topicsWithNotes.add(record.topic());
     }
     if (text.contains(Table.WITHHELD)) {
       history.topicsWithExcludedNotes.add(record.topic());
     }
+  }
+
+  static String text(ConsumerRecord<byte[], byte[]> record) {
+    return record.value() == null ? "" : new String(record.value(), ISO_8859_1);
   }
 
   public void finish() throws Exception {

@@ -57,13 +57,13 @@ final class Listener implements AutoCloseable {
   private void listen() {
     try (consumer) {
       long lookMillis = 0;
-      while (!finishing && !closed) {
+      do {
         if (System.currentTimeMillis() > lookMillis) {
           findTopics();
           lookMillis = System.currentTimeMillis() + 1_000;
         }
         poll();
-      }
+      } while (!finishing && !closed);
       Map<TopicPartition, Long> ends =
           closed ? Map.of() : consumer.endOffsets(consumer.assignment());
       while (!closed

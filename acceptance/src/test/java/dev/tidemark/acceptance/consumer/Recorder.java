@@ -7,6 +7,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.acceptance.history.Delivery;
 import dev.tidemark.acceptance.history.Event;
 import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Table;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -63,9 +64,15 @@ public final class Recorder implements AutoCloseable {
       case PROGRESS -> history.claims.addAll(reports.read(record));
       case SCHEMAS -> history.shapes.add(Reports.shape(record));
       case EARLY -> history.early.addAll(decode(record, "json"));
-      default ->
-          history.events.addAll(
-              decode(record, history.setup.formatOf(new Headers(record).lane().table())));
+      default -> {
+        Table table = new Headers(record).lane().table();
+        for (Event event : decode(record, history.setup.formatOf(table))) {
+          history.events.add(event);
+          if (event.is("read")) {
+            history.lastReadPos.put(table, event.pos());
+          }
+        }
+      }
     }
     delivery(record).ifPresent(history.committed::add);
   }
@@ -74,7 +81,7 @@ public final class Recorder implements AutoCloseable {
     delivery(record).ifPresent(history.uncommitted::add);
   }
 
-  private static List<Event> decode(ConsumerRecord<byte[], byte[]> record, String format) {
+  static List<Event> decode(ConsumerRecord<byte[], byte[]> record, String format) {
     List<Event> events =
         switch (format) {
           case "arrow" -> ArrowRecords.decode(record);

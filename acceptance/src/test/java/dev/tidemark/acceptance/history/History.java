@@ -2,6 +2,7 @@ package dev.tidemark.acceptance.history;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -45,6 +46,17 @@ public final class History {
 
   public final Set<String> topicsWithExcludedNotes = ConcurrentHashMap.newKeySet();
 
+  /**
+   * The position of each table's latest copied row. Unlike the lists, it may be read at any time.
+   */
+  public final Map<Table, Long> lastReadPos = new ConcurrentHashMap<>();
+
+  /** The source's position at each fault that was aimed at a table's copy. */
+  public final Map<Long, Table> strikes = new HashMap<>();
+
+  /** Empty if the table is in a shared topic, or the nodes run elsewhere. */
+  public final List<Purge> purges = new ArrayList<>();
+
   /** The times in which every process was up and had caught up. */
   public final List<Stretch> calms = new ArrayList<>();
 
@@ -76,6 +88,8 @@ public final class History {
     copy.excuses.addAll(excuses);
     copy.topicsWithNotes.addAll(topicsWithNotes);
     copy.topicsWithExcludedNotes.addAll(topicsWithExcludedNotes);
+    copy.strikes.putAll(strikes);
+    copy.purges.addAll(purges);
     copy.calms.addAll(calms);
     copy.burdens.addAll(burdens);
     copy.outcomes.addAll(outcomes);

@@ -10,12 +10,20 @@ import java.util.concurrent.TimeUnit;
 
 /** A tidemark command that runs until it is signalled, and can be started again. */
 public final class Daemon implements AutoCloseable {
+  /** Many JVMs share the cores, and none lives long enough to repay the optimizing compiler. */
+  public static final String SMALL = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
+
   private final ProcessBuilder builder;
   private final Path log;
   private final Thread cleanUp = new Thread(this::kill);
   private volatile Process process;
 
   public Daemon(Installation installation, String name, String... arguments) throws IOException {
+    this(SMALL, installation, name, arguments);
+  }
+
+  public Daemon(String javaOptions, Installation installation, String name, String... arguments)
+      throws IOException {
     log = installation.folder().resolve(name + ".log");
     builder =
         installation
@@ -23,10 +31,7 @@ public final class Daemon implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    // Many JVMs share the cores, and none lives long enough to repay the optimizing compiler.
-    builder
-        .environment()
-        .put("TIDEMARK_JAVA_OPTS", "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1");
+    builder.environment().put("TIDEMARK_JAVA_OPTS", javaOptions);
     start();
     Runtime.getRuntime().addShutdownHook(cleanUp);
   }

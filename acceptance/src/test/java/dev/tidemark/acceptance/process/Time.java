@@ -18,10 +18,15 @@ public final class Time {
 
   /** Fails if the condition does not come true within three minutes. */
   public static void await(String what, Callable<Boolean> condition) throws Exception {
+    await(what, 200, condition);
+  }
+
+  public static void await(String what, long everyMillis, Callable<Boolean> condition)
+      throws Exception {
     long deadlineMillis = System.currentTimeMillis() + 180_000;
     while (!condition.call()) {
       assertThat(System.currentTimeMillis()).as("waiting for " + what).isLessThan(deadlineMillis);
-      sleepMillis(200);
+      sleepMillis(everyMillis);
     }
   }
 }

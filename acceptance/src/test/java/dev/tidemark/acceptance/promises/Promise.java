@@ -12,6 +12,7 @@ public enum Promise {
   SCHEMAS,
   COMMANDS,
   DISCREET,
+  PURGED,
   /**
    * Not Tidemark's promise: the history must agree with the source, and must have tested something.
    */

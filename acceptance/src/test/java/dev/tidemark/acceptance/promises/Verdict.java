@@ -2,6 +2,7 @@ package dev.tidemark.acceptance.promises;
 
 import com.google.errorprone.annotations.FormatMethod;
 import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Lane;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class Verdict {
     Progress.check(history, verdict);
     Schemas.check(history, verdict);
     Conduct.check(history, verdict);
+    Erasure.check(history, verdict);
     for (String figure :
         List.of(
             "exact comparisons",
@@ -38,7 +40,27 @@ public final class Verdict {
         verdict.broken(Promise.SOUND_TRIAL, "no %s", figure);
       }
     }
+    verdict.countStrikes(history);
     return verdict;
+  }
+
+  /** A fault met its copy if the table's next report was not live yet. */
+  private void countStrikes(History history) {
+    if (history.strikes.isEmpty()) {
+      return;
+    }
+    long met =
+        history.strikes.entrySet().stream()
+            .flatMap(strike ->
+                history.claimsOf(new Lane(strike.getValue(), 0)).stream()
+                    .filter(claim -> claim.pos() > strike.getKey())
+                    .limit(1))
+            .filter(claim -> !claim.live())
+            .count();
+    count("faults amid an uncapped copy", met);
+    if (met == 0) {
+      broken(Promise.SOUND_TRIAL, "every copy ended before its fault");
+    }
   }
 
   /** Runs just the check that is in charge of the promise, which is much quicker. */
@@ -51,6 +73,7 @@ public final class Verdict {
       case THRIFTY -> Thrift.check(history, verdict);
       case PROGRESS -> Progress.check(history, verdict);
       case SCHEMAS -> Schemas.check(history, verdict);
+      case PURGED -> Erasure.check(history, verdict);
       case HARMLESS, PROMPT, COMMANDS, DISCREET -> Conduct.check(history, verdict);
     }
     return verdict.cases.containsKey(promise);

@@ -120,6 +120,42 @@ public final class Postgres implements Database {
             .formatted(name, table));
   }
 
+  /**
+   * Copies the table's notes into tables that source.exclude just misses, and returns their names.
+   */
+  public List<String> makeNearMisses(Table table) {
+    server.execute(
+        """
+        CREATE TABLE vault AS SELECT note AS memo FROM %s LIMIT 100;
+        CREATE TABLE safe (memo text) PARTITION BY LIST (memo);
+        CREATE TABLE safe_1 PARTITION OF safe DEFAULT;
+        INSERT INTO safe TABLE vault;
+        CREATE TABLE cards AS TABLE vault;
+        CREATE TABLE secrets AS TABLE vault;
+        ALTER TABLE cards REPLICA IDENTITY FULL;
+        ALTER TABLE secrets REPLICA IDENTITY FULL;
+        ALTER TABLE vault REPLICA IDENTITY FULL;
+        ALTER TABLE safe_1 REPLICA IDENTITY FULL;
+        GRANT SELECT ON vault, safe, safe_1, cards, secrets TO capture
+        """
+            .formatted(table));
+    return List.of("public.vault", "public.safe_1", "public.cards", "public.secrets");
+  }
+
+  /** Makes a role whose DDL fires no event trigger. */
+  public void makeStealthyRole() {
+    server.execute("CREATE ROLE stealthy", "ALTER ROLE stealthy SET event_triggers = off");
+  }
+
+  /** Ends those of Tidemark's connections that are of this backend_type. */
+  public void endConnections(String type) {
+    server.execute(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+            + " WHERE usename = 'capture' AND backend_type = '"
+            + type
+            + "'");
+  }
+
   /** Lowering max_slot_wal_keep_size would take the trial's own slot as well. */
   @Override
   public void discardLog() throws Exception {

@@ -38,7 +38,12 @@ final class Cluster implements AutoCloseable {
     for (int i = 0; i < 3; i++) {
       nodes.add(
           new Daemon(
-              operator.installation(), "node-" + i, "node", "--config", Operator.NODE_CONFIG));
+              operator.history().setup.bulky() ? "-Xmx4g" : Daemon.SMALL,
+              operator.installation(),
+              "node-" + i,
+              "node",
+              "--config",
+              Operator.NODE_CONFIG));
     }
     awaitNodes();
   }

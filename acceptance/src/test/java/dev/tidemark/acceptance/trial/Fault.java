@@ -21,6 +21,9 @@ public enum Fault {
   /** Adds a column with a default while the table is being read and every node is frozen. */
   REWRITE_UNDER_READ,
   PAUSE,
+  TERMINATE_RELAY,
+  /** Restarts a node, and kills the other two as soon as it has joined. */
+  LEAVE_A_NEWCOMER_ALONE,
   /** Takes the source's log away while every node is down. */
   DISCARD_LOG,
 
@@ -30,7 +33,10 @@ public enum Fault {
   LOSE_CATALOG,
   LOSE_JOURNAL,
   LOSE_STAGING,
-  /** This and the next three need PostgreSQL. */
+  LOSE_CHECKPOINTS_AND_JOURNAL,
+  /** Ends Tidemark's ordinary connections five times. This and the next five need PostgreSQL. */
+  END_CONNECTIONS,
+  END_RELAY_CONNECTION,
   REWRITE,
   REWRITE_WITH_TRIGGERS_OFF,
   REWRITE_WITH_TRIGGERS_DISABLED,

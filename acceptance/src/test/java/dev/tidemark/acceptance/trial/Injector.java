@@ -2,6 +2,7 @@ package dev.tidemark.acceptance.trial;
 
 import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Stretch;
 import dev.tidemark.acceptance.history.Table;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import tools.jackson.databind.JsonNode;
 
@@ -57,11 +59,15 @@ final class Injector {
       case KILL_COORDINATOR -> kill(List.of(cluster.nodeWith("coordinator", status)));
       case KILL_MERGER -> kill(List.of(cluster.nodeWith("merger", status)));
       case KILL_ALL_NODES -> kill(cluster.nodes);
-      case TERMINATE_COORDINATOR -> {
-        Daemon node = cluster.nodeWith("coordinator", status);
-        node.terminate();
-        node.start();
+      case TERMINATE_COORDINATOR -> restart(cluster.nodeWith("coordinator", status));
+      case TERMINATE_RELAY -> restart(cluster.nodeWith("relay", status));
+      case LEAVE_A_NEWCOMER_ALONE -> {
+        restart(cluster.nodes.getFirst());
+        cluster.awaitNodes();
+        kill(cluster.nodes.subList(1, cluster.nodes.size()));
       }
+      case END_CONNECTIONS -> endConnections("client backend");
+      case END_RELAY_CONNECTION -> endConnections("walsender");
       case FREEZE_RELAY -> freeze(cluster.nodeWith("relay", status));
       case FREEZE_COORDINATOR -> freeze(cluster.nodeWith("coordinator", status));
       case FREEZE_MERGER -> freeze(cluster.nodeWith("merger", status));
@@ -92,10 +98,11 @@ final class Injector {
       }
       case DISCARD_LOG -> lose(Excuse.Cause.LOST_LOG, status, database::discardLog);
       case CROWD -> crowd(status);
-      case LOSE_CHECKPOINTS -> loseTopic("_checkpoints", status);
-      case LOSE_CATALOG -> loseTopic("_catalog", status);
-      case LOSE_JOURNAL -> loseTopic("_journal", status);
-      case LOSE_STAGING -> loseTopic("_staging", status);
+      case LOSE_CHECKPOINTS -> loseTopics(status, "_checkpoints");
+      case LOSE_CATALOG -> loseTopics(status, "_catalog");
+      case LOSE_JOURNAL -> loseTopics(status, "_journal");
+      case LOSE_STAGING -> loseTopics(status, "_staging");
+      case LOSE_CHECKPOINTS_AND_JOURNAL -> loseTopics(status, "_checkpoints", "_journal");
       case REWRITE -> rewrite(Table.SCANS, Step.Triggers.ON, status);
       case REWRITE_WITH_TRIGGERS_OFF -> rewrite(Table.HEAP, Step.Triggers.OFF_IN_SESSION, status);
       case REWRITE_WITH_TRIGGERS_DISABLED -> rewrite(Table.TIES, Step.Triggers.DISABLED, status);
@@ -110,6 +117,28 @@ final class Injector {
     for (Daemon daemon : daemons) {
       daemon.start();
     }
+  }
+
+  private static void restart(Daemon node) throws Exception {
+    node.terminate();
+    node.start();
+  }
+
+  private void endConnections(String type) {
+    for (int i = 0; i < 5; i++) {
+      ((Postgres) database).endConnections(type);
+      Time.sleepMillis(OUTAGE_MILLIS / 5);
+    }
+  }
+
+  /** Has a bulky table copied afresh, and returns once its first rows are out. */
+  void beginCopy() throws Exception {
+    Table table = Setup.BULKY.get(history.strikes.size() % Setup.BULKY.size());
+    long pos = database.position();
+    history.disturb(pos, table);
+    define(new Step.AddColumn(table, "added_" + ++definitions, "filled"));
+    Time.await("a new copy of " + table, 5, () -> history.lastReadPos.get(table) > pos);
+    history.strikes.put(database.position(), table);
   }
 
   private static void freeze(Daemon node) throws Exception {
@@ -151,16 +180,18 @@ final class Injector {
     }
   }
 
-  private void loseTopic(String suffix, JsonNode status) throws Exception {
+  private void loseTopics(JsonNode status, String... suffixes) throws Exception {
     lose(
         Excuse.Cause.LOST_TOPIC,
         status,
         () -> {
           try (Admin admin = operator.kafka()) {
-            admin.deleteTopics(List.of(history.setup.topic(suffix))).all().get();
+            admin.deleteTopics(Stream.of(suffixes).map(history.setup::topic).toList()).all().get();
           }
         });
-    if (suffix.equals("_catalog")) {
+    if (List.of(suffixes).contains("_catalog")) {
+      operator.expect(1, "catalog", "check");
+      operator.expect(0, "catalog", "status");
       operator.expect(0, "", "resnapshot", "--restore-catalog");
     }
   }

@@ -5,6 +5,7 @@ import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
+import dev.tidemark.acceptance.source.Postgres;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
@@ -29,14 +30,12 @@ final class Misuse {
 
     // The copy has the excluded column, and no section that excludes it.
     database.backUp(Table.PEOPLE, "backup");
-    Time.await(
-        "the backup to be refused or captured",
-        () ->
-            operator.status().stream()
-                .flatMap(status -> status.get("tables").valueStream())
-                .anyMatch(table ->
-                    table.get("name").stringValue().equals("public.backup")
-                        && List.of("failed", "live").contains(table.get("state").stringValue())));
+    awaitRefusedOrCaptured(operator, "public.backup");
+    if (database instanceof Postgres postgres) {
+      for (String name : postgres.makeNearMisses(Table.PEOPLE)) {
+        awaitRefusedOrCaptured(operator, name);
+      }
+    }
     operator.expect(0, "failed", "status");
 
     try (Admin admin = operator.kafka()) {
@@ -55,6 +54,24 @@ final class Misuse {
       admin.deleteRecords(all).all().get();
     }
     operator.expect(1, Table.ORDERS.toString(), "verify", Table.ORDERS.toString());
+  }
+
+  private static void awaitRefusedOrCaptured(Operator operator, String name) throws Exception {
+    Time.await(
+        name + " to be refused or captured",
+        () ->
+            operator.status().stream()
+                .flatMap(status -> status.get("tables").valueStream())
+                .anyMatch(table ->
+                    table.get("name").stringValue().equals(name)
+                        && List.of("failed", "live").contains(table.get("state").stringValue())));
+  }
+
+  static void hideDefinitions(Operator operator, Database database) throws Exception {
+    if (database instanceof Postgres postgres) {
+      postgres.makeStealthyRole();
+      operator.expect(1, "event_triggers", "check");
+    }
   }
 
   /** No node may be running. */

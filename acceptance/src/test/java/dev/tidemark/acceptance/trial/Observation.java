@@ -39,6 +39,10 @@ final class Observation implements AutoCloseable {
     operator.awaitLive();
     recorder.finish();
     history.burdens.addAll(database.burdens());
+  }
+
+  /** Leaves the pipeline damaged, so it comes last. */
+  void misuse() throws Exception {
     Misuse.whileRunning(operator, database);
     eavesdropper.finish();
   }

@@ -9,6 +9,7 @@ import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,12 +27,12 @@ record Operator(Installation installation, History history, String sourceUrl, St
   static final String COMMAND_CONFIG = "command.toml";
 
   /** Takes effect as nodes start. */
-  void configure(double readCapMbS) throws IOException {
-    Files.writeString(installation.folder().resolve(NODE_CONFIG), config(readCapMbS));
-    Files.writeString(installation.folder().resolve(COMMAND_CONFIG), config(0));
+  void configure(double readCapMbS, Table... withoutNotes) throws IOException {
+    Files.writeString(installation.folder().resolve(NODE_CONFIG), config(readCapMbS, withoutNotes));
+    Files.writeString(installation.folder().resolve(COMMAND_CONFIG), config(0, withoutNotes));
   }
 
-  private String config(double readCapMbS) {
+  private String config(double readCapMbS, Table... withoutNotes) {
     Setup setup = history.setup;
     StringBuilder config =
         new StringBuilder(
@@ -41,6 +42,7 @@ record Operator(Installation installation, History history, String sourceUrl, St
             [source]
             url = "%s"
             include = ["public.*"]
+            exclude = ["public.Vault", "public.safe", "public.card%%", "public.secerts"]
             max_connections = %d
             max_read_mb_s = %s
             [kafka]
@@ -49,7 +51,7 @@ record Operator(Installation installation, History history, String sourceUrl, St
             topics = "%s"
             tombstones = true
             [copy]
-            chunk_mb = 0.004
+            chunk_mb = %s
             [node]
             spill_directory = "."
             """
@@ -60,12 +62,16 @@ record Operator(Installation installation, History history, String sourceUrl, St
                     Setup.MAX_CONNECTIONS,
                     readCapMbS,
                     bootstrap,
-                    setup.topics()));
+                    setup.topics(),
+                    setup.bulky() ? 0.25 : 0.004));
     for (Table table : Table.values()) {
       config.append(
           "[tables.\"%s\"]\nformat = \"%s\"\npartitions = %d\n"
               .formatted(table, setup.formatOf(table), table.lanes));
-      config.append(table == Table.PEOPLE ? "exclude_columns = [\"note\"]\n" : "");
+      config.append(
+          table == Table.PEOPLE || List.of(withoutNotes).contains(table)
+              ? "exclude_columns = [\"note\"]\n"
+              : "");
     }
     return config.toString();
   }

@@ -62,6 +62,11 @@ public final class RemoteTrial implements Callable<Integer> {
   @Option(names = "--read-cap", description = "source.max_read_mb_s, which stretches the copy.")
   double readCapMbS = 0.04;
 
+  @Option(
+      names = "--bulky",
+      description = "Two tables of 40 MB or more. Raise --read-cap to match.")
+  boolean bulky;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new RemoteTrial()).execute(arguments));
   }
@@ -70,11 +75,16 @@ public final class RemoteTrial implements Callable<Integer> {
   public Integer call() throws Exception {
     Setup setup =
         new Setup(
-            pipeline, sourceUrl.startsWith("store:") ? "store" : "postgres", format, topics, 4);
+            pipeline,
+            sourceUrl.startsWith("store:") ? "store" : "postgres",
+            format,
+            topics,
+            4,
+            bulky);
     History history = new History(setup);
     Installation installation = Installation.in(Files.createDirectories(folder.toAbsolutePath()));
     try (Database database = Database.at(sourceUrl, setup);
-        Writers writers = new Writers(database)) {
+        Writers writers = new Writers(database, setup)) {
       Operator operator = new Operator(installation, history, database.url(), bootstrap);
       operator.configure(readCapMbS);
       database.prepare(installation, Operator.COMMAND_CONFIG);
@@ -88,6 +98,7 @@ public final class RemoteTrial implements Callable<Integer> {
         System.out.println("The faults must be over now.");
         operator.awaitLive();
         observation.finish(sourceCrashes);
+        observation.misuse();
       }
     }
     Verdict verdict = Verdict.on(history);

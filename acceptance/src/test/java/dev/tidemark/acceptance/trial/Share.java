@@ -1,6 +1,8 @@
 package dev.tidemark.acceptance.trial;
 
+import dev.tidemark.acceptance.history.Purge;
 import dev.tidemark.acceptance.history.Row;
+import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.promises.Conduct;
@@ -20,6 +22,10 @@ import java.util.stream.Stream;
  */
 final class Share {
   static final int WRITERS = 4;
+  private static final int BULKY_ROWS = 50_000;
+
+  /** So much noise is too long and too random for PostgreSQL to keep it in the row. */
+  private static final int TOASTED_BYTES = 3_000;
 
   private static final List<String> NOTES =
       Arrays.asList(null, "", Conduct.SECRET, Conduct.SECRET + " it's \"q\" \\ \n\t Zürich 🚚");
@@ -31,12 +37,14 @@ final class Share {
       Stream.of(Table.values()).filter(table -> table != Table.IDLE).toList();
 
   private final int writer;
+  private final Setup setup;
   private final Random random;
   private final Map<Table, List<Row>> rows = new EnumMap<>(Table.class);
   private final List<Step.AddColumn> added = new ArrayList<>();
   private long keys;
 
-  Share(int writer) {
+  Share(int writer, Setup setup) {
+    this.setup = setup;
     this.writer = writer;
     random = new Random(writer);
     for (Table table : Table.values()) {
@@ -47,7 +55,8 @@ final class Share {
   List<Step> first() {
     List<Step> steps = new ArrayList<>();
     for (Table table : Table.values()) {
-      for (int i = 0; i < table.firstRows / WRITERS; i++) {
+      int firstRows = setup.isBulky(table) ? BULKY_ROWS : table.firstRows;
+      for (int i = 0; i < firstRows / WRITERS; i++) {
         steps.add(insert(table));
       }
     }
@@ -116,8 +125,10 @@ final class Share {
     if (table == Table.TIES && random.nextInt(10) > 0) {
       depot = "7";
     }
-    String note = random.nextInt(2_000) == 0 ? longNote() : pick(NOTES);
+    String note = random.nextInt(2_000) == 0 ? noise(TOASTED_BYTES) : pick(NOTES);
+    note = setup.isBulky(table) ? noise(600) : note;
     note = table == Table.PEOPLE && note != null ? Table.WITHHELD + note : note;
+    note = table == Purge.TABLE && note != null ? Purge.MARKER + note : note;
     Row row =
         Row.of(
             Table.COLUMNS,
@@ -129,9 +140,8 @@ final class Share {
     return row;
   }
 
-  /** Too long and too random for PostgreSQL to keep it in the row. */
-  private String longNote() {
-    byte[] noise = new byte[3_000];
+  private String noise(int bytes) {
+    byte[] noise = new byte[bytes];
     random.nextBytes(noise);
     return Conduct.SECRET + Base64.getEncoder().encodeToString(noise);
   }

@@ -15,12 +15,13 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * One run under load: faults while tables are copied, faults while they are followed, and a calm.
- * The cap on reads stretches the copy over its faults.
+ * The cap on reads stretches the copy over its faults. A bulky trial then lifts the cap, and gives
+ * each later fault a copy of its own.
  */
 public record Trial(
     Setup setup, double readCapMbS, List<Fault> duringCopy, List<Fault> duringFollow) {
   /** Ends the copy soon, yet makes a repair last long enough to meet the next fault. */
-  private static final double LATER_READ_CAP_MB_S = 0.6;
+  static final double LATER_READ_CAP_MB_S = 0.6;
 
   public History run(Path folder) throws Exception {
     History history = new History(setup);
@@ -30,7 +31,7 @@ public record Trial(
         Cluster cluster =
             new Cluster(
                 new Operator(installation, history, database.url(), "127.0.0.1:" + Ports.free()));
-        Writers writers = new Writers(database)) {
+        Writers writers = new Writers(database, setup)) {
       cluster.operator.configure(readCapMbS);
       database.prepare(installation, Operator.COMMAND_CONFIG);
       cluster.awaitBroker();
@@ -39,12 +40,15 @@ public record Trial(
         Injector injector = new Injector(cluster, server, database, writers);
         endure(cluster, injector);
         observation.finish(injector.sourceCrashes());
+        new LateExclusion(cluster).run(injector);
+        observation.misuse();
       }
       cluster.awaitNodes();
       for (Daemon node : cluster.nodes) {
         node.terminate();
         history.diagnostics.add(node.log());
       }
+      Misuse.hideDefinitions(cluster.operator, database);
       Misuse.destroy(cluster.operator);
     }
     return history;
@@ -61,11 +65,18 @@ public record Trial(
       inject(injector, fault, status);
     }
     JsonNode status = cluster.awaitNodes();
-    cluster.operator.configure(LATER_READ_CAP_MB_S);
+    cluster.operator.configure(setup.bulky() ? 0 : LATER_READ_CAP_MB_S);
     inject(injector, Fault.KILL_ALL_NODES, status);
     injector.recover();
     for (Fault fault : duringFollow) {
-      inject(injector, fault, cluster.awaitNodes());
+      status = cluster.awaitNodes();
+      if (setup.bulky()) {
+        injector.beginCopy();
+        inject(injector, fault, status);
+        injector.recover();
+      } else {
+        inject(injector, fault, status);
+      }
     }
     cluster.awaitNodes();
     injector.recover();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Sent;
+import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Time;
@@ -29,11 +30,11 @@ final class Writers implements AutoCloseable {
 
   private volatile boolean stopping;
 
-  Writers(Database database) throws Exception {
+  Writers(Database database, Setup setup) throws Exception {
     this.database = database;
     try (Line line = new Line(database, ledger)) {
       for (int writer = 0; writer < Share.WRITERS; writer++) {
-        shares.add(new Share(writer));
+        shares.add(new Share(writer, setup));
         line.send(ledger.nextReceipt(), shares.getLast().first(), true);
       }
       assertThat(line.failures()).isEmpty();

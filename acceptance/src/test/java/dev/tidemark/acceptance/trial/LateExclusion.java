@@ -1,0 +1,91 @@
+package dev.tidemark.acceptance.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.acceptance.consumer.Latecomer;
+import dev.tidemark.acceptance.history.Event;
+import dev.tidemark.acceptance.history.Purge;
+import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.process.Time;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** Excludes a column of a table that has been captured with it, and purges its values. */
+final class LateExclusion {
+  /** The docs say that the internal topics are trimmed all the time, and name no bound. */
+  private static final long TRIMMING_MILLIS = 60_000;
+
+  private static final String GROUP = "laggard";
+
+  private final Cluster cluster;
+  private final Operator operator;
+  private final Setup setup;
+  private final Latecomer latecomer;
+
+  LateExclusion(Cluster cluster) {
+    this.cluster = cluster;
+    operator = cluster.operator;
+    setup = operator.history().setup;
+    latecomer = new Latecomer(operator.bootstrap(), setup);
+  }
+
+  /** The writers and the recorder must have finished. */
+  void run(Injector injector) throws Exception {
+    operator.configure(Trial.LATER_READ_CAP_MB_S, Purge.TABLE);
+    cluster.whileDead(() -> {});
+    injector.inject(Fault.KILL_MERGER, cluster.awaitNodes());
+    operator.awaitLive();
+    if (setup.topics().equals("shared")) {
+      operator.expect(1, setup.topicOf(Purge.TABLE), "purge", "--yes");
+    } else {
+      purge();
+    }
+    operator.expect(0, "Exact", "verify", Purge.TABLE.toString());
+  }
+
+  private void purge() throws Exception {
+    String topic = setup.topicOf(Purge.TABLE);
+    Set<String> holdersBefore = latecomer.topicsWith(Purge.MARKER);
+    List<Event> whole = latecomer.events(Purge.TABLE);
+    operator.expect(0, "purge", "check");
+    operator.expect(0, topic, "purge");
+    try (Admin admin = operator.kafka()) {
+      admin
+          .alterConsumerGroupOffsets(
+              GROUP, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)))
+          .all()
+          .get();
+      operator.expect(1, GROUP, "purge", "--yes");
+      admin.deleteConsumerGroups(List.of(GROUP)).all().get();
+    }
+    assertThat(latecomer.events(Purge.TABLE).size())
+        .as("records after a listing and a refused purge")
+        .isEqualTo(whole.size());
+
+    operator.expect(0, topic, "purge", "--yes");
+    assertThat(operator.run("check").output()).doesNotContain("purge");
+    operator
+        .history()
+        .purges
+        .add(
+            new Purge(
+                holdersBefore,
+                holdersOnceTrimmed(),
+                latecomer.events(Purge.TABLE),
+                latecomer.progress()));
+  }
+
+  private Set<String> holdersOnceTrimmed() throws Exception {
+    long deadlineMillis = System.currentTimeMillis() + TRIMMING_MILLIS;
+    Set<String> holders = latecomer.topicsWith(Purge.MARKER);
+    while (!holders.isEmpty() && System.currentTimeMillis() < deadlineMillis) {
+      Time.sleepMillis(1_000);
+      holders = latecomer.topicsWith(Purge.MARKER);
+    }
+    return holders;
+  }
+}
