@@ -3,7 +3,6 @@ package dev.tidemark.kafka.send;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Links;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -41,9 +40,6 @@ final class Overlap implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
 
-  /** How long batches have lately taken. It falls quickly, as a long head start idles the broker. */
-  private volatile long tripNanos = Duration.ofMillis(30).toNanos();
-
   Overlap(Links links, Supplier<String> transactionalId, Runnable recreateTopics) {
     this.links = links;
     this.transactionalId = transactionalId;
@@ -51,13 +47,13 @@ final class Overlap implements AutoCloseable {
   }
 
   /** Returns once all are stored. Each batch's head start keeps the next from passing it. */
-  void send(TopicPartition partition, Iterator<Batch> batches, long maxHeadStartNanos) {
+  void send(TopicPartition partition, Iterator<Batch> batches, long headStartNanos) {
     Deque<Flight> flights = new ArrayDeque<>();
     long dueNanos = System.nanoTime();
     while (batches.hasNext()) {
       Batch batch = batches.next();
       LockSupport.parkNanos(dueNanos - System.nanoTime());
-      dueNanos = System.nanoTime() + Math.min(tripNanos / 3, maxHeadStartNanos);
+      dueNanos = System.nanoTime() + headStartNanos;
       flights.add(new Flight(batch, threads.submit(() -> append(partition, batch))));
       if (flights.size() == WIDTH && land(partition, flights.remove())) {
         // The one behind it is likely to have been refused too.
@@ -89,12 +85,10 @@ final class Overlap implements AutoCloseable {
 
   private long append(TopicPartition partition, Batch batch) {
     Map<TopicPartition, MemoryRecords> one = Map.of(partition, batch.records());
-    long startNanos = System.nanoTime();
-    Map<TopicPartition, Long> offsets =
-        links.use(link -> new Appends(link, transactionalId.get(), recreateTopics).append(one));
-    long tookNanos = System.nanoTime() - startNanos;
-    long usualNanos = tripNanos;
-    tripNanos = usualNanos + (tookNanos - usualNanos) / (tookNanos < usualNanos ? 2 : 8);
-    return offsets.values().iterator().next();
+    return links
+        .use(link -> new Appends(link, transactionalId.get(), recreateTopics).append(one))
+        .values()
+        .iterator()
+        .next();
   }
 }

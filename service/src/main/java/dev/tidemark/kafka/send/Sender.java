@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Overlap}.
  */
 public final class Sender implements Drafts.Outlet, AutoCloseable {
-  private static final long MAX_HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
 
   private sealed interface Job {}
 
@@ -169,9 +169,10 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
       transactions.join(queues.keySet(), recreateTopics);
     }
     while (!queues.isEmpty()) {
+      long startNanos = System.nanoTime();
       sendHeads(queues);
       if (queues.size() == 1) {
-        overlapRest(queues);
+        overlapRest(queues, Math.min((System.nanoTime() - startNanos) / 3, HEAD_START_NANOS));
       }
     }
     if (!afterCommit.isEmpty()) {
@@ -203,14 +204,14 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
   }
 
   /** Call only when the one partition that is left has stored a batch of this transaction. */
-  private void overlapRest(Map<TopicPartition, Deque<Draft>> queues) {
+  private void overlapRest(Map<TopicPartition, Deque<Draft>> queues, long headStartNanos) {
     TopicPartition partition = queues.keySet().iterator().next();
     Deque<Draft> queue = requireNonNull(queues.get(partition));
     if (overlap != null && queue.size() > 1) {
       queues.clear();
       // Each draft leaves the queue as it is sent, so that its memory is freed in step.
       var batches = Stream.generate(queue::remove).limit(queue.size()).map(this::numbered);
-      overlap.send(partition, batches.iterator(), MAX_HEAD_START_NANOS);
+      overlap.send(partition, batches.iterator(), headStartNanos);
     }
   }
 
