@@ -25,7 +25,8 @@ record NodeOptions(int nodes, int heapMegabytes) {
 
   List<String> jvmOptions() {
     List<String> options = new ArrayList<>();
-    options.add("-Xmx" + (heapMegabytes > 0 ? heapMegabytes : fairHeapMegabytes()) + "m");
+    int megabytes = heapMegabytes > 0 ? heapMegabytes : fairHeapMegabytes();
+    options.add("-Xmx" + megabytes + "m");
     options.addAll(
         List.of("-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
     options.addAll(
@@ -43,6 +44,8 @@ record NodeOptions(int nodes, int heapMegabytes) {
                 "-XX:-AOTClassLinking")
             : List.of(
                 "-XX:+UseParallelGC",
+                // A small young generation is collected often, and all chunks in flight are copied.
+                "-Xms" + megabytes + "m",
                 "-XX:ParallelGCThreads=" + Math.clamp(CORES / nodes, Math.min(2, CORES), 8)));
     return options;
   }
@@ -56,6 +59,6 @@ record NodeOptions(int nodes, int heapMegabytes) {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
             .getTotalMemorySize();
-    return Math.clamp((machineBytes >> 20) / 3 / nodes, 256, 4096);
+    return Math.clamp((machineBytes >> 20) / 3 / nodes, 256, 8192);
   }
 }
