@@ -19,7 +19,7 @@ public final class Buffers {
   private final Semaphore prefetches;
 
   Buffers(long heapBytes) {
-    batchBytes = Math.clamp(heapBytes / 256, 128 << 10, 4 << 20);
+    batchBytes = Math.clamp(heapBytes / 256, 128 << 10, 8 << 20);
     sharedBytes = heapBytes / 16;
     prefetches = new Semaphore((int) Math.clamp(heapBytes / 12 / CHUNK_BYTES, 1, 32));
   }

@@ -46,7 +46,7 @@ public final class Drafts {
   /** As {@link Draft#add}. Returns the draft, which is not handed over before the next call. */
   public Draft add(
       TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
-    if (openBytes >= batchBytes) {
+    if (openBytes > 0 && openBytes + bytes > batchBytes) {
       seal().forEach(sender::write);
     }
     Draft draft = open.computeIfAbsent(partition, _ -> new Draft(partition, compression, encoders));
