@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the relay and every shard on some node. A role stays where it is unless its node can no
  * longer hold it, a newcomer takes its share, or a lasting difference in load is worth the pause
- * that a move costs. That pause is seconds on a cold node, so a newcomer waits until it is warm.
+ * that a move costs. That pause is far longer on a cold node, so a newcomer waits until it is warm.
  *
  * <p>Loads are in thousandths of a core. Each role has a weight on top of what is measured, so idle
  * shards spread evenly and the relay's node gets fewer of them.

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param readerSessions how many connections its readers hold
  * @param readerCapacity how many reads its heap has room for
  * @param shardLoads in thousandths of a core, as is {@code relayLoad}
- * @param cold whether it has yet to load and compile the code that takes a shard over
+ * @param cold whether a shard would have to wait there, as the node has yet to compile the code
+ *     that takes one over, or to hear a decree that it knows to be current
  */
 public record Vitals(
     Reach reach,

@@ -175,7 +175,7 @@ final class Duties {
     }
     return checkup.vitals(
         assignment == null ? List.of() : Roles.shards(self, assignment),
-        understudy.isCold(nowMillis),
+        understudy.isCold(nowMillis) || !leased(),
         nowMillis);
   }
 
