@@ -23,7 +23,8 @@ record NodeOptions(int nodes, int heapMegabytes) {
     return Math.max(4, CORES);
   }
 
-  List<String> jvmOptions() {
+  /** The user's own come last, and so prevail. */
+  List<String> jvmOptions(List<String> own) {
     List<String> options = new ArrayList<>();
     int megabytes = heapMegabytes > 0 ? heapMegabytes : fairHeapMegabytes();
     options.add("-Xmx" + megabytes + "m");
@@ -47,6 +48,11 @@ record NodeOptions(int nodes, int heapMegabytes) {
                 // A small young generation is collected often, and all chunks in flight are copied.
                 "-Xms" + megabytes + "m",
                 "-XX:ParallelGCThreads=" + Math.clamp(CORES / nodes, Math.min(2, CORES), 8)));
+    if (own.stream().anyMatch(option -> option.matches("-Xmx.*|-XX:MaxHeapSize=.*"))) {
+      // A JVM does not start with more than its limit.
+      options.remove("-Xms" + megabytes + "m");
+    }
+    options.addAll(own);
     return options;
   }
 

@@ -41,8 +41,7 @@ final class NodeStarter {
     this.config = config;
     this.options = options;
     this.watch = watch;
-    this.jvmOptions = new ArrayList<>(options.jvmOptions());
-    jvmOptions.addAll(extraJvmOptions);
+    this.jvmOptions = options.jvmOptions(extraJvmOptions);
   }
 
   void start(List<Integer> numbers) throws IOException {
