@@ -23,6 +23,6 @@ peer on each, and 30 TB in four hours (2.1 GB/s) on many machines.
 [docs/benchmarks.md](../docs/benchmarks.md) has where each stands.
 
 ## The baseline
-Commit `3b5f214`, tagged `baseline`, is the first version that ran the whole job on both sources in
+Commit `3b5f214` is the first version that ran the whole job on both sources in
 all three formats, with `tidemark bench` checking the output. Later versions are timed against it.
 (The demo first passed a few minutes earlier, at `28c448f`, with `json` only.)

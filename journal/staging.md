@@ -5,7 +5,7 @@ A copied row crosses Kafka three times: into staging, out of it, and into the ta
 designs would save crossings. Before building either, we measured the most that each could gain.
 
 ## The prototypes
-Commit b2636a2 (tag `copy-prototypes`) has both, behind the variable `PROTOTYPE`. They work on one
+Commit b2636a2 has both, behind the variable `PROTOTYPE`. They work on one
 node only.
 
 - **`direct`** hands chunks to the merger through memory. The table topic gets the same bytes and
