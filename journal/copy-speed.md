@@ -10,43 +10,68 @@ The figures here are single runs on a shared machine, unless a count is given. O
 1,280k rows/s on the same 16 cores within an hour, so only CPU times and traces are good evidence.
 
 ## Profiles
-async-profiler, PostgreSQL 18, 10 million rows, 16 cores, at 1f0da5d on a calm machine.
+async-profiler, PostgreSQL 18, 20 million rows in eight tables as `json`, 16 cores, at d8b84fc. That run did 2.2
+million rows a second. The slower machine of the benchmarks needs about 1.7 times the CPU for the same work.
 
-| a `json` row costs | µs | of which |
+| a row costs | µs | of which |
 |---|---|---|
-| PostgreSQL | 1.4 | turning values into text; 0.08 to find the chunk's bound |
-| Reader | 1.2 | LZ4 0.28, the socket 0.2, ordering and packing 0.28, hashes 0.1 |
-| Fetcher | 0.16 | |
-| Encoder | 0.83 | LZ4 0.43. For `arrow`, Zstandard is about 0.6 of 0.9 |
-| Broker | 0.9 | 0.29 under the output partition's lock |
+| PostgreSQL | 1.1 | turning values into text |
+| Reader | 1.0 | LZ4 0.26, ordering and packing 0.2, parsing 0.1 |
+| Fetcher | 0.14 | |
+| Encoder | 1.0 | LZ4 0.48. For `arrow`, Zstandard is about two thirds |
+| The node's compilers and collector | 0.7 | compilers 0.49, over some 950 methods |
+| The rest of the node | 0.6 | |
+| Broker | 1.6 | compilers 0.3; new pages for the page cache 0.32; opening batches 0.08 |
 
-That is 4.5 µs, so 16 cores could do 3.5 million rows a second. Four things keep a run below that.
+That is 6 µs, against about 1.5 for a bare `COPY` stream and its reader, and no item is over a fifth.
+**So CPU is the limit for eight tables**, where 13 of the 16 cores were busy. It is also why `arrow`, at 5 µs, cannot
+reach 80% of bare `COPY` on the same cores. Four more things hold a run back.
 
-**One partition.** A broker opens, checks and writes a partition's batches one after another. A trace of
-the sender showed it never idle after the first second, with a batch of 17,000 rows stored every 10 ms,
-while readers waited. Once the readers had finished, a batch took 6 ms. So one `json` partition takes
-1.3 to 1.9 million rows a second here. `partitions = N` is the way past it.
+**One partition.** A broker opens, checks and writes a partition's batches one after another. Timers in the
+sender showed it never idle after the start, while readers waited: a batch of 17,000 `json` rows was stored every 9
+to 15 ms, and a fifth of the time went on ending one transaction and beginning the next. So one `json` partition takes 1.2 to 1.9 million rows a
+second here. In a wall-clock profile, writing to the page cache was the broker's largest item. A virtual machine pays for each page that it touches
+first: `dd` wrote 410 MB/s to new pages, and 2.4 GB/s to pages just freed. `partitions = N` is the way past one partition.
 
 **One staging partition.** A lone broker syncs each staged chunk under that partition's lock. In a
-wall-clock profile of a busy machine it held the lock for 5.8 s of a 9.3 s copy. That is the next limit,
-and for `arrow` the first once there are cores to spare. Replicated brokers do not sync.
+wall-clock profile of a busy machine it held the lock for 5.8 s of a 9.3 s copy. Replicated brokers do not sync. Without the
+sync, `arrow` levels off at 2.0 to 2.7 million rows a second, with slots half idle. Its readers then wait for staging and its
+merger for the sender, but widening either changed nothing (see below). What binds it on 32 cores is not settled.
 
-**A cold start.** The first quarter of 5 million rows takes 1.9 s and each later one 0.65 s. The barrier
-and the survey take 0.2 s, and the first chunk needs 0.6 s to pass through interpreted code in reader,
-encoder and broker. The JIT compilers are 20 to 30% of the node's CPU and 36 to 43% of the broker's.
-With eight tables every core is busy, so that work comes straight off the rate. It is also why a node
-needs about 5 s for each of 5 million rows, and 2.3 s for each further million.
+**A cold start.** The first quarter of 20 million rows takes 1 to 3.5 s longer than each later one. The barrier
+and the survey take 0.2 s, and the first chunks pass through interpreted code in reader,
+encoder and broker. So a copy of 5 million rows has about two thirds of the rate of a long one.
 
-**Writers.** 60,000 writes/s kept PostgreSQL and the load busy on about 4 cores of the 16, and added 5 s
-of node CPU and 4 s of the broker's to a copy of 6 s. The merger's thread was a quarter busy, so
-reconciling is no limit. Changes to the table go through the same partition as its rows. The
-first row came after 1.0 s and not 0.3 s.
+**Writers.** 60,000 writes/s kept PostgreSQL and the load busy on about 4 cores of the 16. The merger's thread was a quarter busy, so
+reconciling is no limit. But changes made the shard commit every 20 ms. Each commit cut a batch short and closed the
+partition until its markers were written, which halved the rate. The first two attempts below are for that.
 
 **With no index**, nothing can be emitted until the scan has ended. Warm, the scan takes 0.29 µs a row on
 eleven slots and the output 0.55, which allows 65% of the keyed rate. Cold, the scan took 2.9 s of 8.8.
 
 ## Attempts
-Rates are for `copy`, unless stated. Rows marked * were tried outside the repository and have no commit.
+Rows marked * were a constant or an option changed for the run, or were tried outside the repository, and have no commit.
+
+On 32 calm cores, with 20 million rows and `flush=none`. **The output of these runs was not checked**, and two runs of one
+build differ by up to 15%.
+
+| attempt | thousands of rows a second | kept |
+|---|---|---|
+| Commit every 250 ms while output is backed up, and not every 20 (da1b6e8). | Under 60,000 writes/s, 10 million rows: 535, 679, 736 before; 832, 801, 774 after. Idle: `json` 802, 927 and 829, 937; `arrow` 1,055 and 1,354. | Yes |
+| Also space commits by their bytes, by up to 100 ms (2480aa7). | With a fixed 200 ms, eight tables: 1,850 to 2,029, and broker CPU 48 s to 39. | Yes |
+| Commit every 500 ms when backed up.* | `json` 931 to 861. | No |
+| Read the next chunk while the last is staged (c583337). A connection had been idle 60% of the time. | `arrow` 1,477 to 1,653; eight tables 2,009 to 1,936. | Yes: it spares connections, which users ration. |
+| 27 connections, not 16, before that change.* | Eight tables 1,954 and 1,822; `arrow` 1,474 against 1,354. | No |
+| Batches of 8 MB (c62eb21). | With the next two rows' changes: `json` 983 to 1,105, `arrow` 1,598 to 1,720, eight tables 1,936 to 1,874. | Yes |
+| Go on overlapping from one turn of the sender to the next.* | `json` 931 to 983. By the timers it can save only 2%. | No |
+| Allow 24 chunks in flight from the start, not 8.* | The first quarter gained no more than the others. | No |
+| Time a batch's head start by the last batches, not by a run's first request (2e6c0b6). | `arrow` 1,653 to 1,598. On 16 busy cores, one batch in eight was refused. | No |
+| Three staging writes at once, 12 chunks fetched ahead, twice the sender's buffer.* | `arrow` 1,581. Twice the tasks, 24 connections, or chunks of 8 MB, on 16 cores: 1,716 to 1,760 against 1,725. | No |
+| A heap that starts at its full size (e9e6a7d). | With huge pages and a large young generation: eight tables 1,936 to 2,363; one table unchanged. On 16 cores, the larger young generation alone cut pauses from 1.3 s to 0.3 s, and huge pages alone cut nothing. | Yes, without huge pages |
+| Hash a staged chunk as a stream (a553fdd). The one-call form had been compiled for rows' short keys. | That step: 1.3 to 8 GB/s. | Yes |
+| No compression of output.* | Eight tables 801. | No |
+
+Earlier attempts, on 16 shared cores. Rates are for `copy`, unless stated.
 
 | attempt | result | kept |
 |---|---|---|
@@ -64,11 +89,11 @@ Rates are for `copy`, unless stated. Rows marked * were tried outside the reposi
 | LZ4 at acceleration 4 for staging.* | 0.41 to 0.27 µs a row, and 4% more bytes. | No: only the native library has it, which a `noexec` temporary folder cannot load. |
 | Binary `COPY`.* | The server's CPU falls from 1.33 to 1.08 µs a row. | No: the node would have to print every type as the log does. |
 
-Earlier attempts, on 32 cores under a load average of up to 100:
+The first attempts, on 32 cores under a load average of up to 100:
 
 | attempt | result | kept |
 |---|---|---|
-| Put a commit off, by 250 ms at most, while full batches and a later commit wait. Timers showed a quarter of the sender's time between transactions. | With the next row (99cec5d): 506k, within the earlier range. | Yes. Changes that share the shard may show 250 ms later. |
+| Put a commit off, by 250 ms at most, while full batches and a later commit wait. Timers showed a quarter of the sender's time between transactions. | With the next row (99cec5d): 506k, within the earlier range. | Replaced by da1b6e8, which spaces commits where they are made. |
 | Two staging writes per shard at once, and 24 request threads in the embedded broker, so that readers cannot tie them all up. | As above. | Yes |
 | Two batches in flight, on two connections (`Overlap`; tried in b2636a2). | 321k to 413k on a busy host; 486k to 576k on a calm one, with one shard. | Yes. A batch that overtakes is refused and sent again, and the broker logs an error. |
 | No sync of output. | 580k to 652k. | No |
@@ -86,6 +111,8 @@ Earlier attempts, on 32 cores under a load average of up to 100:
   marks and trimming, and lanes already do the same for the tables that need it.
 - *Two scans of a table with no index,* the first for a quarter of the hashes. Output would start a third
   sooner, and the source would do twice the work.
+- *LZ4 that knows the record's template,* and so need not search. It could save a twelfth of the CPU, but would find no match inside values, and store more.
+- *Holding back a batch's last byte until the one before is stored.* No batch could overtake, but each would wait for the last one's replication.
 - *Running made-up rows through the code as a node starts.* It would only move the cold start off the clock.
 
 ## The other commands
@@ -109,3 +136,5 @@ and `tail` of `arrow`, both in the table above.
   the code at that rate.
 - *The partition's lock is idle half of the time, so a third batch would fill it.* It did not. Batches
   ended at even intervals, as behind a full lock; CPU samples probably miss its holder's waits.
+- *Under writes, the copy is short of CPU.* It was the commits. The profile showed nothing, as a closed partition costs no CPU.
+- *The head start holds `arrow` back,* as it was 5 ms and a batch needs less. With a shorter one the rate stayed.
