@@ -3,15 +3,15 @@
 ## The problem
 The long fault tests were run once with four at a time in each fork (`dc41e95`), which took 32 cores to a load
 average of 340. Six of 48 failed, and a milder repeat (`e7b3d41`) added a seventh. Overload may cost time but never
-an answer, so each was traced.
+an answer, so each was read.
 
 | test | what happened | cause | outcome |
 |---|---|---|---|
 | Mergers down for ten times the retention, PostgreSQL | **Consumers were not told of some gaps.** | The starved relay lost its slot seven times, and between two reports each gap replaced the one before. | A report's gap covers all since the last report. |
 | Three brokers frozen in turn, the store | Progress seemed to claim a position before three tables' records below it. | Most likely a skip in `progress`; see below. | `efb875a` |
 | The same, in the repeat | A woken broker did not get back in sync. | Most likely [a trim inside a batch](deposed-leaders.md#a-trim-inside-a-batch). | `7f1849f` |
-| A merger's disk is full, the store | The shard was on the full node when the test looked. | A node got its shards back after a minute, full or not, and a slow failure never counted as a repeated one. | `e84716b`: one failure moves the work, until a trial spill succeeds. |
-| The same on PostgreSQL; 32 MiB rows as `debezium`; three brokers frozen, PostgreSQL | Not done in time, or a broker did not start. | The load. | Passed in the repeats. |
+| A merger's disk is full, the store | The shard was on the full node when the test looked. | Most likely this: a node got its shards back after a minute, full or not, and a slow failure never counted as a repeated one. | `e84716b`: one failure moves the work, until a trial spill succeeds. |
+| The same on PostgreSQL; 32 MiB rows as `debezium`; three brokers frozen, PostgreSQL | Not done in time, or a broker did not start. | The load. | Passed in the repeat at that load. |
 
 ## The claim that came too early
 `progress` keeps a few seconds of reports, and a consumer can wait on a frozen broker for longer. It then goes on
@@ -19,7 +19,7 @@ from the oldest report, which may be a partial one, and takes its position for t
 The checker guarded against that only at its start. We took it for the checker's fault alone, but nodes and commands
 read `progress` the same way. All now wait for a full report after a skip (`ProgressSkipIT`).
 
-The failed run kept no record of a skip. The checker now counts them, and found 5 to 7 in each of four runs of that test,
+The failed run kept no record of a skip. The checker now counts them, and found 5 to 7 in each of the four runs of that test that were looked at,
 with no finding. So skips do happen there, and nothing else has shown up.
 
 ## Repeats

@@ -36,6 +36,7 @@ Each of these had passed review, and the tests on real processes that existed th
 | 204582 | A negative count | The journal was lost and the source restored. A second relay compared histories against the first one's new batches. | Batches of a relay that found no journal, after a restart of the source, mean a gap. |
 | 4211051 | Rows counted twice | After a restore, a lagging lane's report of the old history had the same generation as the new repair, which then did not subtract that lane's rows. | Compare the epoch too. |
 | 3115, 6054133 | `pos` fell or repeated at a truncate | After lost checkpoints, the journal's last batch was taken for its furthest. | Look at every batch of the history. |
+| 2007187, 37237, 46661, 76514 | `pos` repeated at a truncate | After a lost journal, a new table got its truncate in a batch that ended inside a transaction. Such a commit has no report, so when checkpoints and journal were lost next, nobody knew of the table. | Truncate at the start mark, which is reported. |
 
 A seed's course changes with the code, so the saved ones soon test something else. `RecoveryTest`,
 `HistoryTest` and `GenerationTest` therefore play each of these faults directly, but for 401254, which

@@ -27,6 +27,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private boolean orphaned;
   private long changes;
   private boolean damaged = true;
+  private boolean hasDamagedNewcomer;
   private boolean replaying;
   private boolean eventful;
   private boolean reshaped;
@@ -69,7 +70,14 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         changes++;
         apply(row.relation(), lane -> Follower.row(lane, row));
       }
-      case Entry.Commit _ -> release();
+      case Entry.Commit _ -> {
+        // The next batch may be committed as a part, which has no report. It must not hold a
+        // table's first record, as a salvage looks only at tables that were reported.
+        if (hasDamagedNewcomer) {
+          heal();
+        }
+        release();
+      }
       case Entry.Marked marked -> mark(marked.mark());
       case Entry.Truncate truncate -> apply(truncate.relation(), Lifecycle::truncate);
       case Entry.Altered altered ->
@@ -222,6 +230,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       lane.damage = LaneState.Damage.LOST;
       lane.freeze();
       damaged = true;
+      hasDamagedNewcomer = true;
     }
     if (isNew || mark instanceof Mark.Start) {
       lanes.reindex();
@@ -278,6 +287,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void heal() {
     damaged = false;
+    hasDamagedNewcomer = false;
     for (LaneState lane : lanes.all()) {
       if (lane.damage == LaneState.Damage.LOST && replaying) {
         damaged = true;

@@ -273,6 +273,29 @@ class RecoveryTest {
   }
 
   @Test
+  void aTableThatStartsBetweenTwoSuchLossesIsNotTruncatedTwiceAtOnePos() {
+    shard.patienceMillis = 5000;
+    heartbeat();
+    shard.settle();
+    Cursor reported = shard.cursor;
+    for (int loss = 0; loss < 2; loss++) {
+      shard.loseCheckpoints();
+      shard.loseJournal();
+      shard.takeOver();
+      shard.cursor = reported;
+      start(capture(PLACEMENT, Format.JSON, "c"), false);
+      shard.insertAndOpenAnother("a");
+      shard.settle();
+    }
+    shard.commitTransaction();
+    heartbeat();
+    shard.settle();
+
+    assertThat(values()).containsExactly("truncate", "truncate");
+    assertThat(shard.committed).map(Sent::pos).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
   void aRecordFromBeforeARestoreDoesNotHoldUpASalvagedShard() {
     start(capture(PLACEMENT, Format.DEBEZIUM, "c"), false);
     heartbeat();

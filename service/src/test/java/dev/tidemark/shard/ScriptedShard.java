@@ -65,6 +65,20 @@ final class ScriptedShard implements ShardLog, Output {
     append(new Cursor(cursor.pos() + (number == 1 ? 1 : 0), number), row(number, value));
   }
 
+  /** One batch with a whole transaction and the first row of another. */
+  void insertAndOpenAnother(String value) {
+    BatchBuilder batch = new BatchBuilder();
+    long pos = cursor.pos();
+    batch.begin(pos + 1, pos + 1, 1);
+    row(1, value).accept(batch);
+    batch.commit();
+    batch.begin(pos + 2, pos + 2, 1);
+    row(1, value).accept(batch);
+    Cursor to = new Cursor(pos + 2, 1);
+    journal.add(batch.finish(lineage, pos, cursor, to, 0));
+    cursor = to;
+  }
+
   void commitTransaction() {
     append(Cursor.after(cursor.pos()), _ -> {});
   }
@@ -151,6 +165,9 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public List<LastRecord> lastRecords(List<Placement> tables) {
+    if (tables.isEmpty()) {
+      return List.of();
+    }
     String table = tables.getFirst().table().toString();
     return committed.reversed().stream()
         .limit(1)
