@@ -46,7 +46,49 @@ run neither shows nor rules out the target on an idle one.
 With 16 cores to themselves, the same faults stayed under 2 s on the store. On PostgreSQL a relay's
 failure cost 2.6 to 4.1 s, even a clean stop, as the server decoded its log again from a restart point that
 it writes every 15 s. With one each second that fell to 1.1 to 2.0 s. A relay that was cut off cost
-2.9 s, and 2.5 s once a test connection got 0.7 s and not 1 s. [Faults](../docs/faults.md) has the table.
+2.9 s, and 2.5 s once a test connection got 0.7 s and not 1 s.
+
+## After detection
+At 0.2.0 detection was no longer what missed the targets. `FailoverBenchmark` at 60,000 writes/s, and the
+fault tests, showed where the rest went. [Faults](../docs/faults.md) has today's table.
+
+| miss at 0.2.0 | cause | change | now |
+|---|---|---|---|
+| A clean stop of PostgreSQL's relay cost 1.1 s | The old relay stopped at the decree. The new one then connected, ran its checks, and sent the last two rounds of 200 ms again. | The old one works until its connection is ended, and the checks come before that (e55a467, 8673813). Rounds of 50 ms (0b16a7e). | 0.4 to 0.7 s |
+| A merger cut off from Kafka cost up to 3.8 s (fault tests, on a busy machine) | With only the replies lost, its producer still sent five beats. | One request in flight (42fd1bc). | 0.9 to 1.5 s at 60,000 writes/s |
+| A relay whose replies were lost stayed for 60 s, while the slot stood still | Commits still arrived, which passed for proof of reach. | The server's request for a reply withdraws that proof (8673813). | Replaced after about 4 s. Lag reaches 3.6 s. |
+| A failover during a very fast copy cost 5 to 9 s | The successor merged every chunk of the last 2 s again, perhaps in a cold JVM, and its planner waited for the whole progress topic. | A busy shard saves twice a second (42fd1bc). The planner does not wait, and nodes rehearse (e55a467). | See below. |
+| Shards that a woken node got back stood still for 0.7 to 0.9 s | It got them at its first beat, and could start them only after a current decree. | It counts as cold until then (0b099b5). | 0.2 to 0.4 s on the store, and 0.3 to 0.8 s on PostgreSQL |
+
+The changes in one row were measured together, so their shares are not known.
+
+**The very fast copy was not reproduced.** On one machine with 16 cores the benchmark copies 100 to 400 MB/s,
+also with few writes or without flushes. There a merger's death cost 1.8 and 2.0 s before these changes
+(5e25c56) and 1.8 to 2.4 s after, beside 1 s without a fault. So it shows no gain from the more frequent saves, and
+says nothing about gigabytes a second.
+
+**The lost replies still miss 3 s.** The successor sends everything since the last confirmation again, and
+through the benchmark's proxy PostgreSQL sends only about 1.4 times as fast as it is written. Turned down: a
+shorter `wal_sender_timeout`, which would also end a lone node's connection in a long pause; and starting at the
+journal's head, which would skip the transaction by which a relay knows a restored source.
+
+## Cold JVMs
+A node that has never merged takes a second to load and compile that code, and the shards that it takes
+wait. That is every newcomer, every replacement in an upgrade, and every standby in a large cluster. A
+rehearsal (`Understudy`, `ShardMirror` and `Shredder`, about 300 lines) recovers and merges other nodes' shards
+first, and drops the output.
+
+In one build, every other node that started skipped it. This is the worst lag when the node took its
+share, at 60,000 writes/s:
+
+| | cold | rehearsed | no fault |
+|---|---|---|---|
+| following 4,000 tables | 1.06, 1.25, 1.13 s | 0.28, 0.28, 0.35 s | 0.16 s |
+| beside a copy | 2.11, 3.15 s | 1.31, 1.51 s | 1.02 s |
+
+So it stays. Without it a clean stop towards a fresh node misses 1 s, and a takeover beside a copy can miss 3 s
+before detection is counted. Its cost is that a newcomer gets shards about 3 s later. The JDK's ahead-of-time
+cache was not tried: it needs a training run for each build, and holds no compiled code.
 
 ## Many nodes
 Processes started by `up` on one machine, with 100 tables and at most 1,000 writes/s. The second run

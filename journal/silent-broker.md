@@ -30,7 +30,48 @@ fence under that id. With eight shards that each commit many times a second, one
 A shard that had to start over then still lost 15 s: Kafka's admin client went on asking the dead
 broker. Opening a shard now uses our own connections.
 
-On separate machines, three silent brokers cost 15.1, 16.5 and 18.0 s, of which Kafka needs about 9. The rest is
-not accounted for. On one machine, three freezes cost 12.6, 13.5 and 17.0 s. Two shards changed over to the spare in those;
+On separate machines, three silent brokers then cost 15.1, 16.5 and 18.0 s. On one machine, three freezes cost
+12.6, 13.5 and 17.0 s. Two shards changed over to the spare in those;
 `SilentBrokerIT` brings that about at will. Writing markers needs the right to alter the cluster; without it the shard waits
 the 30 s.
+
+## The last seconds
+"Kafka needs about 9 s" was a guess. The benchmark now asks a living broker when it drops the frozen one
+(47f0636): after 7.5 to 12.5 s. Most shards were back 1.3 s later, but in five of six freezes one or two
+took 5 to 22 s more. The log of Kafka's `NetworkClient`, at level info, showed why.
+
+| who | what it did | now |
+|---|---|---|
+| A sender with a write waiting at each living broker | Its only free connection was to the dead one, so it asked only that one for metadata, and waited out its 15 s. | One thread per process asks for all (`Lookout`, 7734193). |
+| A new link or consumer, as when a shard starts over | It began with the dead broker one time in three: 1.5 s for a link, 5 s for a consumer. An idle consumer still had it for a leader. This probably also explains a stall of 16.7 s at the renewal of a spare id, which was seen once and not traced. | Lost brokers are left out of the bootstrap list, and idle consumers are closed (7734193). |
+| A sender whose transaction coordinator was the dead broker | It connected there once more: 1.5 s. | 83eb296 |
+| A node's control consumer | It reconnected to the dead broker before it was due to ask for metadata, and Kafka's client asks over a connection that it is already opening. Two nodes heard no decree for 11 s after Kafka had recovered, and were taken for dead. | It is due to ask before it may reconnect (bab9f87). |
+| The coordinator | It counted silence again 2 s after its own beats returned, while others could still be in a wait of 3 s. | It rests for up to 4 s (7734193). |
+
+The worst lag in seconds, and how much of it came after Kafka had given the broker up. The machine was busy
+with other work, and the measuring consumer has waits of 1.5 s of its own.
+
+| build | worst lag | after Kafka |
+|---|---|---|
+| before | 18.4, 31.5, 17.0, 11.2, 17.9, 19.8 | 7.5, 22.1, 4.9, 2.3, 6.9, 11.0 |
+| 7734193 | 11.7, 10.5, 13.8 | 3.0, 3.0, 2.8 |
+| 83eb296 | 9.3, 13.2, 10.8 (and then 6.5, as two nodes were taken for dead) | 0.9, 2.1, 1.8 |
+| bab9f87 | 14.1, 11.2, 9.5, 13.4, 15.1, 11.3 | 3.2, 1.1, 1.5, 2.6, 4.1, 3.2 |
+
+The slowest shards in the last row had to start over, and spent 2 to 2.6 s in the fence with no request timing out.
+That was not traced further. Nor was one recovery of 39.6 s in six by `OutagesIT` on that build. There a shard had
+started over and changed hands just as Kafka dropped the broker. A new owner must fence the main id, so the spare
+is no help if that id is held; this fits, but the brokers' logs did not show it.
+
+The 22 s before was a shard that had used its spare id in the previous freeze. That limit stays, and the later
+runs leave over a minute between freezes.
+
+Wrong guesses and failures:
+- The consumers' 5 s for a handshake looked like the main cause. A running consumer does spend that on the
+  dead broker, but reads from the new leader meanwhile.
+- The first `Lookout` had each link disconnect from the lost broker. Kafka's client throws if it has never
+  called that broker, which killed all four nodes. `MovedLeaderIT` and the benchmark both showed it.
+
+Reading the link for this turned up a worse fault. A topic counted as missing whenever metadata lacked it,
+also when the answer was late or was for an earlier request. A fence passes over missing topics, so it could
+have overlooked a [lost marker](lost-markers.md). Only a broker's word counts now; `ClusterMapTest` pins that.
