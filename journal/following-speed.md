@@ -53,6 +53,11 @@ On PostgreSQL, p99 was 172 ms (`525e3ed`, with the decoding process 75% busy), a
 host. During a copy it was 1,252 ms alone before the buffer was changed, and 612 ms after; only the
 copied table's shard was regularly over 250 ms.
 
+Since then commits are spaced by their output (`2480aa7`), the journal is compressed (`171b357`), and the log is confirmed
+more often (`0b16a7e`). With those, p99 was 42 ms at a calm moment. An hour later the same load cost the store 60% more CPU,
+and p99 was 116 and 150 ms (`a663cdd`), against 115 and 130 ms for 0.2.0 in between. So the target needs spare cores, and
+the three changes show no cost that stands out from that noise.
+
 ## Lag with a topic per table: the brokers walk over every partition
 p99 was 5.4 s, with little CPU used in the node. Timers in the sender showed one fault of ours. Drafts
 of 64 KB were encoded at once and could then not be joined, so a busy table made a batch every 20 ms,
@@ -88,6 +93,52 @@ five for the commit before its own, and four for that (partitions, records, deci
 The uncommitted attempts each changed a line or two. Nothing reached 500 ms, not even the bound, so
 we kept transactions. What helps most is a setting of the brokers, `num.replica.fetchers`; `shared`
 topics avoid the cost altogether.
+
+### Second round: where a commit's time goes
+On a faster host, three stock brokers gave a p99 of 1,342 ms (`2480aa7` with timers). A shard's cycle took 480 ms:
+
+| step | mean, ms | replicated writes |
+|---|---|---|
+| Naming about 390 partitions | 67 | 1 |
+| Encoding | 8 | |
+| Writing 1.2 MB of records | 118 | 1 or more |
+| The decision | 71 | 1 |
+| Markers, and the coordinator's note that they are done | 217 | 2 |
+| Before all that, a write to the journal | 97 | 1 |
+
+The node used one core. In a broker's profile, request handlers had 68% of the samples and fetches 51%.
+Handling a follower's fetch includes checking every waiting fetch and write again, once for each partition
+that moves, and that was 17%. So a consumer's thousand topics slow replication itself.
+
+The attempts below took turns within one run, 12 s each, of which 6.5 s count. Each number is one turn's p99 in ms.
+They were switches of a few lines, and not committed. The two bounds are unsafe as they were built.
+
+| attempt | first run | second run |
+|---|---|---|
+| As it is | 1,335, 1,519 | |
+| Ask every 10 ms whether a commit is complete, and encode while naming partitions. All rows below have this too. | 1,719, 1,391 | 1,359, 1,775 |
+| A tiny write to each broker every 2 ms, so that no follower's fetch waits. The second run's rows below have this too. | | 1,207, 1,279 |
+| All shards commit in step, so that the small writes meet idle replication | 2,399, 2,719 | |
+| Bound: two transactional ids in turn, with no wait for markers | 1,359, 1,423 | |
+| Bound: the journal does not wait for replicas | 959, 995 | 1,151, 2,095 |
+| That, and commits in step | | 1,783, 1,575 |
+| That, and two ids instead | | 1,327, 1,847 |
+
+We expected most from two ids. They made 40% more commits, and the steps before the markers took 15 to 45% longer: the brokers' one
+thread is the limit, not our waiting. The journal's gain did not repeat. The tiny writes may be worth a fifth, which does
+not pay for a topic and 1,500 requests a second. None was kept. Two short runs at a time when the host was slower gave
+2,408 ms with 32 shards and 2,537 ms with 16 consumers, so the earlier gain from more consumers did not repeat either.
+
+### One broker
+Without replication the same load fits the target, as long as the output is not synced: p99 was 376 and 486 ms with
+`flush=off`. Markers were 70 ms of a 97 ms cycle.
+
+By default a lone broker syncs, and p99 was **12.7 s** (`a663cdd`), which is over the 5 s that Tidemark aims at. A cycle took
+about 5.5 s, of which markers took 4 to 5. The coordinator sends them one request at a time, and one thread syncs each of
+4,000 partitions in turn. Two ways round that were turned down without a trial:
+- Markers written by the shard, side by side. The coordinator still writes and syncs its own.
+- `flush.messages=2`, so that a marker is synced only with the next records. A lone record could then be committed
+  unsynced, and a power cut could lose the markers of [more than the last transaction](lost-markers.md).
 
 ## Draining PostgreSQL: a packet for each change
 The process that decodes the log is the limit, at 11 to 12 µs a change. It calls `send` for each, and
@@ -128,6 +179,9 @@ Alone, in turn, `1f0da5d` gave 76, 87 and 93 and `d1d3763` gave 165, 155 and 174
 server's time a change instead of 10.7 to 12.9. That time is still the whole run's, so the decoding process
 remains the limit, now at the cost that Flink CDC has.
 
+On a faster host `2480aa7` drained 286,000 changes/s (one run, not checked). The decoding process used 6.8 s of CPU in
+those 7.0 s, and the relay spent 84% of its time in its pause. Only a cheaper server could go faster.
+
 All of this is loopback, where the sender also pays for receiving. No real network was measured.
 
 Turned down:
@@ -147,8 +201,7 @@ store's faster drain. Flink CDC has no journal, transactions or syncs.
 One table's changes pass through one journal partition and one output partition, and a broker handles
 each partition's writes one after another. Timers showed the journal's sender waiting for the broker
 all the time, and the shard's for 70% of it; the merger's thread was half busy. Three unsynced brokers
-on the same machine were slower (331,000 changes/s against 429,000). The journal is not compressed,
-because the size of a fetch would then no longer bound a merger's memory.
+on the same machine were slower (331,000 changes/s against 429,000).
 
 Alone, in turn, `1f0da5d` gave 375,000, 525,000 and 467,000 changes/s, and `d1d3763` gave 507,000, 477,000 and
 528,000: no difference. Those runs last four seconds in a cold JVM, where compiling takes 40% of the node's
@@ -164,7 +217,30 @@ Three changes to the journal were then tried in turn on five machines of eight c
 | Not synced, as an upper bound | 9 | 285 | 243 to 398 |
 | Fetches of 8 MB, not 1 | 8 | 322 | 218 to 404 |
 
-Larger fetches look the best lead. They would have to follow the heap, as each shard holds one.
+### Compressing the journal
+The journal had been left plain so that the size of a fetch bounded a merger's memory. `171b357` compresses it with
+LZ4, and has the merger open one batch at a time instead. In turn with its parent, `drain flush=off`, all exact:
+
+| | thousands of changes/s | the node's CPU, s | the broker's |
+|---|---|---|---|
+| Plain | 583, 580, 577, 552 | 22.2, 22.1, 23.6, 22.3 | 8.1, 8.8, 8.3, 8.5 |
+| LZ4 | 669, 577, 515 | 26.6, 29.3, 28.4 | 6.0, 8.0, 7.8 |
+
+That is no gain in rate, for a quarter more CPU in a cold node. These runs were short of CPU, not of disk. It stays because
+the journal's bytes are halved, on every replica's disk and on the network.
+
+### What is left
+With `2480aa7`, at a calm moment, the drain took 2.1 s (935,000 changes/s, not checked). The first 0.2 s open the
+shards, and the rate climbs for 0.8 s more while code is compiled. The compilers have over half of the node's samples.
+It then runs at about 1.3 million a second, with the relay's thread (reading 65%, routing 35%) and the journal's sender both
+always busy, so mending one alone would gain nothing. Two single runs showed nothing either:
+
+| attempt | with | without |
+|---|---|---|
+| The store sends 1 MB for each request, not 256 KB | 764 | 755 |
+| The merger opens eight batches in a poll, not one | 561 | 578 |
+
+Fetches of 4 MB, and commits every 500 ms while far behind, were run only while the machine was overloaded, and remain open.
 
 ## Huge transactions
 The relay wrote a huge transaction to its shard's journal before it read on, so every table waited
