@@ -55,8 +55,8 @@ fault tests, showed where the rest went. [Faults](../docs/faults.md) has today's
 | miss at 0.2.0 | cause | change | now |
 |---|---|---|---|
 | A clean stop of PostgreSQL's relay cost 1.1 s | The old relay stopped at the decree. The new one then connected, ran its checks, and sent the last two rounds of 200 ms again. | The old one works until its connection is ended, and the checks come before that (e55a467, 8673813). Rounds of 50 ms (0b16a7e). | 0.4 to 0.7 s |
-| A merger cut off from Kafka cost up to 3.8 s (fault tests, on a busy machine) | With only the replies lost, its producer still sent five beats. | One request in flight (42fd1bc). | 0.9 to 1.5 s at 60,000 writes/s |
-| A relay whose replies were lost stayed for 60 s, while the slot stood still | Commits still arrived, which passed for proof of reach. | The server's request for a reply withdraws that proof (8673813). | Replaced after about 4 s. Lag reaches 3.6 s. |
+| A merger cut off from Kafka cost up to 3.8 s (fault tests, on a busy machine) | With only the replies lost, its producer still sent five beats. | One request in flight (42fd1bc). | 0.9 to 1.4 s at 60,000 writes/s |
+| A relay whose replies were lost stayed for 60 s, while the slot stood still | Commits still arrived, which passed for proof of reach. | The server's request for a reply withdraws that proof (8673813). | Replaced after about 4 s. Lag reaches 3.6 to 3.8 s. |
 | A failover during a very fast copy cost 5 to 9 s | The successor merged every chunk of the last 2 s again, perhaps in a cold JVM, and its planner waited for the whole progress topic. | A busy shard saves twice a second (42fd1bc). The planner does not wait, and nodes rehearse (e55a467). | See below. |
 | Shards that a woken node got back stood still for 0.7 to 0.9 s | It got them at its first beat, and could start them only after a current decree. | It counts as cold until then (0b099b5). | 0.2 to 0.4 s on the store, and 0.3 to 0.8 s on PostgreSQL |
 
@@ -64,7 +64,7 @@ The changes in one row were measured together, so their shares are not known.
 
 **The very fast copy was not reproduced.** On one machine with 16 cores the benchmark copies 100 to 400 MB/s,
 also with few writes or without flushes. There a merger's death cost 1.8 and 2.0 s before these changes
-(5e25c56) and 1.8 to 2.4 s after, beside 1 s without a fault. So it shows no gain from the more frequent saves, and
+(5e25c56) and 1.7 to 2.4 s after, beside 1 s without a fault. So it shows no gain from the more frequent saves, and
 says nothing about gigabytes a second.
 
 **The lost replies still miss 3 s.** The successor sends everything since the last confirmation again, and
