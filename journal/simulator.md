@@ -37,12 +37,13 @@ Each of these had passed review, and the tests on real processes that existed th
 | 4211051 | Rows counted twice | After a restore, a lagging lane's report of the old history had the same generation as the new repair, which then did not subtract that lane's rows. | Compare the epoch too. |
 | 3115, 6054133 | `pos` fell or repeated at a truncate | After lost checkpoints, the journal's last batch was taken for its furthest. | Look at every batch of the history. |
 | 2007187, 37237, 46661, 76514 | `pos` repeated at a truncate | After a lost journal, a new table got its truncate in a batch that ended inside a transaction. Such a commit has no report, so when checkpoints and journal were lost next, nobody knew of the table. | Truncate at the start mark, which is reported. |
+| 902062 | Records with the wrong Kafka key, in the wrong partition | A primary key was dropped between a table's description and its start mark. The log's word of it came too early, and a read compared only the columns. PostgreSQL's reads had the same hole. | A read compares the key too. |
 
 A seed's course changes with the code, so the saved ones soon test something else. `RecoveryTest`,
-`HistoryTest` and `GenerationTest` therefore play each of these faults directly, but for 401254, which
-`SetUpIT` covers.
+`HistoryTest` and `GenerationTest` therefore play each of these faults directly, but for 401254 and 902062, which
+`SetUpIT` and `SchemaChangeIT` cover.
 
-Our wrong guess was that the merge rule would be where the bugs are. None was. All lay in recovery,
+Our wrong guess was that the merge rule would be where the bugs are. None was. Nearly all lay in recovery,
 and most needed two faults at once.
 
 Other failures were the simulator's own: it read the wrong chunk column, and did not expand counts

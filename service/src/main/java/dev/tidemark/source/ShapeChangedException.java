@@ -2,7 +2,9 @@ package dev.tidemark.source;
 
 import dev.tidemark.table.TableName;
 
-/** The table is gone, or its name, relation, layout or labels differ from the shape asked for. */
+/**
+ * The table is gone, or its name, relation, layout, key or labels differ from the shape asked for.
+ */
 public final class ShapeChangedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -148,6 +148,7 @@ final class SimulatedSession implements Session {
         database
             .find(shape.name())
             .filter(found -> found.id == shape.relation() && found.layout() == shape.layout())
+            .filter(found -> found.shape().key().equals(shape.key()))
             .orElseThrow(() -> new ShapeChangedException(shape.name()));
     if (!relation.usable || !relation.published) {
       throw new TableException("its changes are not logged");

@@ -9,6 +9,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
+import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
@@ -145,6 +146,21 @@ class SchemaChangeIT {
       assertThat(database.events())
           .containsExactly(new Changed(shape.relation(), shape.layout(), row, row));
     }
+  }
+
+  /** The log's word of it comes before the table's start mark, so only the read can tell. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', ADD PRIMARY KEY (id)",
+    "PRIMARY KEY, DROP CONSTRAINT t_pkey",
+  })
+  void aReadRefusesAShapeWhoseKeyHasChanged(String key, String change) {
+    database.execute("CREATE TABLE t (id int NOT NULL " + key + ")");
+    Shape shape = database.capture("t");
+    database.execute("ALTER TABLE t " + change);
+
+    assertThatThrownBy(() -> database.read(shape)).isInstanceOf(ShapeChangedException.class);
+    assertThat(database.read(database.capture("t"))).isEmpty();
   }
 
   @Test

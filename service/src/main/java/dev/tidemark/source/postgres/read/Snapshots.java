@@ -85,6 +85,7 @@ public record Snapshots(Database database, Copier copier, Names names, SourceOpt
     return now.name().equals(wanted.name())
         && now.relation() == wanted.relation()
         && now.layout() == wanted.layout()
+        && now.key().equals(wanted.key())
         && labels(now).equals(labels(wanted));
   }
 
