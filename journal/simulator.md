@@ -57,8 +57,12 @@ for `debezium` when output was read back (3274, 4648, 6580).
 | `02acdaa` | 999,995 | the same 2 | 3 |
 | `4a1ede2` | 999,999 | 0, and 1 wrong report | 0 |
 | `78c0e01` | 1,000,000, and 300,000 others | 0 | 0 |
+| `db442ef` | 999,999 | 1 (902062) | 0 |
+| `41eaadf` | 1,000,000 | 0 | 0 |
 
-The five wrong ones are in the table above. Each was traced on the commit where it failed, and passes
+The last two are seeds 0 up to 1,000,000. Each took about 7 minutes on 64 cores.
+
+The wrong ones are in the table above. Each was traced on the commit where it failed, and passes
 there with its fix (the fix for 401254 and 233696 adds a log entry, which also changes their course).
 
 In seed 25781 a table's progress went back to zero. Its merger had committed rows inside a long transaction
