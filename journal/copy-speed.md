@@ -40,11 +40,14 @@ merger for the sender, but widening either changed nothing (see below). What bin
 
 **A cold start.** The first quarter of 20 million rows takes 1 to 3.5 s longer than each later one. The barrier
 and the survey take 0.2 s, and the first chunks pass through interpreted code in reader,
-encoder and broker. So a copy of 5 million rows has about two thirds of the rate of a long one.
+encoder and broker. So a copy of 5 million rows is markedly slower than a long one.
 
 **Writers.** 60,000 writes/s kept PostgreSQL and the load busy on about 4 cores of the 16. The merger's thread was a quarter busy, so
 reconciling is no limit. But changes made the shard commit every 20 ms. Each commit cut a batch short and closed the
-partition until its markers were written, which halved the rate. The first two attempts below are for that.
+partition until its markers were written. The first two attempts below are for that, and brought a short copy from about half
+of the idle rate to 80%. A long copy still loses more. Much of that seems to be the one disk, which the source's log shares with Kafka's gigabytes:
+on a RAM disk, on another machine of the same kind, the three loaded copies were 22 to 60% faster. For eight tables, even then, the writers
+and the copy together kept 21 cores busy, and PostgreSQL alone nine. That run has no profile of its own.
 
 **With no index**, nothing can be emitted until the scan has ended. Warm, the scan takes 0.29 µs a row on
 eleven slots and the output 0.55, which allows 65% of the keyed rate. Cold, the scan took 2.9 s of 8.8.
@@ -128,13 +131,16 @@ Rows of two integers copied at 2.7 million a second, and rows of 2,000 bytes at 
 tables, `status` took 1.7 s, `verify` 14 s and a repair of all 16 s. The two worst gaps were `debezium`
 and `tail` of `arrow`, both in the table above.
 
+## Against the baseline
+An idle copy of 5 million rows with default settings is no faster than at `3b5f214`. It is mostly cold start and syncs, which no change here touches. The gains are under writes, and in long copies.
+
 ## Wrong guesses
 - *The disk is the limit.* A virtual machine's first touch of its memory is slow: `dd` with syncs gave
-  323 MB/s at first and 1.4 GB/s after. But neither touching the memory first nor a RAM disk helped much.
+  323 MB/s at first and 1.4 GB/s after. But neither touching the memory first nor a RAM disk helped a short, idle copy much.
 - *`arrow` stalls somewhere, at 1.25 million rows a second.* On a calm machine the same code did 2.1
   million, and 2.8 in its later quarters, with 13 of 16 cores busy. So there is no stall in
   the code at that rate.
 - *The partition's lock is idle half of the time, so a third batch would fill it.* It did not. Batches
   ended at even intervals, as behind a full lock; CPU samples probably miss its holder's waits.
-- *Under writes, the copy is short of CPU.* It was the commits. The profile showed nothing, as a closed partition costs no CPU.
+- *Under writes, the copy is short of CPU.* Much of it was the commits. The profile showed nothing, as a closed partition costs no CPU.
 - *The head start holds `arrow` back,* as it was 5 ms and a batch needs less. With a shorter one the rate stayed.
