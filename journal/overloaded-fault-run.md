@@ -23,8 +23,8 @@ The failed run kept no record of a skip. The checker now counts them, and found 
 with no finding. So skips do happen there, and nothing else has shown up.
 
 ## Repeats
-The long suite passed 41 of 41 on `d8b84fc` with the trim's fix, on 16 cores at a load average of 57 to 226.
-The six cases above were then starved on purpose, at `7734193`:
+The long suite passed 41 of 41 on `d8b84fc` with the trim's fix, on 16 cores at a load average of 57 to 226, and again
+on `e5c3e62` and `41eaadf`. The six cases above were also starved on purpose, at `7734193`:
 
 | cores | threads ready to run, for each core | result |
 |---|---|---|

@@ -50,7 +50,7 @@ class DivergedReplicaIT {
         await(() -> tryAppend(clients));
         Programs.sleep(Duration.ofSeconds(1));
       }
-      try (ShardLog log = pipeline.openShard(0, "a")) {
+      try (ShardLog log = open(pipeline)) {
         log.seek(-1);
         List<ShardLog.Stored> read = new ArrayList<>();
         await(() -> read.addAll(log.poll(50)) && read.size() > 2 * BATCH_RECORDS);
@@ -87,6 +87,19 @@ class DivergedReplicaIT {
     }
     signal(List.of(leader), "STOP");
     signal(followers, "CONT");
+  }
+
+  /** Tries again, as a node does, if Kafka's admin client has asked the frozen broker. */
+  private static ShardLog open(Pipeline pipeline) {
+    List<ShardLog> opened = new ArrayList<>();
+    await(() -> {
+      try {
+        return opened.add(pipeline.openShard(0, "a"));
+      } catch (PipelineException passing) {
+        return false;
+      }
+    });
+    return opened.getFirst();
   }
 
   private static boolean tryAppend(Clients clients) {
