@@ -40,6 +40,16 @@ b3ccf3f: the second deletion came before the mergers had recovered from the firs
 then fell, and the gap began at 0. No event was lost or repeated. For 0.2.0 the judge excused just that case,
 though the contract does not. The service now [meets the contract](lost-checkpoints.md), and the excuse is gone.
 
+## Additions for 0.3.0
+
+**Bulky tables.** With chunks of 4 KB and a cap on reads, no reader has a second chunk in hand and no merger
+a backlog. So three trials copy 40 MB with no cap, and strike once the first rows are out. Each fault
+counts only if the next report is not yet live; at 7a30c4c all 31 did.
+
+**Purge, and exclusions that just miss.** As a control, a trial was run on 0.2.0, which has neither. The
+check found the notes in the table's topic and in `early`, and the excluded values in four tables' topics.
+That the broker and the store refuse another user was tried once by hand, at 65713fc, and held.
+
 ## What it found in the service
 
 | found | fixed by |
@@ -63,11 +73,12 @@ not, one seed in 4,000 failed, and f5dc1c5 fixed that.
 - That Debezium's decimal keeps `1.00`. It does not, and `source.after_text` does, as documented.
 - That a cap of 0.3 MiB/s would stretch the copy over its faults. Nine of ten tables were live at the
   first. The cap is now a tenth of that or less, and is raised by a restart once those faults are over.
-- That `status` works while the catalog is lost. It exits 1 until the operator restores it.
+- That a refused `purge` says "shared", and that `status` exits 1 for a lost catalog, as it once did. The docs
+  promise neither. It names the topic, and `status` warns and exits 0.
 
 ## Results
 
-The service's code was that of 78c0e01 in every run marked final. No final run failed or was repeated.
+The service's final code is that of 41eaadf, which differs from 7a30c4c by one check in PostgreSQL's reads.
 
 | commit | where | trials | passed |
 |---|---|---|---|
@@ -75,29 +86,52 @@ The service's code was that of 78c0e01 in every run marked final. No final run f
 | b3ccf3f | One machine | Lost topics | 0 of 2: checkpoints and journal together |
 | b3ccf3f | Nine machines | Each source in each format, with 16 faults | 5 of 6: the deposed leader |
 | b3ccf3f | Nine machines | The same, with five cuts of a broker, each with a frozen node | 6 of 6, so this did not reproduce it |
-| 7ca742d, final | Nine machines | Each source in each format, with the 16 faults and six more | **6 of 6** |
-| 0e2a4a2, final | One machine | All of `LongTrialsIT`, in ten minutes on 32 cores | **13 of 13** |
-| 7ca742d, final | One machine | Lost topics on the store, with one fallen truncate | 1 of 1 |
+| 78c0e01, for 0.2.0 | One machine; nine | All that there were | 14 of 14; 6 of 6 |
+| d8b84fc | Nine machines | Each source in each format; four bulky | 10 of 10 |
+| 7f708d9 | One machine each, mostly two trials to four cores | `LongTrialsIT` | 7 of 16: two time-outs in a repair, and seven on the two wrong guesses alone |
+| 7734193 | One machine each, four cores | Eight of those nine | 8 of 8 |
+| 7a30c4c | One machine, 32 busy cores, 22 minutes | `LongTrialsIT` | **16 of 16** |
+| 41eaadf | One machine each, four cores | `LongTrialsIT` | **14 of 16**: two time-outs |
+| 41eaadf | One machine, 32 cores | Those two again | 2 of 2 |
+| 41eaadf | Nine machines | Each source in each format, with 21 faults | **6 of 6** |
+| 41eaadf | Nine machines | Four bulky, with 12 faults | **3 of 4**: P5 |
 
-| final runs | one machine | nine machines |
-|---|---|---|
-| Commits matched to their events, for each table that they touched | 1,272,024 | 821,122 |
-| Comparisons of a whole lane with the source | 777,553 | 655,638 |
-| Most connections, of 10 allowed | 10 | 10 |
-| Longest wait of a writer behind Tidemark | 193 ms | none seen |
-| Worst lag in the calm at the end | 558 ms | 1,031 ms |
-| Worst lag at the consumer, faults included | 25 s | 34 s |
+### What failed on 0.3.0
 
-The nine were virtual machines of 4 cores: two for the six trials, one for their six sources, three for
-brokers, and three with a node of each pipeline. Over eight minutes:
+No limit of the check was changed for any of these.
+
+- **P5, bulky `debezium` on PostgreSQL 15, nine machines.** Events reached the consumer up to 7.2 s after their
+  commit, in the calm that began as a repair of a 40 MB table ended. Every other promise held. The consumer
+  decodes on one thread, and may still have been reading that repair. But the history has only arrival times, so
+  a late service is not ruled out. The other three trials stayed under 0.7 s, and this one at d8b84fc under 0.4 s.
+  It was not repeated. Recording the broker's time of each record would help to tell the two apart.
+- **A repair of all tables, with 16 shards,** had reached 55% after the 240 s that a trial waits. Its four cores were
+  94% busy. The service is no slower there than it was: side by side on 32 cores, this trial's first recovery took
+  18 s, and 19 s on 0.2.0.
+- **The search before a purge, bulky `debezium`,** did not get through 1.9 GB of topics in three minutes, so the
+  trial was not judged. Its own heap had been capped at 4 GB, which is the likely cause.
+
+### The final runs
+
+| | 7a30c4c, one machine | 41eaadf, the 14 | 41eaadf, nine machines |
+|---|---|---|---|
+| Commits matched to their events, for each table that they touched | 2,590,921 | 1,951,473 | 1,341,111 |
+| Comparisons of a whole lane with the source | 1,788,733 | 1,379,263 | 1,222,910 |
+| Most connections, of 10 allowed | 10 | 10 | 10 |
+| Longest wait of a writer behind Tidemark | 190 ms | 21 ms | 209 ms |
+| Worst lag in the calm at the end | 1,224 ms | 1,295 ms | 7,243 ms |
+| Worst lag at the consumer, faults included | 32 s | 20 s | 40 s |
+
+The nine were virtual machines of 4 cores: two for the trials, one for their sources, three for
+brokers, and three with a node of each pipeline. The 21 faults took eight minutes:
 
 | struck | by |
 |---|---|
-| A node's machine | Three kills, four freezes and a power loss. Cuts from the source, both ways and one way, and one way from Kafka. Two at once were cut off from both. |
-| A broker's machine | Two power losses and a freeze. Two cuts of 25 s from everything, and two from only the other brokers. |
+| A node's machine | Two kills, a stop, three freezes and a power loss. Cuts from the source, both ways and either way, and either way from Kafka. Two at once were cut off from both. |
+| A broker's machine | Two power losses and a freeze. A cut of 25 s from nodes, consumers and brokers, and one from only the other brokers. |
 | The sources' machine | Two power losses and a freeze. |
 
 No node exited by itself, and no node's log had a password or a row's value. The consumer has stock
-time-outs, so the 34 s may be its own wait for a silent broker; we did not trace it. The deposed leader
+time-outs, so the 40 s may be its own wait for a silent broker; we did not trace it. The deposed leader
 showed once in 36 cuts of a broker under a pipeline, so a passing run says little about it, and
 `MovedLeaderIT` is the evidence for its fix.
