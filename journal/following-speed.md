@@ -129,8 +129,11 @@ thread is the limit, not our waiting. The journal's gain did not repeat. The tin
 not pay for a topic and 1,500 requests a second. None was kept. Two short runs at a time when the host was slower gave
 2,408 ms with 32 shards and 2,537 ms with 16 consumers, so the earlier gain from more consumers did not repeat either.
 
+Alone on 32 cores, on that slower host, `fe7401d` gave 2,425 ms, and 7,021 ms while the host withheld CPU. With `fetchers=4` it
+gave 2,109 ms, and 2,331 ms while the host withheld CPU. So that setting's large gain did not repeat either.
+
 ### One broker
-Without replication the same load fits the target, as long as the output is not synced: p99 was 376 and 486 ms with
+Without replication the same load fits the target, as long as the output is not synced: p99 was 376, 486 and, alone, 245 ms with
 `flush=off`. Markers were 70 ms of a 97 ms cycle.
 
 By default a lone broker syncs, and p99 was **12.7 s** (`a663cdd`), which is over the 5 s that Tidemark aims at. A cycle took
