@@ -46,8 +46,9 @@ encoder and broker. So a copy of 5 million rows is markedly slower than a long o
 reconciling is no limit. But changes made the shard commit every 20 ms. Each commit cut a batch short and closed the
 partition until its markers were written. The first two attempts below are for that, and brought a short copy from about half
 of the idle rate to 80%. A long copy still loses more. Much of that seems to be the one disk, which the source's log shares with Kafka's gigabytes:
-on a RAM disk, on another machine of the same kind, the three loaded copies were 22 to 60% faster. For eight tables, even then, the writers
-and the copy together kept 21 cores busy, and PostgreSQL alone nine. That run has no profile of its own.
+on a RAM disk, on another machine of the same kind, the three loaded copies were 22 to 60% faster. A wall-clock profile of eight tables under writes, at 1.1 million rows a second, had 22 cores busy, nearly ten of them in
+PostgreSQL. The broker spent 23 s in syncs during those 18 s, and a batch's round trip took 87 ms, not 27. So a chunk waited 1 s for its commit, not 0.5 s,
+and the steering that protects lag held the copy back: slots stood idle 44% of the time.
 
 **With no index**, nothing can be emitted until the scan has ended. Warm, the scan takes 0.29 µs a row on
 eleven slots and the output 0.55, which allows 65% of the keyed rate. Cold, the scan took 2.9 s of 8.8.
