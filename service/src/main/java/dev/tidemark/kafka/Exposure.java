@@ -19,9 +19,13 @@ public record Exposure(
 
   /** Goes by the lane's records in the schemas topic, oldest first. */
   static Optional<Exposure> among(String table, List<JsonNode> schemas, Set<String> excluded) {
-    int clean = schemas.size();
-    while (clean > 0 && Collections.disjoint(names(schemas.get(clean - 1)), excluded)) {
-      clean--;
+    int clean = firstWithout(excluded, schemas);
+    if (clean == 0) {
+      // A column may have been renamed and excluded before any record had its new name.
+      Set<String> lost = new HashSet<>();
+      schemas.forEach(schema -> lost.addAll(names(schema)));
+      lost.removeAll(names(schemas.getLast()));
+      clean = firstWithout(lost, schemas);
     }
     if (clean == 0) {
       return Optional.empty();
@@ -43,6 +47,15 @@ public record Exposure(
             names,
             cleanSeq,
             truncates ? cleanSeq - 1 : cleanSeq));
+  }
+
+  /** The index from which no schema has any of these columns. */
+  private static int firstWithout(Set<String> columns, List<JsonNode> schemas) {
+    int first = schemas.size();
+    while (first > 0 && Collections.disjoint(names(schemas.get(first - 1)), columns)) {
+      first--;
+    }
+    return first;
   }
 
   private static Set<String> names(JsonNode schema) {
