@@ -74,6 +74,7 @@ build differ by up to 15%.
 | A heap that starts at its full size (e9e6a7d). | With huge pages and a large young generation: eight tables 1,936 to 2,363; one table unchanged. On 16 cores, the larger young generation alone cut pauses from 1.3 s to 0.3 s, and huge pages alone cut nothing. | Yes, without huge pages |
 | Hash a staged chunk as a stream (a553fdd). The one-call form had been compiled for rows' short keys. | That step: 1.3 to 8 GB/s. | Yes |
 | No compression of output.* | Eight tables 801. | No |
+| Fill the page cache first, so that the broker reuses pages.* | On 16 cores beside other work: `json` 968 to 1,388, `arrow` 1,294 to 1,724, though the other work also halved meanwhile. | A test only |
 
 Earlier attempts, on 16 shared cores. Rates are for `copy`, unless stated.
 

@@ -35,3 +35,12 @@ A typo looks like the name of a table that was dropped, or is yet to come, so no
 table back costs a line of config, and letting it out cannot be undone. So a table waits if a pattern matches
 nothing at all and is one slip from it. Two slips, digits and short patterns are left out, as they would stop honest
 tables: `events_2025` once the excluded `events_2024` is dropped, or `emp_pay` beside `tmp_*`.
+
+## A column that is renamed and excluded at once
+`purge` looked for the excluded name in a table's past schemas. `PurgeIT` once found values left in `early` and in
+a `debezium` topic after `purge` had exited 0. The run kept no logs. By the code, the nodes had restarted before any
+schema had the column's new name, so nothing matched.
+
+Making the test wait for the rename would have left the leak. Schemas give columns by name, so a rename cannot be
+told from a drop. So if no schema has an excluded name, every column that the table has lost counts (013fcb2).
+The price is that a column which was only dropped, from a table with an exclusion, is listed too.
