@@ -5,10 +5,11 @@ Two aims conflict. Writers' p99 may rise by 10% during a copy, and a copy under 
 idle rate. With no brake, p99 went from 3.2 to 14 ms. One bare `COPY` stream already added 2 to 12%, and two
 to eight added 10 to 45%, so no one setting meets both.
 
-- *Always on.* It would slow every existing pipeline, also where a DBA has granted more connections.
+- *Always on.* Chosen for 0.4.0. It slows the copies of pipelines that name their connections, so it has an upgrade step.
 - *Always off.* The default would harm writers.
-- *On unless `source.max_connections` is set.* Chosen: whoever names a budget has said what may be used.
-  The cost is that one setting changes the default of another.
+- *On unless `source.max_connections` is set.* Chosen for 0.2.0, on the guess that whoever names a budget
+  has said what may be used. The guess was wrong: a DBA who lowers the limit to protect the source got a
+  copy that was harder on writers than before.
 
 ## Keeping 0.1.0 off an upgraded shard
 0.1.0 knows neither commits inside a transaction nor spare ids, and its manual says to upgrade one node at

@@ -124,6 +124,7 @@ public record Bench(
             url = %2$s
             include = ["public.%1$s*"]
             max_connections = %3$s
+            max_slowdown_percent = 0
             [output]
             format = "%4$s"
             topics = "%5$s"

@@ -78,8 +78,7 @@ final class ConfigParser {
         patterns(section, "exclude", List.of()),
         section.integer("max_connections", 16, 6, 10_000),
         section.mebibytes("max_read_mb_s", "0", "0", "1000000"),
-        section.integer(
-            "max_slowdown_percent", section.keys().contains("max_connections") ? 0 : 10, 0, 10_000),
+        section.integer("max_slowdown_percent", 10, 0, 10_000),
         sorted(section.texts("accept_risks", List.of())),
         stopsOnSchemaChange(section));
   }

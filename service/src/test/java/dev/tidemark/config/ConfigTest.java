@@ -43,7 +43,7 @@ class ConfigTest {
   }
 
   @Test
-  void aNamedBudgetOfConnectionsIsUsedInFullUnlessASlowdownIsNamedToo() {
+  void theLimitOnConnectionsLeavesTheWritersMarginAlone() {
     assertThat(
             Stream.of(
                 "", "max_connections = 16", "max_connections = 16\nmax_slowdown_percent = 25"))
@@ -51,7 +51,7 @@ class ConfigTest {
             Config.parse(SMALLEST.replace("[source]", "[source]\n" + more))
                 .source()
                 .maxSlowdownPercent())
-        .containsExactly(10, 0, 25);
+        .containsExactly(10, 10, 25);
   }
 
   @Test

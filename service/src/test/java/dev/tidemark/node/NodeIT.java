@@ -99,6 +99,7 @@ class NodeIT {
         Rig.on(Kind.POSTGRES)
             .tables(Tidewater.tables(8, 400_000))
             .set("source.max_connections", limit)
+            .set("source.max_slowdown_percent", 0)
             .set("source.max_read_mb_s", 2)
             .set("copy.chunk_mb", 0.1)
             .nodes(5)

@@ -32,6 +32,7 @@ class ScanIT {
                 .set("copy.chunk_mb", 0.1)
                 .set("source.max_read_mb_s", 3)
                 .set("source.max_connections", 8)
+                .set("source.max_slowdown_percent", 0)
                 .set("shards", 3)
                 .nodes(3)
                 .build();

@@ -44,6 +44,7 @@ record Operator(Installation installation, History history, String sourceUrl, St
             include = ["public.*"]
             exclude = ["public.Vault", "public.safe", "public.card%%", "public.secerts"]
             max_connections = %d
+            max_slowdown_percent = 0
             max_read_mb_s = %s
             [kafka]
             bootstrap = "%s"

@@ -67,6 +67,7 @@ class WorkloadIT {
             .tables(dev.tidemark.load.Tidewater.tables(12, 150_000))
             .nodes(4)
             .set("source.max_connections", 7)
+            .set("source.max_slowdown_percent", 0)
             .set("source.max_read_mb_s", 2)
             .set("copy.chunk_mb", 0.1)
             .build()) {
