@@ -6,18 +6,26 @@ import dev.tidemark.testbed.PostgresFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A real PostgreSQL server on a free loopback port, ready for capture. The superuser is {@code
  * postgres} and needs no password. Closing it removes its files.
  */
 public final class PostgresServer implements AutoCloseable {
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
+
   private final Path home;
   private final PostgresFolder folder;
   private final Thread cleanUp = new Thread(this::remove);
@@ -46,6 +54,62 @@ public final class PostgresServer implements AutoCloseable {
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /**
+   * Starts a standby that streams from this server through a physical slot of the given name, which
+   * is also its name in {@code synchronous_standby_names}. It has this server's settings and then
+   * its own. The bundled build has no {@code pg_basebackup}, so the files are copied here.
+   */
+  public PostgresServer startStandby(String slot, String... settings) {
+    try (Connection connection = connect();
+        Statement backup = connection.createStatement()) {
+      PostgresServer standby = new PostgresServer();
+      backup.execute("SELECT pg_create_physical_replication_slot('" + slot + "', true)");
+      backup.execute("SELECT pg_backup_start('standby', true)");
+      standby.copyFiles(dataDirectory());
+      try (ResultSet stop = backup.executeQuery("SELECT labelfile FROM pg_backup_stop(false)")) {
+        stop.next();
+        standby.write("backup_label", stop.getString(1));
+      }
+      standby.write("standby.signal", "");
+      standby.configure(
+          "port = " + standby.port(),
+          "primary_slot_name = '" + slot + "'",
+          "primary_conninfo = 'host=127.0.0.1 port=%d user=postgres dbname=postgres application_name=%s'"
+              .formatted(port(), slot));
+      standby.configure(settings);
+      standby.resume();
+      return standby;
+    } catch (IOException | InterruptedException | SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Turns a standby into a primary, and returns once it takes writes. */
+  public void promote() {
+    execute("SELECT pg_promote()");
+  }
+
+  /** Leaves out the log, which the standby fetches, and what belongs to the running server. */
+  private void copyFiles(Path from) throws IOException {
+    Files.createDirectory(dataDirectory(), PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    giveToServer(dataDirectory());
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.skip(1).map(from::relativize).toList()) {
+        if (!file.toString().matches("postmaster\\..*|pg_replslot/.+|pg_wal/[0-9A-F]{24}.*")) {
+          try {
+            giveToServer(Files.copy(from.resolve(file), dataDirectory().resolve(file)));
+          } catch (NoSuchFileException removedMeanwhile) {
+            // Recovery does not need it.
+          }
+        }
+      }
+    }
+  }
+
+  private void write(String name, String content) throws IOException {
+    giveToServer(Files.writeString(dataDirectory().resolve(name), content));
   }
 
   public int port() {
