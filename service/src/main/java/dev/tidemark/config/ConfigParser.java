@@ -61,6 +61,7 @@ final class ConfigParser {
   private static Config.Source source(Section section) {
     section.allowing(
         "url",
+        "password",
         "include",
         "exclude",
         "max_connections",
@@ -73,7 +74,7 @@ final class ConfigParser {
       throw section.invalid("url", "must start with postgresql:// or store://");
     }
     return new Config.Source(
-        url,
+        Passwords.insert(section.text("password").orElse(""), url),
         patterns(section, "include", List.of("*")),
         patterns(section, "exclude", List.of()),
         section.integer("max_connections", 16, 6, 10_000),

@@ -56,6 +56,7 @@ final class PostgresWriter implements Client {
     properties.setProperty("preferQueryMode", "simple");
     properties.setProperty("ApplicationName", "tidewater-load");
     properties.setProperty("logServerErrorDetail", "false");
+    properties.setProperty("targetServerType", "primary");
     try {
       connection = DriverManager.getConnection(url.jdbcUrl(), properties);
       statement = connection.createStatement();

@@ -189,7 +189,7 @@ class ConfigTest {
           """
           url =     | ulr =                            | unknown key source.ulr; did you mean url?
           [kafka]   | [kafak]                          | unknown key kafak; did you mean kafka?
-          [kafka]   | password = 'hunter2';[kafka]     | unknown key source.password; the keys here are url,
+          [kafka]   | secret = 'hunter2';[kafka]       | unknown key source.secret; the keys here are url,
           url =     | # url =                          | source.url is required
           postgresql | mysql                           | source.url must start with postgresql://
           /orders"  | /orders                          | not valid TOML at line 3
