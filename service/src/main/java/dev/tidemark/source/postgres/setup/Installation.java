@@ -13,13 +13,35 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 
-/** The schema, event triggers and publication that install.sql makes for one pipeline. */
+/** The schema, event triggers and publication of one pipeline. */
 public record Installation(Names names, String role) {
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
+  private static final List<String> PARTS =
+      List.of("state.sql", "describe.sql", "triggers.sql", "publication.sql", "grants.sql");
+
+  private static final String FRAME =
+      """
+      BEGIN;
+      SET LOCAL search_path = pg_catalog, pg_temp;
+      SELECT pg_advisory_xact_lock(hashtext('@name@'));
+
+      @parts@
+      COMMIT;
+
+      -- A running relay may hold an older secret.
+      SELECT pg_catalog.pg_terminate_backend(active_pid) FROM pg_catalog.pg_replication_slots
+      WHERE slot_name = '@name@' AND database = pg_catalog.current_database();
+      """;
+
   String script() {
-    try (InputStream file = requireNonNull(Installation.class.getResourceAsStream("install.sql"))) {
-      return names.sql(new String(file.readAllBytes(), UTF_8)).replace("@role@", Names.quote(role));
+    String parts = String.join("\n", PARTS.stream().map(Installation::resource).toList());
+    return names.sql(FRAME.replace("@parts@", parts)).replace("@role@", Names.quote(role));
+  }
+
+  private static String resource(String name) {
+    try (InputStream file = requireNonNull(Installation.class.getResourceAsStream(name))) {
+      return new String(file.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,0 +1,68 @@
+-- Whether a collation is known to order text by its bytes.
+CREATE OR REPLACE FUNCTION @name@.bytewise(collation_id oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT provider = 'b' OR provider = 'c' AND locale IN ('C', 'POSIX') FROM (
+    SELECT collprovider::text, collcollate::text FROM pg_collation
+    WHERE oid = collation_id AND collprovider <> 'd'
+    UNION ALL
+    SELECT coalesce(to_jsonb(d) ->> 'datlocprovider', 'c'), datcollate::text FROM pg_database d
+    WHERE datname = current_database() AND collation_id = 100) found (provider, locale));
+END $$;
+
+-- The one description of a table, for capture, for reads and for the event triggers. It takes no
+-- lock on the table. "recent" is true of every column that this transaction has touched.
+CREATE OR REPLACE FUNCTION @name@.describe(relation oid) RETURNS json
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
+SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
+SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
+BEGIN
+  RETURN (SELECT json_build_object(
+    'relation', c.oid::bigint, 'schema', n.nspname, 'table', c.relname,
+    'logged', c.relpersistence = 'p', 'fullIdentity', c.relreplident = 'f',
+    'published', coalesce(@name@.published(c.oid), false),
+    'logsGenerated', current_setting('server_version_num')::int >= 180000,
+    'encoding', getdatabaseencoding(),
+    'attributes', (
+      SELECT coalesce(json_agg(json_build_object(
+        'name', a.attname, 'type', format_type(b.oid, CASE WHEN t.typtype <> 'd' THEN a.atttypmod ELSE (
+          WITH RECURSIVE chain (modifier, under) AS (
+            SELECT t.typtypmod, t.typbasetype
+            UNION ALL
+            SELECT u.typtypmod, u.typbasetype FROM chain JOIN pg_type u ON u.oid = chain.under)
+          SELECT max(modifier) FROM chain) END),
+        'typeId', a.atttypid::bigint, 'modifier', a.atttypmod,
+        'base', format_type(b.oid, NULL), 'domain', t.typtype = 'd',
+        'labels', CASE WHEN b.typtype = 'e' THEN to_json(ARRAY(
+          SELECT enumlabel FROM pg_enum WHERE enumtypid = b.oid ORDER BY enumsortorder)) END,
+        'nullable', NOT a.attnotnull OR EXISTS (
+          SELECT FROM pg_constraint WHERE conrelid = a.attrelid AND contype = 'n'
+            AND NOT convalidated AND a.attnum = ANY (conkey)),
+        'bytewise', a.attcollation = 0 OR @name@.bytewise(a.attcollation),
+        'generated', a.attgenerated::text, 'filled', a.atthasmissing, 'recent', age(a.xmin) <= 0
+      ) ORDER BY a.attnum), '[]')
+      FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+      JOIN pg_type b ON b.oid = CASE WHEN t.typtype <> 'd' THEN t.oid ELSE (
+        WITH RECURSIVE chain (oid, under) AS (
+          SELECT t.oid, t.typbasetype
+          UNION ALL
+          SELECT u.oid, u.typbasetype FROM chain JOIN pg_type u ON u.oid = chain.under)
+        SELECT oid FROM chain WHERE under = 0) END
+      WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped),
+    'indexes', (
+      SELECT coalesce(json_agg(json_build_object('primary', i.indisprimary, 'parts', (
+        SELECT json_agg(json_build_object(
+          'name', coalesce(a.attname, ''),
+          'ordered', m.amname = 'btree' AND o.opcdefault
+            AND i.indoption[k] IN (0, 3) AND i.indoption[k] = i.indoption[0]
+            AND i.indcollation[k] = CASE WHEN a.attcollation = 0 OR @name@.bytewise(a.attcollation)
+                                         THEN a.attcollation ELSE '"C"'::regcollation::oid END
+        ) ORDER BY k)
+        FROM generate_series(0, i.indnkeyatts - 1) k
+        JOIN pg_opclass o ON o.oid = i.indclass[k] JOIN pg_am m ON m.oid = o.opcmethod
+        LEFT JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = i.indkey[k])
+      ) ORDER BY i.indisprimary DESC, i.indexrelid), '[]')
+      FROM pg_index i WHERE i.indrelid = c.oid AND i.indisvalid AND i.indpred IS NULL))
+  FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+  WHERE c.oid = relation AND c.relkind = 'r');
+END $$;

@@ -1,0 +1,77 @@
+-- Whether the table may be given REPLICA IDENTITY FULL and be published.
+CREATE OR REPLACE FUNCTION @name@.capturable(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p')
+    AND NOT EXISTS (SELECT FROM pg_attribute
+                    WHERE attrelid = relation AND attgenerated = 'v' AND NOT attisdropped);
+END $$;
+
+-- Whether the log would carry the table's whole rows, and publishing it could break no write.
+CREATE OR REPLACE FUNCTION @name@.publishable(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_class WHERE oid = relation AND relreplident = 'f')
+    AND @name@.capturable(relation);
+END $$;
+
+-- True if the table is published whole, false if it has a filter, null if it is not published.
+CREATE OR REPLACE FUNCTION @name@.published(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN (SELECT to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL
+          FROM pg_publication_rel r WHERE r.prrelid = relation
+            AND (SELECT pubname FROM pg_publication WHERE oid = r.prpubid) = '@name@');
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.unpublish(relation oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('ALTER PUBLICATION @name@ DROP TABLE ONLY %s', relation::regclass);
+EXCEPTION WHEN undefined_object THEN
+  NULL;
+END $$;
+
+-- Puts a table in the publication or takes it out, under a lock that blocks no writer. False if
+-- the lock was not to be had. Autovacuum gives way to a patient call after deadlock_timeout.
+CREATE OR REPLACE FUNCTION @name@.publish(relation oid, wanted boolean, patient boolean)
+RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET lock_timeout = '250ms' SET deadlock_timeout = '50ms' AS $$
+DECLARE
+  qualified text := relation::regclass::text;
+BEGIN
+  wanted := wanted AND coalesce(has_table_privilege(session_user, relation, 'SELECT'), false);
+  IF @name@.published(relation)
+     IS NOT DISTINCT FROM nullif(wanted AND @name@.publishable(relation), false) THEN
+    RETURN true;
+  END IF;
+  EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE %s',
+                 qualified, CASE WHEN patient THEN '' ELSE 'NOWAIT' END);
+  IF to_regclass(qualified) IS DISTINCT FROM relation THEN
+    RETURN false;
+  END IF;
+  IF @name@.published(relation) IS NOT NULL THEN
+    PERFORM @name@.unpublish(relation);
+  END IF;
+  IF wanted AND @name@.publishable(relation) THEN
+    -- A copy may have been started just after the table left. It must hear that changes are missing.
+    PERFORM @name@.announce(ARRAY[relation], 'DEFINITION');
+    EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified);
+  END IF;
+  RETURN true;
+EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_table OR invalid_schema_name
+            OR syntax_error THEN
+  RETURN false;
+END $$;
+
+DO $$
+DECLARE
+  options text := 'publish = ''insert, update, delete, truncate''' || CASE
+    WHEN current_setting('server_version_num')::int >= 180000
+    THEN ', publish_generated_columns = stored' ELSE '' END;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@') THEN
+    EXECUTE format('CREATE PUBLICATION @name@ WITH (%s)', options);
+  ELSIF @name@.guard() IS NULL THEN
+    EXECUTE format('ALTER PUBLICATION @name@ SET (%s)', options);
+  END IF;
+END $$;
