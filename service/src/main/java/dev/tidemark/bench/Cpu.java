@@ -2,6 +2,7 @@ package dev.tidemark.bench;
 
 import dev.tidemark.testbed.Testbed;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,8 @@ public record Cpu(double nodes, double source, double broker, double bench) {
 
   /** The place in {@code /proc/PID/stat} of the ticks of ended children, counted after the name. */
   private static final int CHILD_TICKS_FIELD = 13;
+
+  private static final int START_TICKS_FIELD = 19;
 
   static Cpu used(Testbed testbed, Optional<ProcessHandle> source) {
     return new Cpu(
@@ -47,11 +50,10 @@ public record Cpu(double nodes, double source, double broker, double bench) {
   }
 
   /** PostgreSQL has a process for each connection. Only Linux tells what the ended ones used. */
-  private static double familySeconds(ProcessHandle parent) {
+  public static double familySeconds(ProcessHandle parent) {
     double living = seconds(Stream.concat(Stream.of(parent), parent.children()));
     try {
-      String stat = Files.readString(Path.of("/proc/" + parent.pid() + "/stat"));
-      String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      String[] fields = stat(parent);
       return living
           + (Long.parseLong(fields[CHILD_TICKS_FIELD])
                   + Long.parseLong(fields[CHILD_TICKS_FIELD + 1]))
@@ -59,5 +61,21 @@ public record Cpu(double nodes, double source, double broker, double bench) {
     } catch (IOException notLinux) {
       return living;
     }
+  }
+
+  /** Java's own start time of a process can be a second off, as it rounds the time of boot. */
+  public static double ageSeconds(ProcessHandle process) {
+    try {
+      String uptime = Files.readString(Path.of("/proc/uptime"));
+      return Double.parseDouble(uptime.substring(0, uptime.indexOf(' ')))
+          - Long.parseLong(stat(process)[START_TICKS_FIELD]) / TICKS_PER_SECOND;
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot read Linux's process table: " + failure, failure);
+    }
+  }
+
+  private static String[] stat(ProcessHandle process) throws IOException {
+    String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
+    return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
   }
 }

@@ -70,10 +70,14 @@ public record Result(
   }
 
   public String json() {
+    return json(this);
+  }
+
+  public static String json(Record figures) {
     return JsonMapper.builder()
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .build()
-        .writeValueAsString(this);
+        .writeValueAsString(figures);
   }
 
   /** The main figures, for people. */
@@ -108,7 +112,7 @@ public record Result(
     return new JsonMapper().writeValueAsString(lag).replace("\"", "");
   }
 
-  static double rounded(double value) {
+  public static double rounded(double value) {
     return Math.round(value * 100) / 100.0;
   }
 }

@@ -43,6 +43,11 @@ final class BrokerCommand implements Runnable {
       description = "Each broker's controller address. Default: its own port plus one.")
   private @Nullable String controllers;
 
+  @Option(
+      names = "--stock",
+      description = "Leaves threads, buffers and timers at Kafka's defaults.")
+  private boolean stock;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A broker property.")
   private Map<String, String> properties = new TreeMap<>();
 
@@ -67,7 +72,8 @@ final class BrokerCommand implements Runnable {
     if (index < 0 || index >= brokers.size() || voters.size() != brokers.size()) {
       throw new ConfigException("--index and --controllers must fit the list in --bootstrap");
     }
-    Map<String, String> overrides = new TreeMap<>(properties);
+    Map<String, String> overrides = new TreeMap<>(stock ? BrokerSettings.STOCK : Map.of());
+    overrides.putAll(properties);
     // Whoever sets up listeners or an authorizer has decided who gets in.
     if (ACCESS_PROPERTIES.stream().noneMatch(properties::containsKey)) {
       overrides.putAll(Doorkeeper.settings(brokers.get(index), users));

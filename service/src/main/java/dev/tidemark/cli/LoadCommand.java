@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -32,17 +33,7 @@ final class LoadCommand implements Callable<Integer> {
       description = "The database, as in source.url.")
   private String url;
 
-  @Option(names = "--tables", description = "Ordinary tables; 7 in 40 are keyless.")
-  private int tableCount = Tidewater.TABLES;
-
-  @Option(names = "--rows", description = "Rows in all of them together, at the start.")
-  private long rows = 1_000_000;
-
-  @Option(
-      names = "--hard-cases",
-      paramLabel = "SCALE",
-      description = "Size of the three hard cases: 1 is full, 0 is none.")
-  private double hardCases = 1;
+  @Mixin private final TableOptions tableOptions = new TableOptions();
 
   @Option(names = "--giants", description = "Tables whose starting rows the store generates.")
   private int giants;
@@ -61,20 +52,11 @@ final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (tableCount < 0
-        || rows < 0
-        || !(hardCases >= 0)
-        || giants < 0
-        || giantRows < 0
-        || rate < 0
-        || seconds < 0) {
+    if (giants < 0 || giantRows < 0 || rate < 0 || seconds < 0) {
       throw new ParameterException(
           spec.commandLine(), "sizes, --rate and --seconds must not be negative");
     }
-    List<Table> tables = new ArrayList<>(Tidewater.tables(tableCount, rows));
-    if (hardCases > 0) {
-      tables.addAll(Tidewater.hardCases(hardCases));
-    }
+    List<Table> tables = new ArrayList<>(tableOptions.tables());
     if (giants > 0 && !url.startsWith("store://")) {
       throw new ParameterException(spec.commandLine(), "--giants needs a store:// source");
     }

@@ -42,6 +42,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LoadCommand.class,
       AuditCommand.class,
       BenchCommand.class,
+      TrialCommand.class,
+      MeterCommand.class,
       BrokerCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class,

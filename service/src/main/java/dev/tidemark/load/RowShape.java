@@ -38,6 +38,14 @@ public enum RowShape {
       optional("status", Field.Type.INTEGER),
       optional("field_a", Field.Type.TEXT),
       optional("field_b", Field.Type.TEXT)),
+  /** Names, addresses and sentences, of 130 to 500 bytes. */
+  PROSE(
+      required("status", Field.Type.INTEGER),
+      required("name", Field.Type.TEXT),
+      optional("mail", Field.Type.TEXT),
+      required("address", Field.Type.TEXT),
+      required("created_at", Field.Type.TIMESTAMP),
+      required("remark", Field.Type.TEXT)),
   /** Two integers. */
   NARROW(required("status", Field.Type.INTEGER)),
   /** About 2,000 bytes. */
@@ -147,6 +155,13 @@ public enum RowShape {
       case LEGACY -> {
         row.oneOf(AWKWARD).endOrNull(3);
         row.oneOf(AWKWARD).hex(row.below(24)).endOrNull(2);
+      }
+      case PROSE -> {
+        Prose.person(row).end();
+        Prose.mail(row).endOrNull(5);
+        Prose.address(row).end();
+        row.timestamp().end();
+        Prose.sentences(row, 3 + row.below(1 + row.below(80))).end();
       }
       case NARROW, GENERATED -> {}
       case WIDE -> {

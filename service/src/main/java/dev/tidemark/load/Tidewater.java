@@ -8,23 +8,29 @@ import java.util.Locale;
 public final class Tidewater {
   public static final int TABLES = 4_000;
 
+  /** The exponent of the power law of their sizes. */
+  public static final double SKEW = 1.2;
+
   /** 700 in 4,000. */
   private static final int KEYLESS_PER_FORTY = 7;
 
-  private static final double SIZE_EXPONENT = 1.2;
   private static final int SMALLEST_ROWS = 10;
 
   private Tidewater() {}
+
+  public static List<Table> tables(int count, long totalRows) {
+    return tables(count, totalRows, RowShape.ORDER, SKEW);
+  }
 
   /**
    * Tables whose sizes follow a power law and whose writes follow Zipf's law. The weights add up to
    * one. The largest tables are among the busiest, but not in the same order.
    */
-  public static List<Table> tables(int count, long totalRows) {
+  public static List<Table> tables(int count, long totalRows, RowShape keyed, double skew) {
     double sizes = 0;
     double weights = 0;
     for (int rank = 1; rank <= count; rank++) {
-      sizes += Math.pow(rank, -SIZE_EXPONENT);
+      sizes += Math.pow(rank, -skew);
       weights += 1.0 / rank;
     }
     long floor = Math.min(SMALLEST_ROWS, totalRows / Math.max(1, count));
@@ -32,12 +38,12 @@ public final class Tidewater {
     int keyless = 0;
     for (int index = 0; index < count; index++) {
       int sizeRank = 1 + ((index | 7) < count ? index ^ 5 : index);
-      double share = Math.pow(sizeRank, -SIZE_EXPONENT) / sizes;
+      double share = Math.pow(sizeRank, -skew) / sizes;
       long rows = floor + Math.round((totalRows - floor * count) * share);
       double weight = 1 / weights / (index + 1);
       String suffix = String.format(Locale.ROOT, "_%04d", index);
       if ((index + 39) * KEYLESS_PER_FORTY % 40 >= KEYLESS_PER_FORTY) {
-        tables.add(new Table("orders" + suffix, RowShape.ORDER, Layout.KEYED, rows, weight));
+        tables.add(new Table("orders" + suffix, keyed, Layout.KEYED, rows, weight));
         continue;
       }
       tables.add(

@@ -46,17 +46,23 @@ public final class Traffic implements AutoCloseable {
     return writes.sum();
   }
 
-  public synchronized Report report() {
+  /** A copy of every transaction's latency so far. */
+  public synchronized Histogram latencyMicros() {
     latencyMicros.add(recorder.getIntervalHistogram());
+    return latencyMicros.copy();
+  }
+
+  public synchronized Report report() {
+    Histogram micros = latencyMicros();
     double seconds = ((stopping ? stopNanos : System.nanoTime()) - startNanos) / 1e9;
     return new Report(
         seconds,
         writes(),
         Math.round(writes() / seconds),
-        latencyMicros.getTotalCount(),
+        micros.getTotalCount(),
         failed.sum(),
         unknown.sum(),
-        Percentiles.of(latencyMicros),
+        Percentiles.of(micros),
         lastProblem);
   }
 

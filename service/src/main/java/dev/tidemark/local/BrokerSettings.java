@@ -27,6 +27,24 @@ public record BrokerSettings(
     int index,
     Map<String, String> overrides) {
 
+  /** Overrides that put Kafka's own default back wherever this class departs from it for speed. */
+  public static final Map<String, String> STOCK =
+      Map.ofEntries(
+          Map.entry("auto.create.topics.enable", "true"),
+          Map.entry("offsets.topic.num.partitions", "50"),
+          Map.entry("transaction.state.log.num.partitions", "50"),
+          Map.entry("num.network.threads", "3"),
+          Map.entry("num.io.threads", "8"),
+          Map.entry("socket.send.buffer.bytes", "102400"),
+          Map.entry("socket.receive.buffer.bytes", "102400"),
+          Map.entry("replica.socket.receive.buffer.bytes", "65536"),
+          Map.entry("socket.listen.backlog.size", "50"),
+          Map.entry("log.index.size.max.bytes", "10485760"),
+          Map.entry("log.retention.check.interval.ms", "300000"),
+          Map.entry("log.initial.task.delay.ms", "30000"),
+          Map.entry("log.segment.delete.delay.ms", "60000"),
+          Map.entry("log.cleaner.dedupe.buffer.size", "134217728"));
+
   /** Writes the broker's properties file, and returns its path. */
   public Path write() {
     Path file = directory.resolve("broker.properties");

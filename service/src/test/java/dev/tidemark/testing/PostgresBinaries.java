@@ -13,10 +13,10 @@ import java.util.jar.JarFile;
 import org.tukaani.xz.XZInputStream;
 
 /** Finds PostgreSQL's programs: in {@code TIDEMARK_POSTGRES_BIN}, or else in a test dependency. */
-final class PostgresBinaries {
+public final class PostgresBinaries {
   private PostgresBinaries() {}
 
-  static synchronized Path directory() throws IOException, InterruptedException {
+  public static synchronized Path directory() throws IOException, InterruptedException {
     String chosen = System.getenv("TIDEMARK_POSTGRES_BIN");
     if (chosen != null && !chosen.isEmpty()) {
       return Path.of(chosen);

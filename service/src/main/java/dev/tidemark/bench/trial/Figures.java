@@ -1,0 +1,37 @@
+package dev.tidemark.bench.trial;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.load.Percentiles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a trial measured, from the start of the first node until every table was live.
+ *
+ * @param rows in the output at that moment
+ * @param bytesPerRow received by the nodes' and the brokers' machines
+ * @param writers absent if the source was idle
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Figures(
+    double seconds,
+    long rows,
+    long rowsPerSecond,
+    long bytesPerRow,
+    CpuSeconds cpuSecondsPerMillionRows,
+    @Nullable Writers writers) {
+
+  /** User and system time. */
+  public record CpuSeconds(double nodes, double brokers, double source) {}
+
+  /**
+   * The application's side.
+   *
+   * @param worstLagMillis from a commit until the progress topic said that it was out
+   * @param before a control period with no node running
+   * @param after a control period in which the nodes only follow
+   */
+  public record Writers(long worstLagMillis, Period before, Period during, Period after) {}
+
+  /** The writes of a stretch of time. */
+  public record Period(double seconds, long writesPerSecond, Percentiles latency) {}
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.bench.trial;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.local.BrokerSettings;
+import dev.tidemark.local.JavaProcess;
+import dev.tidemark.testbed.PostgresProcess;
+import dev.tidemark.testbed.SourceServer;
+import dev.tidemark.testbed.Testbed;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A new PostgreSQL, three stock brokers and the nodes, all on this machine. */
+public final class OneMachine implements Machines {
+  private final Testbed testbed;
+  private final Path launcher;
+  private final int nodeCount;
+  private final List<ProcessHandle> nodes = new ArrayList<>();
+  private final SourceServer source;
+  private final Config config;
+
+  /** {@code launcher} is the {@code tidemark} script, of this release or another. */
+  public OneMachine(Path parent, Path postgresPrograms, Path launcher, int nodeCount) {
+    this.launcher = launcher;
+    this.nodeCount = nodeCount;
+    testbed = new Testbed(parent, "trial");
+    try {
+      source = testbed.start(folder -> new PostgresProcess(postgresPrograms, folder));
+      testbed.replicate(3, BrokerSettings.STOCK);
+      config = testbed.configure("trial", "[source]\nurl = \"" + source.url() + "\"");
+    } catch (RuntimeException failure) {
+      testbed.close();
+      throw failure;
+    }
+  }
+
+  @Override
+  public Config config() {
+    return config;
+  }
+
+  @Override
+  public void startNodes(Consumer<String> log) {
+    List<String> command =
+        List.of(
+            launcher.toAbsolutePath().toString(),
+            "node",
+            "--config",
+            testbed.configFile().toString(),
+            "--listen",
+            "127.0.0.1:0");
+    try {
+      while (nodes.size() < nodeCount) {
+        Path file = testbed.directory().resolve("node-" + nodes.size() + ".log");
+        Process node =
+            new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(file.toFile())
+                .start();
+        testbed.undo(() -> node.destroyForcibly().onExit().join());
+        nodes.add(node.toHandle());
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot start a node: " + failure.getMessage(), failure);
+    }
+  }
+
+  @Override
+  public Usage source() {
+    return sum(Stream.of(source.process()));
+  }
+
+  @Override
+  public Usage brokers() {
+    return sum(testbed.brokers().map(JavaProcess::pid).map(ProcessHandle::of));
+  }
+
+  /** Loopback does not tell its users apart, so all its bytes are put down to the nodes. */
+  @Override
+  public Usage nodes() {
+    return sum(nodes.stream().map(Optional::of)).plus(new Usage(0, 0, Usage.receivedBytes("lo")));
+  }
+
+  @Override
+  public void succeed() {
+    testbed.succeed();
+  }
+
+  @Override
+  public void close() {
+    testbed.close();
+  }
+
+  private Usage sum(Stream<Optional<ProcessHandle>> processes) {
+    return processes
+        .map(process ->
+            process
+                .filter(ProcessHandle::isAlive)
+                .orElseThrow(() ->
+                    new IllegalStateException(
+                        "a process has died; see the logs in " + testbed.directory())))
+        .map(process -> Usage.of(process, 0))
+        .reduce(Usage.NONE, Usage::plus);
+  }
+}
