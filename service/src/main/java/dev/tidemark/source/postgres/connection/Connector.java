@@ -12,11 +12,15 @@ import java.util.function.Supplier;
  * all places but one; see {@code RoleLimit}. It does not count WAL senders, so the last place is
  * kept by opening one only from inside an ordinary connection, which has ended every other.
  */
-public record Connector(PostgresUrl url, Names names, int maxConnections) {
+public record Connector(PrimaryFinder primary, Names names, int maxConnections) {
   /** Outlasts a backend that is on its way out, or another's turn on the spare connection. */
   private static final Duration BRIEF = Duration.ofMillis(500);
 
   private static final Duration LONG = Duration.ofMinutes(1);
+
+  public Connector(PostgresUrl url, Names names, int maxConnections) {
+    this(new PrimaryFinder(url), names, maxConnections);
+  }
 
   /** For a node, which has its own ways of trying again. */
   public Database open(String owner) {
@@ -44,11 +48,11 @@ public record Connector(PostgresUrl url, Names names, int maxConnections) {
   public Database openReplication(Database door, String owner) {
     door.expireWhenIdle();
     new Backends(door, names, maxConnections).endWalSenders();
-    return Database.open(url, names.application(owner), true);
+    return primary.openReplication(door, names.application(owner));
   }
 
   private Database connect(String owner) {
-    return Database.open(url, names.application(owner), false);
+    return primary.open(names.application(owner));
   }
 
   private static Database waiting(Duration patience, Supplier<Database> attempt) {

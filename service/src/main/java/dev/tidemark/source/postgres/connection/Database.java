@@ -45,14 +45,30 @@ public final class Database implements AutoCloseable {
       """;
 
   private final Connection connection;
+  private final PostgresUrl url;
   private final String address;
 
-  private Database(Connection connection, String address) {
+  private Database(Connection connection, PostgresUrl url) {
     this.connection = connection;
-    this.address = address;
+    this.url = url;
+    address = url.address();
   }
 
+  /** Refuses a standby. */
   public static Database open(PostgresUrl url, String application, boolean replication) {
+    Database database = connect(url, application, replication);
+    return database.orClose(() -> {
+      database.requirePrimary();
+      return database;
+    });
+  }
+
+  /** To a primary or a standby. */
+  public static Database openAny(PostgresUrl url, String application) {
+    return connect(url, application, false);
+  }
+
+  private static Database connect(PostgresUrl url, String application, boolean replication) {
     Properties properties = url.properties();
     properties.putIfAbsent("connectTimeout", "5");
     properties.putIfAbsent("socketTimeout", "10");
@@ -70,7 +86,7 @@ public final class Database implements AutoCloseable {
     Database database;
     try {
       Connection connection = requireNonNull(new Driver().connect(url.jdbcUrl(), properties));
-      database = new Database(connection, url.address());
+      database = new Database(connection, url);
     } catch (SQLException e) {
       String message = "cannot connect to PostgreSQL at " + url.address() + ": " + firstLine(e);
       throw TOO_MANY_CONNECTIONS.equals(e.getSQLState())
@@ -78,7 +94,7 @@ public final class Database implements AutoCloseable {
           : new SourceException(message, e);
     }
     return database.orClose(() -> {
-      database.requirePrimary();
+      database.requireVersion();
       database.execute(SETTINGS);
       database.setSilenceMillis(SILENCE_MILLIS);
       return database;
@@ -93,6 +109,11 @@ public final class Database implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** The one server that this is connected to. */
+  public PostgresUrl url() {
+    return url;
   }
 
   public void execute(String sql) {
@@ -182,14 +203,17 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  private void requirePrimary() {
+  private void requireVersion() {
     if (number("SHOW server_version_num") < 140_000) {
       throw new SourceException("PostgreSQL at " + address + " is older than 14; upgrade it");
     }
+  }
+
+  private void requirePrimary() {
     // A standby's snapshots leave out running transactions, so they are no tokens.
     if (test("SELECT pg_catalog.pg_is_in_recovery()")) {
       throw new SourceException(
-          "PostgreSQL at " + address + " is a standby; point source.url at the primary");
+          "PostgreSQL at " + address + " is a standby; source.url must name the primary");
     }
   }
 

@@ -1,0 +1,178 @@
+package dev.tidemark.source.postgres.connection;
+
+import dev.tidemark.source.SourceException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects to the primary among a URL's hosts. Safe to share between threads.
+ *
+ * <p>All hosts are asked at once, because one that has lost its power never answers. An old primary
+ * may also come back and take writes, so the order of the hosts means nothing and the latest
+ * timeline wins. Once a later timeline has been seen, this process's connections to earlier ones
+ * are closed, as they would otherwise hang for minutes or follow a server that nobody writes to.
+ */
+public final class PrimaryFinder {
+  private static final Logger LOG = LoggerFactory.getLogger(PrimaryFinder.class);
+
+  /** How long the other hosts have to show a later timeline, once one primary has answered. */
+  private static final Duration GRACE = Duration.ofMillis(250);
+
+  private static final Duration ASK_AGAIN = Duration.ofMillis(200);
+
+  private static final String TIMELINE =
+      "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int";
+
+  private record Primary(String identity, int timeline) {
+    static Primary of(Database database) {
+      return new Primary(database.identity(), (int) database.number(TIMELINE));
+    }
+  }
+
+  private record Answer(Database database, Primary primary) {}
+
+  private final List<PostgresUrl> servers;
+  private final Map<Database, Primary> opened = new WeakHashMap<>();
+  private final Map<String, Integer> latestTimelines = new HashMap<>();
+
+  public PrimaryFinder(PostgresUrl url) {
+    servers = url.servers();
+  }
+
+  Database open(String application) {
+    if (servers.size() == 1) {
+      return ask(servers.getFirst(), application, false).database();
+    }
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    List<CompletableFuture<SourceException>> failures = new ArrayList<>();
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    for (PostgresUrl server : servers) {
+      CompletableFuture<SourceException> failure = new CompletableFuture<>();
+      CompletableFuture<Answer> answer = new CompletableFuture<>();
+      failures.add(failure);
+      answers.add(answer);
+      Thread.startVirtualThread(() -> askUntil(over, server, application, answer, failure));
+    }
+    CompletableFuture<?>[] replies = new CompletableFuture<?>[servers.size()];
+    for (int index = 0; index < replies.length; index++) {
+      replies[index] = CompletableFuture.anyOf(answers.get(index), failures.get(index));
+      var _ = answers.get(index).thenRun(() -> endAfterGrace(over));
+    }
+    var _ = CompletableFuture.allOf(replies).thenRun(() -> over.complete(null));
+    over.join();
+    Answer best =
+        answers.stream()
+            .map(answer -> answer.getNow(null))
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingInt(answer -> answer.primary().timeline()))
+            .orElse(null);
+    for (CompletableFuture<Answer> answer : answers) {
+      var _ = answer.thenAccept(each -> closeUnless(each.equals(best), each));
+    }
+    if (best == null) {
+      throw noPrimary(failures.stream().map(CompletableFuture::join).toList());
+    }
+    return best.database();
+  }
+
+  /** Opens a replication connection to the same server as {@code door}. */
+  Database openReplication(Database door, String application) {
+    return ask(door.url(), application, true).database();
+  }
+
+  /** The hosts besides the one of this connection. */
+  public List<PostgresUrl> othersThan(Database primary) {
+    return servers.stream()
+        .filter(server -> !server.address().equals(primary.url().address()))
+        .toList();
+  }
+
+  /** Takes note of a primary that was met by chance. Returns whether it is on the latest timeline. */
+  public boolean notice(Database database) {
+    return admit(database, Primary.of(database));
+  }
+
+  /** A standby is asked again while a silent host is awaited, as it may be promoted meanwhile. */
+  private void askUntil(
+      CompletableFuture<Void> over,
+      PostgresUrl server,
+      String application,
+      CompletableFuture<Answer> answer,
+      CompletableFuture<SourceException> failure) {
+    while (!over.isDone() && !answer.isDone()) {
+      try {
+        answer.complete(ask(server, application, false));
+      } catch (SourceException e) {
+        failure.complete(e);
+        LockSupport.parkNanos(ASK_AGAIN.toNanos());
+      }
+    }
+  }
+
+  private Answer ask(PostgresUrl server, String application, boolean replication) {
+    Database database = Database.open(server, application, replication);
+    return database.orClose(() -> {
+      Primary primary = Primary.of(database);
+      if (!admit(database, primary)) {
+        throw new SourceException(
+            "PostgreSQL at %s is a former primary, which another has replaced"
+                .formatted(server.address()));
+      }
+      return new Answer(database, primary);
+    });
+  }
+
+  /** With one host there is no other to prefer, so an earlier timeline there is a restore. */
+  private synchronized boolean admit(Database database, Primary primary) {
+    int latest = latestTimelines.getOrDefault(primary.identity(), primary.timeline());
+    if (primary.timeline() < latest && servers.size() > 1) {
+      return false;
+    }
+    if (primary.timeline() > latest) {
+      LOG.info(
+          "The source has failed over to {}, on timeline {}",
+          database.url().address(),
+          primary.timeline());
+      opened.forEach((earlier, its) -> {
+        if (its.identity().equals(primary.identity())) {
+          Thread.startVirtualThread(earlier::close);
+        }
+      });
+    }
+    latestTimelines.put(primary.identity(), primary.timeline());
+    opened.put(database, primary);
+    return true;
+  }
+
+  private static void endAfterGrace(CompletableFuture<Void> over) {
+    var _ = over.completeOnTimeout(null, GRACE.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private static void closeUnless(boolean kept, Answer answer) {
+    if (!kept) {
+      answer.database().close();
+    }
+  }
+
+  private static SourceException noPrimary(List<SourceException> failures) {
+    String message =
+        failures.stream()
+            .map(SourceException::getMessage)
+            .collect(Collectors.joining("; ", "no host of source.url is a usable primary: ", ""));
+    return failures.stream().anyMatch(SourceException::isCrowded)
+        ? SourceException.crowded(message, null)
+        : new SourceException(message);
+  }
+}
