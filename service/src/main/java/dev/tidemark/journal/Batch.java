@@ -20,6 +20,20 @@ public record Batch(
    * @param comparedPos up to here, this run's log is known to be the one that earlier runs gave
    * @param headPos the furthest transaction that the shard held when the relay began, and {@code
    *     headStamp} is its stamp
+   * @param timeline the branch of the source's log; zero if it is not known
+   * @param forkPos if not zero, a failover has undone what the shard held above this position
    */
-  public record Lineage(int epoch, long boot, long comparedPos, long headPos, long headStamp) {}
+  public record Lineage(
+      int epoch,
+      long boot,
+      long comparedPos,
+      long headPos,
+      long headStamp,
+      int timeline,
+      long forkPos) {
+    /** For a log that has no timelines. */
+    public Lineage(int epoch, long boot, long comparedPos, long headPos, long headStamp) {
+      this(epoch, boot, comparedPos, headPos, headStamp, 0, 0);
+    }
+  }
 }

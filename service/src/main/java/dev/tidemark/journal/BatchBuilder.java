@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * batch    = lineage | floor | from.pos | from.entries | to.pos | to.entries | stamp | entry*
- * lineage  = epoch | boot | compared pos | head pos | head stamp
+ * lineage  = epoch | boot | compared pos | head pos | head stamp | timeline | fork pos
  * begin    = 1 | pos | txid | commit time
  * row      = 2 | number | relation | layout: 4 | sized before | sized after
  * truncate = 3 | number | relation
@@ -20,9 +20,12 @@ import org.jspecify.annotations.Nullable;
  * mark     = 5 | number | sized mark
  * commit   = 6
  * </pre>
+ *
+ * <p>Version 1 had no timeline and no fork position.
  */
 public final class BatchBuilder {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+  static final int DESCRIPTION_VERSION = 1;
   static final int BEGIN = 1;
   static final int ROW = 2;
   static final int TRUNCATE = 3;
@@ -63,7 +66,7 @@ public final class BatchBuilder {
     start(ALTERED, number);
     entries.writeVarLong(relation);
     entries.writeByte(imagesChanged ? 1 : 0);
-    entries.writeSized(Slice.of(Envelope.sealJson(VERSION, now)));
+    entries.writeSized(Slice.of(Envelope.sealJson(DESCRIPTION_VERSION, now)));
   }
 
   public void mark(long number, Slice mark) {
@@ -83,7 +86,9 @@ public final class BatchBuilder {
             lineage.boot(),
             lineage.comparedPos(),
             lineage.headPos(),
-            lineage.headStamp())
+            lineage.headStamp(),
+            lineage.timeline(),
+            lineage.forkPos())
         .forEach(header::writeVarLong);
     LongStream.of(floor, from.pos(), from.entries(), to.pos(), to.entries(), stamp)
         .forEach(header::writeVarLong);

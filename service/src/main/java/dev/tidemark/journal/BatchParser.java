@@ -27,13 +27,16 @@ public final class BatchParser {
 
   public static Batch parse(Slice bytes) {
     ByteReader in = new ByteReader(Envelope.open("a journal batch", BatchBuilder.VERSION, bytes));
+    boolean hasTimeline = new ByteReader(bytes).readByte() > 1;
     Batch.Lineage lineage =
         new Batch.Lineage(
             (int) in.readVarLong(),
             in.readVarLong(),
             in.readVarLong(),
             in.readVarLong(),
-            in.readVarLong());
+            in.readVarLong(),
+            hasTimeline ? (int) in.readVarLong() : 0,
+            hasTimeline ? in.readVarLong() : 0);
     long floor = in.readVarLong();
     Cursor from = new Cursor(in.readVarLong(), in.readVarLong());
     Cursor to = new Cursor(in.readVarLong(), in.readVarLong());
@@ -65,7 +68,8 @@ public final class BatchParser {
     long relation = in.readVarLong();
     boolean imagesChanged = in.readByte() != 0;
     Description now =
-        Envelope.openJson("a description", BatchBuilder.VERSION, sized(in), Description.class);
+        Envelope.openJson(
+            "a description", BatchBuilder.DESCRIPTION_VERSION, sized(in), Description.class);
     return new Entry.Altered(number, relation, now, imagesChanged);
   }
 

@@ -92,7 +92,9 @@ public final class Sequencer {
     if (batch.lineage().epoch() > epoch) {
       listener.restart(batch.lineage().epoch(), resume.pos());
     } else if (Cursor.after(batch.floor()).compareTo(cursor) > 0) {
-      listener.gap(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1, resume.pos());
+      long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
+      long forkPos = batch.lineage().forkPos();
+      listener.gap(forkPos == 0 ? reached : Math.min(reached, forkPos), resume.pos());
     } else {
       return false;
     }

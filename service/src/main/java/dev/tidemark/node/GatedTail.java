@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Timeline;
 
 /** A tail that holds a place at a {@link Gate}. */
 record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
@@ -23,6 +24,11 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   @Override
   public long boot() {
     return tail.boot();
+  }
+
+  @Override
+  public Timeline timeline() {
+    return tail.timeline();
   }
 
   @Override

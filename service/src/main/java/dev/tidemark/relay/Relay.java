@@ -54,6 +54,7 @@ public final class Relay implements AutoCloseable {
       int splitBytes) {
     outbox = new Outbox(journal, spillDirectory);
     LogTail opened = null;
+    long start;
     try {
       History history = new History(catalog, journal);
       opened = source.tail(owner);
@@ -67,7 +68,8 @@ public final class Relay implements AutoCloseable {
         }
       }
       tail = opened;
-      batcher = new Batcher(outbox, history.lineages(binding, tail), tail.start(), splitBytes);
+      start = history.start(binding, tail);
+      batcher = new Batcher(outbox, history.lineages(binding, tail), start, splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
       router = new Router(batcher, journal.shards(), routes);
@@ -78,9 +80,9 @@ public final class Relay implements AutoCloseable {
       journal.close();
       throw e;
     }
-    flushedPos = tail.start();
-    roundPos = tail.start();
-    durablePos = tail.start();
+    flushedPos = start;
+    roundPos = start;
+    durablePos = start;
   }
 
   /** Does a slice of work, waiting briefly if there is none. */

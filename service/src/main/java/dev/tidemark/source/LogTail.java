@@ -14,6 +14,10 @@ public interface LogTail extends AutoCloseable {
   /** Differs each time that the server is started, which is when its history can have changed. */
   long boot();
 
+  default Timeline timeline() {
+    return Timeline.NONE;
+  }
+
   /**
    * Delivers whole transactions that have arrived, waiting at most {@code waitMillis} for the
    * first. It returns after a bounded amount of work.

@@ -2,6 +2,7 @@ package dev.tidemark.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Batch;
@@ -11,7 +12,11 @@ import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Timeline;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +48,58 @@ class HistoryTest implements Catalog, JournalWriter {
 
     @Override
     public void close() {}
+  }
+
+  /** A standby that was promoted at 150, with a commit at each of these positions, 20 s apart. */
+  private record Promoted(Deque<Long> commits, long start, String identity, long end, long boot)
+      implements LogTail {
+    Promoted(long start, Long... commits) {
+      this(new ArrayDeque<>(List.of(commits).reversed()), start, "identity", 160, 2);
+    }
+
+    @Override
+    public Timeline timeline() {
+      return new Timeline(2, Map.of(1, 150L));
+    }
+
+    @Override
+    public void poll(LogListener listener, int waitMillis) {
+      listener.begin(commits.removeLast(), 1, -20_000_000L * commits.size());
+      listener.commit();
+    }
+
+    @Override
+    public void confirm(long pos) {
+      throw new AssertionError("nothing may be confirmed before the gap is in the journal");
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void afterAFailoverThatLostTheHeadTheRelayBeginsAboveItAndNamesTheFork() {
+    last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
+    History history = new History(this, this);
+    Promoted tail = new Promoted(100, 120L, 160L, HEAD_POS, 210L, 220L);
+    Binding bound = history.open("address", tail);
+
+    assertThat(history.compare(bound, tail)).isFalse();
+    assertThat(history.start(bound, tail)).isEqualTo(210);
+    assertThat(history.lineages(bound, tail))
+        .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos, Batch.Lineage::comparedPos)
+        .containsExactly(tuple(1, 150L, 0L));
+  }
+
+  @Test
+  void aNewPrimaryThatStaysBehindTheHeadBeginsAnEpoch() {
+    last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
+    History history = new History(this, this);
+    Promoted tail = new Promoted(100, 160L, 170L, 180L, 210L);
+    Binding bound = history.open("address", tail);
+
+    assertThatThrownBy(() -> history.start(bound, tail)).hasMessageContaining("restored");
+    assertThat(binding.epoch()).isEqualTo(2);
   }
 
   @Test

@@ -98,6 +98,20 @@ class StoredFormatsTest {
   }
 
   @Test
+  void aSavedBatchKeepsItsTimelineAndFork() {
+    Batch.Lineage lineage = new Batch.Lineage(1, 2, 3, 4, 5, 6, 7);
+    Cursor end = Cursor.after(100);
+
+    assertThat(
+            BatchParser.parse(
+                Slice.of(
+                    HexFormat.of()
+                        .parseHex(
+                            "02010203040506075a5fffffffffffffffff7f64ffffffffffffffff7f082cf4ba81"))))
+        .isEqualTo(new Batch(lineage, 90, Cursor.after(95), end, 8, List.of()));
+  }
+
+  @Test
   void aSavedCheckpointResumesItsCopy() throws IOException {
     Checkpoint saved = Checkpoint.decode(sample("checkpoint-1.bin"));
 
@@ -181,13 +195,13 @@ class StoredFormatsTest {
   @Test
   void noiseBehindARightChecksumIsParsedOrReported() {
     Random random = new Random(1);
-    byte[] body = Envelope.open("a batch", 1, Slice.of(batch())).toArray();
+    byte[] body = Envelope.open("a batch", 2, Slice.of(batch())).toArray();
     int reported = 0;
     for (int round = 0; round < 5000; round++) {
       byte[] noisy = body.clone();
       noisy[random.nextInt(noisy.length)] = (byte) random.nextInt();
       try {
-        BatchParser.parse(Slice.of(Envelope.seal(1, Slice.of(noisy))));
+        BatchParser.parse(Slice.of(Envelope.seal(2, Slice.of(noisy))));
       } catch (DamagedDataException e) {
         reported++;
       }

@@ -99,7 +99,9 @@ public final class PrimaryFinder {
         .toList();
   }
 
-  /** Takes note of a primary that was met by chance. Returns whether it is on the latest timeline. */
+  /**
+   * Takes note of a primary that was met by chance. Returns whether it is on the latest timeline.
+   */
   public boolean notice(Database database) {
     return admit(database, Primary.of(database));
   }
