@@ -1,15 +1,36 @@
 package dev.tidemark.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One captured column.
  *
  * @param type the source's name for the type, such as {@code numeric(12,2)}
  * @param labels an enum's labels in the source's order; empty for other types
+ * @param delimiter what separates the items of an array, unless that is a comma
  */
 public record Column(
-    String name, String type, Kind kind, Order order, boolean nullable, List<String> labels) {
+    String name,
+    String type,
+    Kind kind,
+    Order order,
+    boolean nullable,
+    List<String> labels,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Character delimiter) {
+  public Column(
+      String name, String type, Kind kind, Order order, boolean nullable, List<String> labels) {
+    this(name, type, kind, order, nullable, labels, null);
+  }
+
+  /** Whether a value appears in the output as it did under {@code older}. */
+  boolean continues(Column older) {
+    return name.equals(older.name)
+        && type.equals(older.type)
+        && Objects.equals(delimiter, older.delimiter);
+  }
 
   /** How a value appears in the output. */
   public enum Kind {

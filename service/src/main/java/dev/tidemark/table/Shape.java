@@ -9,7 +9,8 @@ import java.util.List;
  * @param relation the source's id for the table; it survives a rename and is never zero
  * @param layout a hash of the columns' names and types. The source puts the same value on every
  *     change logged under this definition. Never zero.
- * @param key the primary key; empty if there is none or part of it is excluded
+ * @param key the primary key; empty if there is none, if part of it is excluded, or if two rows may
+ *     share it between one change and the next
  * @param indexes the leading columns of each index that can serve a range of values
  */
 public record Shape(
@@ -26,10 +27,7 @@ public record Shape(
       return false;
     }
     for (int index = 0; index < older.columns.size(); index++) {
-      Column old = older.columns.get(index);
-      if (index >= columns.size()
-          || !columns.get(index).name().equals(old.name())
-          || !columns.get(index).type().equals(old.type())) {
+      if (index >= columns.size() || !columns.get(index).continues(older.columns.get(index))) {
         return false;
       }
     }

@@ -2,8 +2,15 @@ package dev.tidemark.testing;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.mark.Mark;
+import dev.tidemark.source.postgres.log.MarkCipher;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,7 +43,15 @@ public interface MarkTrap {
 
   /** One connection's traffic. A session sends nothing until its last request is answered. */
   final class Connection implements TcpProxy.Watcher {
+    /** The row in which PostgreSQL tells a session the secret, before its first mark. */
+    private static final Pattern SECRET = Pattern.compile("\0\2\0\0\0@([0-9a-f]{64})");
+
+    /** An encrypted mark, which PostgreSQL's driver sends in hexadecimal or after its length. */
+    private static final Pattern ENCRYPTED =
+        Pattern.compile("\\\\x(02[0-9a-f]+)|\0(?=(...)\2)", Pattern.DOTALL);
+
     private final MarkTrap trap;
+    private volatile MarkCipher cipher;
     private volatile Mark.Low sent;
     private volatile Mark.Low answered;
 
@@ -46,7 +61,12 @@ public interface MarkTrap {
 
     @Override
     public void passing(boolean request, byte[] bytes, int length) {
+      String text = new String(bytes, 0, length, ISO_8859_1);
       if (!request) {
+        Matcher secret = SECRET.matcher(cipher == null ? text : "");
+        if (secret.find()) {
+          cipher = new MarkCipher(HexFormat.of().parseHex(secret.group(1)));
+        }
         answered = sent;
         return;
       }
@@ -56,7 +76,7 @@ public interface MarkTrap {
         answered = null;
         trap.afterLow(logged);
       }
-      String text = new String(bytes, 0, length, ISO_8859_1);
+      text = cipher == null ? text : decrypted(text);
       if (find("Low", text) instanceof Mark.Low low) {
         trap.beforeLow(low);
         sent = low;
@@ -65,14 +85,33 @@ public interface MarkTrap {
       }
     }
 
-    /** A mark is JSON, which PostgreSQL's driver may send in hexadecimal. */
+    private String decrypted(String request) {
+      StringBuilder marks = new StringBuilder();
+      byte[] bytes = request.getBytes(ISO_8859_1);
+      for (Matcher found = ENCRYPTED.matcher(request); found.find(); ) {
+        try {
+          Slice mark =
+              found.group(1) != null
+                  ? Slice.of(HexFormat.of().parseHex(found.group(1)))
+                  : Slice.of(
+                      Arrays.copyOfRange(
+                          bytes,
+                          found.start() + 4,
+                          found.start()
+                              + 4
+                              + Math.min(
+                                  bytes.length, ByteBuffer.wrap(bytes).getInt(found.start()))));
+          marks.append(new String(cipher.decrypt(mark).toArray(), ISO_8859_1));
+        } catch (DamagedDataException notAMark) {
+          // Other parameters can begin as a mark does.
+        }
+      }
+      return marks.toString();
+    }
+
+    /** A mark is JSON. */
     private static Mark find(String kind, String text) {
       String opening = "{\"mark\":\"" + kind + '"';
-      int hexStart = text.indexOf(HexFormat.of().formatHex(opening.getBytes(ISO_8859_1)));
-      if (hexStart >= 0) {
-        String hex = text.substring(hexStart).split("[^0-9a-f]", 2)[0];
-        return find(kind, new String(HexFormat.of().parseHex(hex), ISO_8859_1));
-      }
       int start = text.indexOf(opening);
       if (start < 0) {
         return null;

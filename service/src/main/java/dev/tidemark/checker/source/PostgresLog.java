@@ -37,7 +37,7 @@ public final class PostgresLog implements SourceLog {
       SELECT n.nspname, c.relname, c.oid::regclass::text,
              ARRAY(SELECT a.attname::text FROM pg_index i JOIN pg_attribute a
                      ON a.attrelid = c.oid AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])
-                   WHERE i.indrelid = c.oid AND i.indisprimary),
+                   WHERE i.indrelid = c.oid AND i.indisprimary AND i.indimmediate),
              ARRAY(SELECT ARRAY[attname::text, format_type(atttypid, atttypmod)] FROM pg_attribute
                    WHERE attrelid = c.oid AND NOT attisdropped),
              c.relpages

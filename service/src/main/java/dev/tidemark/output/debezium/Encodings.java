@@ -3,6 +3,7 @@ package dev.tidemark.output.debezium;
 import dev.tidemark.output.json.JsonValue;
 import dev.tidemark.output.json.PlainValue;
 import dev.tidemark.table.Column;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,13 +21,15 @@ final class Encodings {
       return Encoding.named("string", "io.debezium.data.Enum", TEXT)
           .withParameters("allowed", String.join(",", column.labels()));
     }
-    return of(column.type(), column.kind(), decimalStrings);
+    String type = column.type();
+    if (type.endsWith("[]")) {
+      Encoding item = of(type.substring(0, type.length() - 2), Column.Kind.TEXT, decimalStrings);
+      return Lists.of(item, Objects.requireNonNullElse(column.delimiter(), ','));
+    }
+    return of(type, column.kind(), decimalStrings);
   }
 
   private static Encoding of(String type, Column.Kind kind, boolean decimalStrings) {
-    if (type.endsWith("[]")) {
-      return Lists.of(of(type.substring(0, type.length() - 2), Column.Kind.TEXT, decimalStrings));
-    }
     Matcher modifiers = MODIFIERS.matcher(type);
     boolean sized = modifiers.find();
     int size = sized ? Integer.parseInt(modifiers.group(1)) : -1;

@@ -10,16 +10,18 @@ import dev.tidemark.output.json.JsonValue;
 final class Lists {
   private Lists() {}
 
-  static Encoding of(Encoding element) {
-    return Encoding.plain("array", new Converted(text -> toJson(text, element.value()), null))
+  static Encoding of(Encoding element, char delimiter) {
+    return Encoding.plain(
+            "array", new Converted(text -> toJson(text, delimiter, element.value()), null))
         .with(",\"items\":{" + element.type() + ",\"optional\":true}")
         .orNull();
   }
 
   /**
    * The source's text is like {@code {1,NULL,"a \"b\""}}, after any bounds such as {@code [0:2]=}.
+   * Only an item that holds the type's own delimiter is quoted, so a bare one may hold commas.
    */
-  private static String toJson(String text, JsonValue element) {
+  private static String toJson(String text, char delimiter, JsonValue element) {
     ByteWriter out = new ByteWriter(text.length() + 16);
     out.writeByte('[');
     int first = text.indexOf('{') + 1;
@@ -33,7 +35,7 @@ final class Lists {
       }
       boolean quoted = text.charAt(at) == '"';
       StringBuilder item = new StringBuilder();
-      for (at += quoted ? 1 : 0; at < end && text.charAt(at) != (quoted ? '"' : ','); at++) {
+      for (at += quoted ? 1 : 0; at < end && text.charAt(at) != (quoted ? '"' : delimiter); at++) {
         at += text.charAt(at) == '\\' ? 1 : 0;
         item.append(text.charAt(at));
       }

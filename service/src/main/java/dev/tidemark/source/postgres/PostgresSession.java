@@ -13,7 +13,6 @@ import dev.tidemark.source.postgres.connection.BlockingReads;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
-import dev.tidemark.source.postgres.log.Messages;
 import dev.tidemark.source.postgres.read.Copier;
 import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.setup.Installation;
@@ -37,6 +36,7 @@ final class PostgresSession implements Session {
   private final Names names;
   private final SourceOptions options;
   private final String identity;
+  private @Nullable MarkWriter markWriter;
   private @Nullable Copier copier;
   private @Nullable BlockingReads blockingReads;
 
@@ -115,11 +115,11 @@ final class PostgresSession implements Session {
 
   @Override
   public long mark(List<byte[]> marks) {
-    if (marks.stream().anyMatch(mark -> mark.length > Messages.MAX_PAYLOAD_BYTES)) {
-      throw new IllegalArgumentException("a mark is over " + Messages.MAX_PAYLOAD_BYTES + " bytes");
+    Database idle = idle();
+    if (markWriter == null) {
+      markWriter = new MarkWriter(idle, names);
     }
-    Object array = marks.toArray(byte[][]::new);
-    return idle().number(names.sql("SELECT @name@.mark(?)"), array);
+    return markWriter.write(marks);
   }
 
   @Override

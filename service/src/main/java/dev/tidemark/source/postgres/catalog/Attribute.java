@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param labels null unless the base is an enum
  * @param bytewise whether its collation, if it has one, orders by bytes
  * @param generated {@code s} for stored, {@code v} for virtual, else empty
+ * @param inputs the columns that it is generated from; null in what 0.3.0 logged
+ * @param delimiter what separates its items, if it is an array and that is no comma
  * @param filled whether rows older than the column read as its default
  * @param recent whether the describing transaction may have added or altered it
  */
@@ -30,6 +32,8 @@ public record Attribute(
     boolean nullable,
     boolean bytewise,
     String generated,
+    @Nullable List<String> inputs,
+    @Nullable Character delimiter,
     boolean filled,
     boolean recent) {
 
@@ -38,7 +42,13 @@ public record Attribute(
 
   Column column(String encoding) {
     return new Column(
-        name, type, kind(), order(encoding), nullable, labels == null ? List.of() : labels);
+        name,
+        type,
+        kind(),
+        order(encoding),
+        nullable,
+        labels == null ? List.of() : labels,
+        delimiter);
   }
 
   /** The expression whose order in SQL is the column's {@link Order}. */

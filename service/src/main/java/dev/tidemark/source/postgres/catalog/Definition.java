@@ -5,8 +5,10 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tools.jackson.databind.DeserializationFeature;
@@ -34,7 +36,11 @@ public record Definition(
   /** A range over n columns takes up to n² index scans; see {@code RangeSql.rows}. */
   private static final int MOST_INDEX_COLUMNS = 4;
 
-  record Index(boolean primary, List<Part> parts) {}
+  /**
+   * A {@code deferrable} key is checked only after the statement or the transaction. Until then two
+   * rows may share it, so a consumer that goes by key would let one row's change undo another's.
+   */
+  record Index(boolean primary, boolean deferrable, List<Part> parts) {}
 
   /** {@code ordered} is true if the index holds this column in {@link Attribute#ordered} order. */
   record Part(String name, boolean ordered) {}
@@ -49,11 +55,21 @@ public record Definition(
 
   /** The columns of an image. Before version 18 the log has no generated ones, so none has. */
   public List<Attribute> captured(SourceOptions options) {
-    Set<String> excluded = options.excluded(relation, name());
+    Set<String> excluded = derivations().widen(options.excluded(relation, name()));
     return attributes.stream()
         .filter(attribute -> !excluded.contains(attribute.name()))
         .filter(attribute -> logsGenerated || attribute.generated().isEmpty())
         .toList();
+  }
+
+  public Derivations derivations() {
+    Map<String, Set<String>> inputs = new HashMap<>();
+    for (Attribute attribute : attributes) {
+      if (attribute.inputs() != null && !attribute.generated().isEmpty()) {
+        inputs.put(attribute.name(), Set.copyOf(attribute.inputs()));
+      }
+    }
+    return new Derivations(inputs);
   }
 
   public Description describe(SourceOptions options) {
@@ -72,7 +88,7 @@ public record Definition(
     Set<List<Integer>> ranged = new LinkedHashSet<>();
     for (Index index : indexes) {
       List<Integer> places = index.parts().stream().map(p -> names.indexOf(p.name())).toList();
-      if (index.primary() && !places.contains(-1)) {
+      if (index.primary() && !index.deferrable() && !places.contains(-1)) {
         key = places;
       }
       int usable = 0;

@@ -9,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -18,6 +19,9 @@ import java.util.Set;
  * <p>{@code ALTER COLUMN … USING} leaves a new file and a new version of the column's catalog row.
  * {@code VACUUM FULL}, {@code CLUSTER} and {@code TRUNCATE} leave a new file too, but keep the
  * TOAST table.
+ *
+ * <p>Releases up to 0.3.0 took a deferrable key for a key, and a comma for every array's delimiter.
+ * Just those tables get another fingerprint now, which has them copied again after an upgrade.
  */
 public record Fingerprints(Database database, Names names, SourceOptions options) {
   /** Types below id 16384 are built in. */
@@ -51,7 +55,8 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             SELECT concat('unlogged ', unnest(a.unlogged))
             UNION ALL
             SELECT concat('key ', ARRAY(
-              SELECT indkey::text FROM pg_index WHERE indrelid = c.oid AND indisprimary))
+              SELECT indkey::text FROM pg_index
+              WHERE indrelid = c.oid AND indisprimary AND indimmediate))
           ) facts (fact) ORDER BY 1)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         SELECT coalesce(array_agg(attname::text) FILTER (WHERE logged), '{}') AS names,
@@ -63,7 +68,9 @@ public record Fingerprints(Database database, Names names, SourceOptions options
           count(*) FILTER (WHERE attgenerated = 'v') AS virtual
         FROM (
           SELECT *, xmin::text::bigint AS version,
-            hashtextextended(concat_ws(' ', attnum, attname, atttypid, atttypmod), 0) AS identity,
+            hashtextextended(concat_ws(' ', attnum, attname, atttypid, atttypmod, (
+              SELECT nullif(typdelim::text, ',') FROM pg_type
+              WHERE oid = atttypid AND typcategory = 'A')), 0) AS identity,
             attgenerated = '' OR current_setting('server_version_num')::int >= 180000 AS logged
           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
           ORDER BY attnum) columns) a
@@ -72,13 +79,16 @@ public record Fingerprints(Database database, Names names, SourceOptions options
 
   public List<Fingerprint> take(List<Long> relations) {
     long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
-    return database.query(names.sql(SQL), this::read, (Object) wanted);
+    Map<Long, Derivations> derivations = Derivations.take(database, wanted);
+    return database.query(names.sql(SQL), row -> read(row, derivations), (Object) wanted);
   }
 
-  private Fingerprint read(ResultSet row) throws SQLException {
+  private Fingerprint read(ResultSet row, Map<Long, Derivations> derivations) throws SQLException {
     long relation = row.getLong(1);
     Set<String> excluded =
-        options.excluded(relation, new TableName(row.getString(2), row.getString(3)));
+        derivations
+            .getOrDefault(relation, Derivations.NONE)
+            .widen(options.excluded(relation, new TableName(row.getString(2), row.getString(3))));
     String[] columns = (String[]) row.getArray(6).getArray();
     Long[] identities = (Long[]) row.getArray(7).getArray();
     Long[] versions = (Long[]) row.getArray(8).getArray();

@@ -53,7 +53,9 @@ record Alteration(
    * trigger cannot tell a new column from one that was only altered, and errs towards a new read.
    */
   private boolean imagesChanged(Definition table, SourceOptions options) {
-    boolean surfaced = cause == Cause.DEFAULT_DROPPED && !table.logsGenerated();
+    boolean hidesGenerated =
+        !table.logsGenerated() || !options.excluded(relation, table.name()).isEmpty();
+    boolean surfaced = cause == Cause.DEFAULT_DROPPED && hidesGenerated;
     return cause == Cause.VALUES
         || table.captured(options).reversed().stream()
             .takeWhile(Attribute::recent)

@@ -23,6 +23,7 @@ final class LogDecoder implements AutoCloseable {
   private final Messages messages;
   private final SourceOptions options;
   private final Rollbacks rollbacks;
+  private final Relations relations;
   private final RowDecoder rows;
   private final TransactionBuffer whole;
 
@@ -39,14 +40,16 @@ final class LogDecoder implements AutoCloseable {
       LogText text,
       Messages messages,
       SourceOptions options,
+      Relations relations,
       Rollbacks rollbacks,
       long recentTxid) {
     this.rollbacks = rollbacks;
     this.wire = wire;
     this.messages = messages;
     this.options = options;
-    rows = new RowDecoder(wire, text, options);
-    whole = new TransactionBuffer(options, rows::rename);
+    this.relations = relations;
+    rows = new RowDecoder(wire, text, relations);
+    whole = new TransactionBuffer(options, relations);
     current = whole;
     txid = recentTxid;
   }
@@ -76,7 +79,7 @@ final class LogDecoder implements AutoCloseable {
       case 'S' -> {
         int xid = wire.readInt();
         txid = widen(xid, txid);
-        current = streamed.computeIfAbsent(xid, _ -> new TransactionBuffer(options, rows::rename));
+        current = streamed.computeIfAbsent(xid, _ -> new TransactionBuffer(options, relations));
       }
       case 'E' -> {
         current.setAside();

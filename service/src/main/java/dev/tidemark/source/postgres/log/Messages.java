@@ -18,11 +18,14 @@ import java.security.NoSuchAlgorithmException;
  * signature = SHA-256(secret | transaction id: 8 bytes | SHA-256(body))
  * </pre>
  *
- * The kinds are {@code M}, a mark; {@code A}, an {@link Alteration}; and {@code G}, which says that
- * the event triggers no longer match the guard in its payload.
+ * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code A}, an {@link Alteration}; and
+ * {@code G}, which says that the event triggers no longer match the guard in its payload.
  */
 public final class Messages {
   public static final int MAX_PAYLOAD_BYTES = 16 << 20;
+
+  /** The SQL expression for the secret. */
+  public static final String SECRET = "(SELECT secret FROM @name@.tidemark_state)";
 
   private static final int VERSION = 1;
   private static final int SIGNATURE_BYTES = 32;
@@ -31,12 +34,14 @@ public final class Messages {
   private final String prefix;
   private final byte[] secret;
   private final String guard;
+  private final MarkCipher cipher;
   private final MessageDigest sha256;
 
   Messages(Names names, byte[] secret, String guard) {
     this.prefix = names.object();
     this.secret = secret;
     this.guard = guard;
+    cipher = new MarkCipher(secret);
     try {
       sha256 = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
@@ -51,7 +56,8 @@ public final class Messages {
       return;
     }
     int length = wire.readInt();
-    if (length < HEADER_BYTES || length > HEADER_BYTES + MAX_PAYLOAD_BYTES) {
+    if (length < HEADER_BYTES
+        || length > HEADER_BYTES + MAX_PAYLOAD_BYTES + MarkCipher.EXTRA_BYTES) {
       return;
     }
     ByteReader content = new ByteReader(wire.read(length));
@@ -68,10 +74,12 @@ public final class Messages {
     int kind = body.readByte();
     Slice payload = body.rest();
     switch (kind) {
-      case 'M' -> transaction.addMark(payload);
-      case 'A' ->
-          transaction.addAlteration(
-              (int) Alteration.parse(payload).subtransaction() - (int) txid, payload);
+      case 'M' -> transaction.addMark(cipher.decrypt(payload));
+      case 'A' -> {
+        Alteration alteration = Alteration.parse(payload);
+        transaction.addAlteration(
+            (int) alteration.subtransaction() - (int) txid, alteration, payload);
+      }
       case 'G' -> {
         if (payload.text().equals(guard)) {
           throw new SourceException("Tidemark's event triggers or publication were tampered with");

@@ -4,6 +4,7 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Derivations;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
@@ -58,8 +59,7 @@ public final class PostgresTail implements LogTail {
             names,
             HexFormat.of()
                 .parseHex(
-                    database.text(
-                        names.sql("SELECT encode(secret, 'hex') FROM @name@.tidemark_state"))),
+                    database.text(names.sql("SELECT encode(" + Messages.SECRET + ", 'hex')"))),
             guard);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     // A large transaction is sent ahead in pieces of this size, and each holds up the rest.
@@ -67,6 +67,7 @@ public final class PostgresTail implements LogTail {
         "SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = "
             + SERVER_PATIENCE.toMillis());
     LogText text = LogText.of(database);
+    Relations relations = new Relations(options, Derivations.take(database));
     wire = database.wire();
     wire.narrowIfNear();
     wire.pauseBy(pause::nextMicros);
@@ -82,7 +83,7 @@ public final class PostgresTail implements LogTail {
         throw wire.readError();
       }
     }
-    decoder = new LogDecoder(wire, text, messages, options, rollbacks, recentTxid);
+    decoder = new LogDecoder(wire, text, messages, options, relations, rollbacks, recentTxid);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
   }
 

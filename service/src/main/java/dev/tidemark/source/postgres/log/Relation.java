@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Derivations;
 import dev.tidemark.source.postgres.catalog.Layout;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.table.TableName;
@@ -23,13 +24,15 @@ record Relation(
     Optional<Problem> obstacle) {
   record Field(String name, int typeId, int modifier) {}
 
-  static Relation of(int id, TableName name, List<Field> fields, SourceOptions options) {
+  static Relation of(
+      int id, TableName name, List<Field> fields, SourceOptions options, Derivations derivations) {
     Set<String> excluded = options.excluded(Integer.toUnsignedLong(id), name);
+    Set<String> withheld = derivations.widen(excluded);
     boolean[] captured = new boolean[fields.size()];
     Layout layout = new Layout();
     for (int column = 0; column < captured.length; column++) {
       Field field = fields.get(column);
-      captured[column] = !excluded.contains(field.name());
+      captured[column] = !withheld.contains(field.name());
       if (captured[column]) {
         layout.add(field.name(), field.typeId(), field.modifier());
       }

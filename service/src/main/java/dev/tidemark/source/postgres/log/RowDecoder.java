@@ -5,16 +5,12 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
-import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns {@code pgoutput}'s tuples into images as they come off the socket. */
@@ -28,13 +24,7 @@ final class RowDecoder {
 
   private final Wire wire;
   private final LogText text;
-  private final SourceOptions options;
-
-  /**
-   * One map serves all transactions: a table's columns change only under an exclusive lock, and the
-   * server describes it again after every change and every rollback of one.
-   */
-  private final Map<Integer, Relation> relations = new HashMap<>();
+  private final Relations relations;
 
   private ByteWriter before = new ByteWriter(USUAL_BYTES);
   private ByteWriter after = new ByteWriter(USUAL_BYTES);
@@ -46,10 +36,10 @@ final class RowDecoder {
   private boolean incomplete;
   private boolean badText;
 
-  RowDecoder(Wire wire, LogText text, SourceOptions options) {
+  RowDecoder(Wire wire, LogText text, Relations relations) {
     this.text = text;
     this.wire = wire;
-    this.options = options;
+    this.relations = relations;
   }
 
   void readRelation() {
@@ -61,16 +51,10 @@ final class RowDecoder {
       wire.skip(1);
       fields.add(new Relation.Field(readName(), wire.readInt(), wire.readInt()));
     }
-    relations.put(id, Relation.of(id, name, fields, options));
+    relations.describe(id, name, fields);
     if (cellStarts.length <= fields.size()) {
       cellStarts = new int[fields.size() + 1];
     }
-  }
-
-  /** Before version 16, the server does not describe a table again when its schema is renamed. */
-  void rename(Definition table) {
-    relations.computeIfPresent(
-        (int) table.relation(), (id, old) -> Relation.of(id, table.name(), old.fields(), options));
   }
 
   /** Reads an insert, update or delete. One that cannot be delivered whole refuses its table. */

@@ -12,7 +12,6 @@ import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.table.TableName;
 import java.util.BitSet;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,7 @@ final class TransactionBuffer implements AutoCloseable {
   private static final int REFUSAL = 4;
 
   private final SourceOptions options;
-  private final Consumer<Definition> onDefinition;
+  private final Relations relations;
   private final SpilledEvents spill;
   private final BitSet standing = new BitSet();
   private ByteWriter events = new ByteWriter(0);
@@ -41,9 +40,9 @@ final class TransactionBuffer implements AutoCloseable {
 
   private record Refusal(TableName name, String reason) {}
 
-  /** {@code onDefinition} hears of each new definition once it has committed. */
-  TransactionBuffer(SourceOptions options, Consumer<Definition> onDefinition) {
-    this.onDefinition = onDefinition;
+  /** {@code relations} hears of each new definition when it is read, and once it has committed. */
+  TransactionBuffer(SourceOptions options, Relations relations) {
+    this.relations = relations;
     this.options = options;
     spill = new SpilledEvents(options.spillDirectory());
   }
@@ -61,7 +60,8 @@ final class TransactionBuffer implements AutoCloseable {
     add(MARK, 0, 0, 0, mark, null);
   }
 
-  void addAlteration(int part, Slice json) {
+  void addAlteration(int part, Alteration alteration, Slice json) {
+    Optional.ofNullable(alteration.definition()).ifPresent(relations::proposed);
     add(ALTERATION, part, 0, 0, json, null);
   }
 
@@ -144,7 +144,7 @@ final class TransactionBuffer implements AutoCloseable {
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {
           Alteration alteration = Alteration.parse(requireNonNull(first));
-          Optional.ofNullable(alteration.definition()).ifPresent(onDefinition);
+          Optional.ofNullable(alteration.definition()).ifPresent(relations::committed);
           alteration.deliver(listener, options);
         }
         default -> {

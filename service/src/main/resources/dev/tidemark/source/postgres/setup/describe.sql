@@ -39,6 +39,13 @@ BEGIN
           SELECT FROM pg_constraint WHERE conrelid = a.attrelid AND contype = 'n'
             AND NOT convalidated AND a.attnum = ANY (conkey)),
         'bytewise', a.attcollation = 0 OR @name@.bytewise(a.attcollation),
+        'delimiter', CASE WHEN b.typcategory = 'A' THEN nullif(b.typdelim::text, ',') END,
+        'inputs', CASE WHEN a.attgenerated = '' THEN '{}' ELSE ARRAY(
+          SELECT i.attname::text FROM pg_attrdef e
+          JOIN pg_depend d ON d.classid = 'pg_attrdef'::regclass AND d.objid = e.oid
+            AND d.refclassid = 'pg_class'::regclass AND d.refobjid = e.adrelid AND d.deptype = 'n'
+          JOIN pg_attribute i ON i.attrelid = e.adrelid AND i.attnum = d.refobjsubid
+          WHERE e.adrelid = a.attrelid AND e.adnum = a.attnum) END,
         'generated', a.attgenerated::text, 'filled', a.atthasmissing, 'recent', age(a.xmin) <= 0
       ) ORDER BY a.attnum), '[]')
       FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
@@ -50,7 +57,8 @@ BEGIN
         SELECT oid FROM chain WHERE under = 0) END
       WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped),
     'indexes', (
-      SELECT coalesce(json_agg(json_build_object('primary', i.indisprimary, 'parts', (
+      SELECT coalesce(json_agg(json_build_object(
+        'primary', i.indisprimary, 'deferrable', NOT i.indimmediate, 'parts', (
         SELECT json_agg(json_build_object(
           'name', coalesce(a.attname, ''),
           'ordered', m.amname = 'btree' AND o.opcdefault

@@ -1,0 +1,58 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Definition;
+import dev.tidemark.source.postgres.catalog.Derivations;
+import dev.tidemark.table.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables as the log has described them. One map serves all transactions: a table's columns
+ * change only under an exclusive lock, and the server describes it again after every change and
+ * every rollback of one.
+ *
+ * <p>The server does not say which columns are generated. That comes from the catalog when the tail
+ * starts, and from the event triggers after that. The catalog may be ahead of the log. Rows then
+ * get a layout that their merger does not expect, which costs a repair.
+ */
+final class Relations {
+  private final SourceOptions options;
+  private final Map<Integer, Relation> relations = new HashMap<>();
+  private final Map<Long, Derivations> derivations;
+
+  Relations(SourceOptions options, Map<Long, Derivations> derivations) {
+    this.options = options;
+    this.derivations = new HashMap<>(derivations);
+  }
+
+  @Nullable Relation get(int id) {
+    return relations.get(id);
+  }
+
+  void describe(int id, TableName name, List<Relation.Field> fields) {
+    Derivations known = derivations.getOrDefault(Integer.toUnsignedLong(id), Derivations.NONE);
+    relations.put(id, Relation.of(id, name, fields, options, known));
+  }
+
+  /** Rows may follow in the same transaction, or it may be rolled back, so both versions count. */
+  void proposed(Definition table) {
+    if (!table.derivations().equals(Derivations.NONE)) {
+      derivations.merge(table.relation(), table.derivations(), Derivations::and);
+    }
+  }
+
+  /** Before version 16, the server does not describe a table again when its schema is renamed. */
+  void committed(Definition table) {
+    if (table.attributes().stream().allMatch(column -> column.inputs() != null)) {
+      derivations.remove(table.relation());
+      proposed(table);
+    }
+    Relation old = relations.get((int) table.relation());
+    if (old != null) {
+      describe((int) table.relation(), table.name(), old.fields());
+    }
+  }
+}
