@@ -62,28 +62,54 @@ public final class PostgresServer implements AutoCloseable {
    * its own. The bundled build has no {@code pg_basebackup}, so the files are copied here.
    */
   public PostgresServer startStandby(String slot, String... settings) {
-    try (Connection connection = connect();
-        Statement backup = connection.createStatement()) {
+    try {
       PostgresServer standby = new PostgresServer();
-      backup.execute("SELECT pg_create_physical_replication_slot('" + slot + "', true)");
-      backup.execute("SELECT pg_backup_start('standby', true)");
-      standby.copyFiles(dataDirectory());
-      try (ResultSet stop = backup.executeQuery("SELECT labelfile FROM pg_backup_stop(false)")) {
-        stop.next();
-        standby.write("backup_label", stop.getString(1));
-      }
-      standby.write("standby.signal", "");
-      standby.configure(
-          "port = " + standby.port(),
-          "primary_slot_name = '" + slot + "'",
-          "primary_conninfo = 'host=127.0.0.1 port=%d user=postgres dbname=postgres application_name=%s'"
-              .formatted(port(), slot));
-      standby.configure(settings);
-      standby.resume();
+      standby.rebuildFrom(this, slot, settings);
       return standby;
-    } catch (IOException | InterruptedException | SQLException e) {
+    } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Replaces the data of this stopped server, and starts it as in {@link #startStandby}. */
+  public void rebuildFrom(PostgresServer primary, String slot, String... settings) {
+    try (Connection connection = primary.connect();
+        Statement backup = connection.createStatement()) {
+      primary.createPhysicalSlot(slot);
+      backup.execute("SELECT pg_backup_start('standby', true)");
+      Programs.delete(dataDirectory());
+      copyFiles(primary.dataDirectory());
+      try (ResultSet stop = backup.executeQuery("SELECT labelfile FROM pg_backup_stop(false)")) {
+        stop.next();
+        write("backup_label", stop.getString(1));
+      }
+    } catch (IOException | SQLException e) {
+      throw new IllegalStateException(e);
+    }
+    follow(primary, slot, settings);
+  }
+
+  /** Starts this stopped server as a standby, with the data that it has. */
+  public void follow(PostgresServer primary, String slot, String... settings) {
+    primary.createPhysicalSlot(slot);
+    write("standby.signal", "");
+    configure(
+        "port = " + port(),
+        "primary_slot_name = '" + slot + "'",
+        "primary_conninfo = 'host=127.0.0.1 port=%d user=postgres dbname=postgres application_name=%s'"
+            .formatted(primary.port(), slot));
+    configure(settings);
+    resume();
+  }
+
+  /** Makes the slot that a standby will use, unless it is there. */
+  public void createPhysicalSlot(String slot) {
+    execute(
+        """
+        SELECT pg_create_physical_replication_slot('%s', true)
+        WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '%1$s')
+        """
+            .formatted(slot));
   }
 
   /** Turns a standby into a primary, and returns once it takes writes. */
@@ -108,8 +134,12 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
-  private void write(String name, String content) throws IOException {
-    giveToServer(Files.writeString(dataDirectory().resolve(name), content));
+  private void write(String name, String content) {
+    try {
+      giveToServer(Files.writeString(dataDirectory().resolve(name), content));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public int port() {
