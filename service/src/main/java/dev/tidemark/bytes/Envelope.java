@@ -41,19 +41,26 @@ public final class Envelope {
    * errors.
    */
   public static Slice open(String what, int version, Slice sealed) {
-    ByteReader in = new ByteReader(sealed);
-    Slice content = in.read(Math.max(1, sealed.length() - Integer.BYTES));
-    if (in.readInt() != checksum(content)) {
+    if (!isIntact(sealed)) {
       throw new DamagedDataException(what + " fails its checksum");
     }
-    ByteReader body = new ByteReader(content);
-    int found = body.readByte();
+    ByteReader body = new ByteReader(new ByteReader(sealed).read(sealed.length() - Integer.BYTES));
+int found = body.readByte();
     if (found < 1 || found > version) {
       throw new IllegalStateException(
           "%s has format version %d and this release reads %d; upgrade Tidemark on this node"
               .formatted(what, found, version));
     }
     return body.rest();
+  }
+
+  /** Whether these bytes are an envelope, of whatever version. */
+  public static boolean isIntact(Slice sealed) {
+    if (sealed.length() <= Integer.BYTES) {
+      return false;
+    }
+    ByteReader in = new ByteReader(sealed);
+    return checksum(in.read(sealed.length() - Integer.BYTES)) == in.readInt();
   }
 
   public static byte[] sealJson(int version, Object value) {

@@ -44,7 +44,7 @@ final class PurgeCommand implements Runnable {
       List<String> laggards = purge.laggards().stream().map(Units::printable).toList();
       if (delete && !laggards.isEmpty()) {
         throw new IllegalStateException(
-            "nothing was deleted, as " + laggards.getFirst() + "; let it catch up, or delete it");
+            "nothing was deleted, as " + laggards.getFirst());
       }
       if (delete) {
         purge.delete();
@@ -52,7 +52,7 @@ final class PurgeCommand implements Runnable {
       out.println(delete ? "Deleted:" : "To be deleted:");
       purge.plan().forEach(line -> out.println("  " + line));
       if (!delete) {
-        laggards.forEach(line -> out.println("Not read yet: " + line + "."));
+        laggards.forEach(line -> out.println("In the way: " + line + "."));
         out.println("Nothing was changed. Once every consumer is past these, add --yes.");
       }
     }

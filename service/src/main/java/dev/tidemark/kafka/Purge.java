@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.kafka.topics.TableTopicSet;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.kafka.batch.Headers;
@@ -33,12 +35,14 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Purge {
   private final Clients clients;
   private final Topics topics;
+private final TableTopicSet tables;
   private final CommittedReads reads;
   private final Map<TopicPartition, Long> cuts =
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
 
-  Purge(Clients clients, Topics topics, CommittedReads reads) {
+  Purge(Clients clients, Topics topics, TableTopicSet tables, CommittedReads reads) {
+this.tables = tables;
     this.clients = clients;
     this.topics = topics;
     this.reads = reads;
@@ -80,6 +84,9 @@ public final class Purge {
 
   /** Adds the old records in the lane's own topic to what will be deleted. */
   public void includeOwn(Placement table, Exposure exposure) {
+    for (Problem problem : tables.check(List.of(table.topic()))) {
+      throw new IllegalStateException(problem.sentence());
+    }
     TopicPartition own = partition(table, exposure);
     Topics.Extent extent = topics.extent(own);
     long low = extent.start();
@@ -122,26 +129,12 @@ public final class Purge {
         .toList();
   }
 
-  /** The consumer groups that have yet to read some of it, a line for each partition. */
+  /** The reasons to think that a consumer group has yet to read some of it, each with its remedy. */
   public List<String> laggards() {
-    List<String> behind = new ArrayList<>();
-    var groups = clients.admin().listGroups(ListGroupsOptions.forConsumerGroups()).all();
-    for (GroupListing group : Futures.await("list consumer groups", groups)) {
-      String name = group.groupId();
-      var offsets = clients.admin().listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata();
-      Futures.await("read the offsets of " + name, offsets)
-          .forEach((partition, reached) -> {
-            if (reached != null && reached.offset() < cuts.getOrDefault(partition, 0L)) {
-              behind.add(
-                  "the group %s is at offset %d of %s"
-                      .formatted(name, reached.offset(), describe(partition)));
-            }
-          });
-    }
-    return behind;
+    return Laggards.of(clients.admin(), cuts);
   }
 
-  public void delete() {
+public void delete() {
     Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
     cuts.forEach(
         (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
@@ -166,7 +159,7 @@ public final class Purge {
     return new TopicPartition(table.topic(), table.partition(exposure.lane()));
   }
 
-  private static String describe(TopicPartition partition) {
+  static String describe(TopicPartition partition) {
     return partition.topic() + " partition " + partition.partition();
   }
 

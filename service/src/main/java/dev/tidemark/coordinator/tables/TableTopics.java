@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.tables;
 
+import java.util.Optional;
+
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.util.List;
@@ -15,4 +17,9 @@ public interface TableTopics {
 
   /** Begins to create the topics that are missing, after those asked for earlier. */
   CompletableFuture<Void> create(List<Placement> placements);
+
+  /** Why the table's topic could not be made, or must not be written to, when it was last seen. */
+  default Optional<String> refusal(Placement table) {
+    return Optional.empty();
+  }
 }

@@ -1,5 +1,9 @@
 package dev.tidemark.kafka.connection;
 
+import org.apache.kafka.common.errors.ApiException;
+import java.util.Optional;
+import org.apache.kafka.common.errors.RetriableException;
+
 import dev.tidemark.kafka.PipelineException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -12,6 +16,19 @@ public final class Futures {
     try {
       return result.get();
     } catch (ExecutionException | InterruptedException e) {
+      throw PipelineException.of(what, e);
+    }
+  }
+
+  /** Kafka's answer if it says no, and would say so again. Throws on a failure that may pass. */
+  public static Optional<ApiException> refusal(String what, Future<?> result) {
+    try {
+      result.get();
+      return Optional.empty();
+    } catch (ExecutionException | InterruptedException e) {
+      if (e.getCause() instanceof ApiException refusal && !(refusal instanceof RetriableException)) {
+        return Optional.of(refusal);
+      }
       throw PipelineException.of(what, e);
     }
   }

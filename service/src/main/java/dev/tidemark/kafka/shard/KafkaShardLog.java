@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.shard;
 
+import dev.tidemark.output.TopicReader.Stored;
+import dev.tidemark.kafka.topics.TableTopicSet;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -41,6 +44,7 @@ public final class KafkaShardLog implements ShardLog {
   private final int shard;
   private final int patienceMillis;
   private final Topics topics;
+private final TableTopicSet tables;
   private final CommittedReads reads;
   private final Links links;
   private final Transactions transactions;
@@ -58,8 +62,9 @@ public final class KafkaShardLog implements ShardLog {
       Topics topics,
       CommittedReads reads,
       KafkaStaging store,
-      Catalog catalog) {
-    this.shard = shard;
+      Catalog catalog, TableTopicSet tables) {
+this.shard = shard;
+this.tables = tables;
     this.topics = topics;
     this.reads = reads;
     links = clients.links();
@@ -249,7 +254,7 @@ public final class KafkaShardLog implements ShardLog {
 
   private void recreateTopics() {
     topics.createFixed();
-    topics.createFor(output.placements());
+    tables.recreate(output.placements());
   }
 
   private TopicPartition partition(Topic topic) {

@@ -1,5 +1,10 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.stream.Gatherers;
+import dev.tidemark.journal.Catalog.Route;
+import java.util.TreeMap;
+import org.apache.kafka.common.Uuid;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Envelope;
@@ -30,11 +35,15 @@ import org.jspecify.annotations.Nullable;
  * what came first. A writer appends, then reads on past its own record to learn what stands.
  */
 public final class KafkaCatalog implements Catalog {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int FETCH_BYTES = 1 << 20;
   private static final int ROUTES_PER_RECORD = 2_000;
 
-  private record Addition(@Nullable Binding binding, List<Route> routes) {}
+  /**
+   * @param claims the ids of topics that the pipeline has taken, by name. Null in version 1 and after
+   *     a loss, where the routes' topics may have been written to without one.
+   */
+  private record Addition(@Nullable Binding binding, List<Route> routes, @Nullable Map<String, String> claims) {}
 
   private final Links links;
   private final TopicPartition partition;
@@ -42,7 +51,8 @@ public final class KafkaCatalog implements Catalog {
   private final Map<TableName, Placement> placements = new HashMap<>();
   private final Set<String> takenTopics = new HashSet<>();
   private final Set<Route> routes = new LinkedHashSet<>();
-  private @Nullable Binding binding;
+  private final Map<String, Uuid> claims = new HashMap<>();
+private @Nullable Binding binding;
   private Fetches.@Nullable Fetched last;
   private boolean lost;
 
@@ -62,7 +72,7 @@ public final class KafkaCatalog implements Catalog {
   public synchronized Binding bind(Binding wanted) {
     catchUp();
     // Also if it changes nothing: a deposed leader still answers reads, but can take no write.
-    append(new Addition(wanted, List.of()));
+    append(new Addition(wanted, List.of(), Map.of()));
     return requireNonNull(binding);
   }
 
@@ -79,9 +89,28 @@ public final class KafkaCatalog implements Catalog {
     for (int from = 0; from < fresh.size(); from += ROUTES_PER_RECORD) {
       append(
           new Addition(
-              null, fresh.subList(from, Math.min(fresh.size(), from + ROUTES_PER_RECORD))));
+              null, fresh.subList(from, Math.min(fresh.size(), from + ROUTES_PER_RECORD)), Map.of()));
     }
     return wanted.stream().map(this::inForce).toList();
+  }
+
+  /** The ids of the topics that the pipeline may have written to; zero where it is not known. */
+  synchronized Map<String, Uuid> claims() {
+    catchUp();
+    return Map.copyOf(claims);
+  }
+
+  synchronized void claim(Map<String, Uuid> ids) {
+    ids.entrySet().stream()
+        .filter(id -> !id.getValue().equals(claims.get(id.getKey())))
+        .gather(Gatherers.windowFixed(ROUTES_PER_RECORD))
+        .toList()
+        .forEach(some -> {
+          Map<String, String> texts = new TreeMap<>();
+          some.forEach(id -> texts.put(id.getKey(), id.getValue().toString()));
+          catchUp();
+          append(new Addition(null, List.of(), texts));
+        });
   }
 
   private Route inForce(Route route) {
@@ -106,7 +135,7 @@ public final class KafkaCatalog implements Catalog {
   /** Routes may be missing, so every table has to start again, in a new epoch. */
   synchronized void restore(int highestEpoch, List<Route> salvaged) {
     int epoch = Math.max(highestEpoch, binding == null ? 0 : binding.epoch());
-    append(new Addition(Binding.unknown(Epochs.renewed(epoch)), salvaged));
+    append(new Addition(Binding.unknown(Epochs.renewed(epoch)), salvaged, null));
   }
 
   private void append(Addition addition) {
@@ -150,6 +179,7 @@ public final class KafkaCatalog implements Catalog {
     placements.clear();
     takenTopics.clear();
     routes.clear();
+claims.clear();
     binding = null;
     last = null;
   }
@@ -171,6 +201,12 @@ public final class KafkaCatalog implements Catalog {
     for (Route route : addition.routes()) {
       placements.computeIfAbsent(route.placement().table(), _ -> claimTopic(route.placement()));
       routes.add(inForce(route));
+      if (addition.claims() == null) {
+        claims.putIfAbsent(inForce(route).placement().topic(), Uuid.ZERO_UUID);
+      }
+    }
+    if (addition.claims() != null) {
+      addition.claims().forEach((topic, id) -> claims.put(topic, Uuid.fromString(id)));
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.topics;
 
+import org.apache.kafka.common.errors.AuthorizationException;
+import java.util.TreeMap;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.KafkaOptions;
@@ -42,24 +45,32 @@ public final class SettingsCheck {
     Map<String, TopicDescription> found = topics.maker().describe(names);
     checkBroker(found.containsKey(TRANSACTION_LOG), problems);
     Map<Flaw, List<String>> flawed = new LinkedHashMap<>();
-    Map<ConfigResource, Config> configs =
-        configs(found.keySet().stream().map(SettingsCheck::topic).toList());
-    for (String name : new TreeSet<>(found.keySet())) {
-      Config config = requireNonNull(configs.get(topic(name)));
-      int replicas = requireNonNull(found.get(name)).partitions().getFirst().replicas().size();
-      List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
+    Map<String, Config> configs = new TreeMap<>(topics.maker().configs(found.keySet()));
+    List<String> thin = new ArrayList<>();
+    for (String name : configs.keySet()) {
+      Config config = configs.get(name);
+      int replicas = Replicas.of(requireNonNull(found.get(name)));
+      if (replicas < topics.replicas()) {
+        thin.add(name);
+      }
+List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
       if (!name.equals(TRANSACTION_LOG)) {
         flaws.addAll(retentionFlaws(setting -> value(config, setting)));
       }
       flaws.forEach(flaw -> flawed.computeIfAbsent(flaw, _ -> new ArrayList<>()).add(name));
     }
     flawed.forEach((flaw, affected) -> problems.add(problem(flaw, affected)));
+    if (!thin.isEmpty()) {
+      problems.add(new Problem(
+          listed(thin) + ": fewer than " + topics.replicas() + " replicas",
+          "add replicas with kafka-reassign-partitions.sh; a running node does so for its own topics if it has ALTER on the cluster"));
+    }
     checkChosen(chosenForOutput, problems);
     return problems;
   }
 
   private void checkChosen(Map<String, String> chosen, List<Problem> problems) {
-    int replicas = Math.min(TopicSettings.REPLICAS, topics.brokers().size());
+    int replicas = topics.replicas();
     Map<String, String> settings = TopicSettings.common(replicas);
     settings.putAll(chosen);
     List<Flaw> flaws = durabilityFlaws(name -> settings.getOrDefault(name, ""), replicas);
@@ -76,7 +87,14 @@ public final class SettingsCheck {
     Collection<Node> brokers = topics.brokers();
     ConfigResource any =
         new ConfigResource(ConfigResource.Type.BROKER, brokers.iterator().next().idString());
-    Config broker = requireNonNull(configs(List.of(any)).get(any));
+    var answer = clients.admin().describeConfigs(List.of(any)).all();
+    if (Futures.failsWith(AuthorizationException.class, "read Kafka's settings", answer)) {
+      problems.add(new Problem(
+          "the brokers' own settings were not checked, only the topics'",
+          "to check them too, grant DESCRIBE_CONFIGS on the cluster", true));
+      return;
+    }
+    Config broker = requireNonNull(Futures.await("read Kafka's settings", answer).get(any));
     long allowedMillis = number(value(broker, "transaction.max.timeout.ms"), Long.MAX_VALUE);
     if (allowedMillis < clients.settings().transactionTimeoutMillis()) {
       problems.add(
@@ -142,23 +160,19 @@ public final class SettingsCheck {
   }
 
   private static Problem problem(Flaw flaw, List<String> affected) {
-    String shown = String.join(", ", affected.subList(0, Math.min(NAMES_SHOWN, affected.size())));
-    int others = affected.size() - NAMES_SHOWN;
     return new Problem(
-        shown + (others > 0 ? " and " + others + " more" : "") + ": " + flaw.effect(),
+        listed(affected) + ": " + flaw.effect(),
         "kafka-configs.sh --bootstrap-server BROKER --alter --topic %s --add-config %s"
             .formatted(affected.size() == 1 ? affected.getFirst() : "TOPIC", flaw.setting()));
   }
 
-  private Map<ConfigResource, Config> configs(List<ConfigResource> resources) {
-    return Futures.await("read Kafka's settings", clients.admin().describeConfigs(resources).all());
+  static String listed(List<String> names) {
+    String shown = String.join(", ", names.subList(0, Math.min(NAMES_SHOWN, names.size())));
+    int others = names.size() - NAMES_SHOWN;
+    return shown + (others > 0 ? " and " + others + " more" : "");
   }
 
-  private static ConfigResource topic(String name) {
-    return new ConfigResource(ConfigResource.Type.TOPIC, name);
-  }
-
-  /** Empty for a setting that a hosted service hides. */
+/** Empty for a setting that a hosted service hides. */
   private static String value(Config config, String name) {
     ConfigEntry entry = config.get(name);
     return entry == null || entry.value() == null ? "" : entry.value();

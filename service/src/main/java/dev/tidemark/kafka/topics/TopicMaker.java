@@ -1,29 +1,38 @@
 package dev.tidemark.kafka.topics;
 
-import static java.util.Objects.requireNonNull;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.errors.TopicExistsException;
 
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.kafka.connection.Futures;
-import java.time.Duration;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.ApiException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.config.ConfigResource;
+import java.time.Duration;
+import java.util.function.Function;
+import dev.tidemark.kafka.connection.Futures;
+import java.util.stream.Gatherers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import dev.tidemark.kafka.PipelineException;
+import java.util.function.Predicate;
+import java.util.Set;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.InvalidPartitionsException;
-import org.apache.kafka.common.errors.TopicExistsException;
+import java.util.TreeMap;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.Uuid;
+import static java.util.Objects.requireNonNull;
 
-/** Creates topics in bulk. Any number of nodes may do so at once. */
+import org.apache.kafka.clients.admin.Config;
+
+/** Creates and describes topics in bulk. Any number of nodes may do so at once. */
 public final class TopicMaker {
   /** A controller takes 10,000 records at a time, and each setting and partition is one. */
   private static final int TOPICS_PER_REQUEST = 250;
@@ -31,66 +40,82 @@ public final class TopicMaker {
   private static final int CREATE_MILLIS = 60_000;
   private static final long SPREAD_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** The ids of the new topics, those that were there already, and why Kafka refused the rest. */
+  record Outcome(Map<String, Uuid> created, List<NewTopic> existing, Map<String, String> refusals) {}
+
   private final Admin admin;
 
   TopicMaker(Admin admin) {
     this.admin = admin;
   }
 
-  /** Returns once Kafka describes them all. */
-  void ensure(List<NewTopic> topics) {
-    for (int from = 0; from < topics.size(); from += TOPICS_PER_REQUEST) {
-      List<NewTopic> some =
-          topics.subList(from, Math.min(topics.size(), from + TOPICS_PER_REQUEST));
-      List<NewTopic> existing = create(some);
-      Map<String, TopicDescription> found = awaitAll(some.stream().map(NewTopic::name).toList());
-      adopt(existing, found);
-    }
-  }
-
-  /** Returns those that were there already. */
-  List<NewTopic> create(List<NewTopic> topics) {
-    Map<String, KafkaFuture<Void>> results =
-        admin.createTopics(topics, new CreateTopicsOptions().timeoutMs(CREATE_MILLIS)).values();
-    List<NewTopic> existing = new ArrayList<>();
-    for (NewTopic topic : topics) {
-      KafkaFuture<Void> result = requireNonNull(results.get(topic.name()));
-      if (Futures.failsWith(TopicExistsException.class, "create " + topic.name(), result)) {
-        existing.add(topic);
+  /** Returns once Kafka describes the new ones. */
+  Outcome create(List<NewTopic> topics) {
+    Outcome outcome = new Outcome(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
+    for (List<NewTopic> some : topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_REQUEST)).toList()) {
+      var results = admin.createTopics(some, new CreateTopicsOptions().timeoutMs(CREATE_MILLIS)).values();
+      List<String> created = new ArrayList<>();
+      for (NewTopic topic : some) {
+        String name = topic.name();
+        switch (Futures.refusal("create " + name, requireNonNull(results.get(name))).orElse(null)) {
+          case null -> created.add(name);
+          case TopicExistsException _ -> outcome.existing().add(topic);
+          case ApiException refusal -> outcome.refusals().put(name, words("create", name, refusal));
+        }
       }
+      awaitAll(created, _ -> true).forEach((name, found) -> outcome.created().put(name, found.topicId()));
     }
-    return existing;
+    return outcome;
   }
 
-  /** Leaves out the topics that the broker does not know. */
+  /** Deletes by id, so that it cannot hit a topic that another node has just made in their place. */
+  Map<String, TopicDescription> replace(List<NewTopic> topics, List<TopicDescription> old) {
+    Set<Uuid> ids = old.stream().map(TopicDescription::topicId).collect(Collectors.toSet());
+    admin.deleteTopics(TopicCollection.ofTopicIds(ids)).topicIdValues().values()
+        .forEach(result -> Futures.failsWith(UnknownTopicIdException.class, "replace a topic", result));
+    create(topics);
+    return awaitAll(names(topics), topic -> !ids.contains(topic.topicId()));
+  }
+
+  /** Leaves out the topics that the broker does not know, or does not let this client see. */
   public Map<String, TopicDescription> describe(Collection<String> names) {
-    Map<String, TopicDescription> found = new HashMap<>();
-    admin
-        .describeTopics(names)
-        .topicNameValues()
-        .forEach((name, result) -> {
-          String what = "look up " + name;
-          if (!Futures.failsWith(UnknownTopicOrPartitionException.class, what, result)) {
-            found.put(name, Futures.await(what, result));
-          }
-        });
+    return known(admin.describeTopics(names).topicNameValues(), name -> name);
+  }
+
+  /** Leaves out what {@link #describe} does. */
+  Map<String, Config> configs(Collection<String> names) {
+    return known(admin.describeConfigs(names.stream().map(TopicMaker::resource).toList()).values(), ConfigResource::name);
+  }
+
+  private static <K, T> Map<String, T> known(Map<K, KafkaFuture<T>> results, Function<K, String> naming) {
+    Map<String, T> found = new HashMap<>();
+    results.forEach((key, result) -> {
+      String what = "look up " + naming.apply(key);
+      try {
+        found.put(naming.apply(key), Futures.await(what, result));
+      } catch (PipelineException e) {
+        if (!(e.getCause() instanceof UnknownTopicOrPartitionException || e.getCause() instanceof TopicAuthorizationException)) {
+          throw e;
+        }
+      }
+    });
     return found;
   }
 
-  Map<String, TopicDescription> awaitAll(List<String> names) {
-    return await(names, names.size());
+  Map<String, TopicDescription> awaitAll(List<String> names, Predicate<TopicDescription> ready) {
+    return await(names, found -> found.size() == names.size() && found.values().stream().allMatch(ready));
   }
 
   void awaitNone(List<String> names) {
-    await(names, 0);
+    await(names, Map::isEmpty);
   }
 
   /** Brokers hear of a change a moment after the controller has made it. */
-  private Map<String, TopicDescription> await(List<String> names, int count) {
+  private Map<String, TopicDescription> await(List<String> names, Predicate<Map<String, TopicDescription>> done) {
     long startNanos = System.nanoTime();
     while (true) {
       Map<String, TopicDescription> found = describe(names);
-      if (found.size() == count) {
+      if (done.test(found)) {
         return found;
       }
       if (System.nanoTime() - startNanos > SPREAD_NANOS) {
@@ -104,32 +129,15 @@ public final class TopicMaker {
     }
   }
 
-  /** Gives a topic that the broker made by itself its settings. An operator's changes are kept. */
-  private void adopt(List<NewTopic> existing, Map<String, TopicDescription> found) {
-    var configs =
-        admin.describeConfigs(existing.stream().map(TopicMaker::resource).toList()).values();
-    for (NewTopic topic : existing) {
-      String what = "set up " + topic.name();
-      if (requireNonNull(found.get(topic.name())).partitions().size() < topic.numPartitions()) {
-        var growth = Map.of(topic.name(), NewPartitions.increaseTo(topic.numPartitions()));
-        Futures.failsWith(
-            InvalidPartitionsException.class, what, admin.createPartitions(growth).all());
-      }
-      var config = requireNonNull(configs.get(resource(topic)));
-      // A broker that has yet to hear of the topic knows no settings, but then it is a node's work.
-      if (!Futures.failsWith(UnknownTopicOrPartitionException.class, what, config)
-          && !TopicSettings.areSet(Futures.await(what, config))) {
-        Collection<AlterConfigOp> changes =
-            topic.configs().entrySet().stream()
-                .map(setting -> new ConfigEntry(setting.getKey(), setting.getValue()))
-                .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
-                .toList();
-        Futures.await(what, admin.incrementalAlterConfigs(Map.of(resource(topic), changes)).all());
-      }
-    }
+  static String words(String action, String topic, ApiException refusal) {
+    return "Kafka refuses to %s the topic %s: %s".formatted(action, topic, refusal.getMessage());
   }
 
-  private static ConfigResource resource(NewTopic topic) {
-    return new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+  static List<String> names(List<NewTopic> topics) {
+    return topics.stream().map(NewTopic::name).toList();
+  }
+
+  static ConfigResource resource(String topic) {
+    return new ConfigResource(ConfigResource.Type.TOPIC, topic);
   }
 }

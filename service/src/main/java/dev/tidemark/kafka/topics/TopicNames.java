@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -36,14 +39,23 @@ public record TopicNames(String pipeline) {
     return internal("shard-" + shard);
   }
 
-  /** Whether this is one of the pipeline's topics that no single table owns. */
-  public boolean isFixed(String topic) {
-    return topic.startsWith(internal(""))
-        || topic.equals(shared())
-        || Arrays.stream(Topic.values()).anyMatch(fixed -> of(fixed).equals(topic));
+  /** The topics that hold no table. Another with the same prefix is someone else's. */
+  public List<String> fixed() {
+    return Stream.concat(
+            Arrays.stream(Topic.values()).map(this::of),
+            expiring().stream()).toList();
   }
 
-  public String of(TableName table) {
+  /** The fixed topics whose loss costs only time. */
+  public List<String> expiring() {
+    return Stream.of("lead", "beats", "mail", "runs").map(this::internal).toList();
+  }
+
+  boolean isFixed(String topic) {
+    return fixed().contains(topic);
+  }
+
+public String of(TableName table) {
     String schema = escape(table.schema()).replaceFirst("^_|^$", "-5F");
     String topic = pipeline + "." + schema + "." + escape(table.table());
     return topic.length() <= MAX_LENGTH ? topic : withSuffix(topic, table, 0);

@@ -1,5 +1,11 @@
 package dev.tidemark.kafka.topics;
 
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import org.apache.kafka.clients.admin.Config;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -37,9 +43,43 @@ final class TopicSettings {
     return settings;
   }
 
+  /**
+   * What an existing topic needs. An operator's own settings are kept, but for those under which an
+   * acknowledged record could be lost.
+   */
+  static List<AlterConfigOp> changes(Map<String, String> wanted, Config found) {
+    List<AlterConfigOp> changes = new ArrayList<>();
+    wanted.forEach((name, value) -> {
+      ConfigEntry entry = found.get(name);
+      if (!isOwn(entry) || isWeaker(entry, value)) {
+        changes.add(new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET));
+      }
+    });
+    String flush = TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG;
+    ConfigEntry inSync = found.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+    if (inSync != null && isWeaker(inSync, wanted.getOrDefault(inSync.name(), "1")) && !wanted.containsKey(flush)) {
+      // A second replica now vouches for each write, as the disk did before.
+      changes.add(new AlterConfigOp(new ConfigEntry(flush, ""), AlterConfigOp.OpType.DELETE));
+    }
+    return changes;
+  }
+
   /** False for a topic that a broker made by itself, because a consumer asked for it too early. */
-  static boolean areSet(org.apache.kafka.clients.admin.Config config) {
-    ConfigEntry size = config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
-    return size != null && size.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
+  static boolean areSet(Config found) {
+    return isOwn(found.get(TopicConfig.RETENTION_MS_CONFIG));
+  }
+
+  private static boolean isOwn(@Nullable ConfigEntry entry) {
+    return entry != null && entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
+  }
+
+  private static boolean isWeaker(ConfigEntry found, String wanted) {
+    return !wanted.equals(found.value())
+        && switch (found.name()) {
+          case TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG -> "1".equals(found.value());
+          case TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG -> wanted.equals("false");
+          case TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG -> wanted.equals("1");
+          default -> false;
+        };
   }
 }

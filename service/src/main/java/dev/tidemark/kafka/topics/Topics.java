@@ -1,5 +1,7 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.concurrent.ConcurrentHashMap;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -39,10 +41,10 @@ public final class Topics {
   /** The offsets that a partition holds, open transactions included. */
   public record Extent(long start, long end) {}
 
-  /** Fixed by the first topic, so a broker that is down cannot lower it for later ones. */
+  /** Set by the first topic. The shards never change, and the replicas only rise. */
   private record Layout(int shards, int replicas) {
     static Layout of(TopicDescription topic) {
-      return new Layout(topic.partitions().size(), topic.partitions().getFirst().replicas().size());
+      return new Layout(topic.partitions().size(), Math.min(TopicSettings.REPLICAS, Replicas.of(topic)));
     }
   }
 
@@ -50,7 +52,12 @@ public final class Topics {
   private final Clients clients;
   private final TopicNames names;
   private final Trimmer trimmer;
+  private final Runnable fixedMaker = this::createFixed;
+  private final Map<String, Runnable> internal = new ConcurrentHashMap<>();
   private volatile @Nullable Layout knownLayout;
+
+  /** Zero until Kafka has been asked. */
+  private volatile int possibleReplicas;
 
   public Topics(KafkaOptions options, Clients clients) {
     this.options = options;
@@ -74,10 +81,27 @@ public final class Topics {
 
   public void createFixed() {
     Layout layout = layout();
-    maker().ensure(Arrays.stream(Topic.values()).map(topic -> fixed(topic, layout)).toList());
+    ensure(Arrays.stream(Topic.values()).map(topic -> fixed(topic, layout)).toList());
   }
 
-  public void createFor(List<Placement> placements) {
+  public void create(String name, int partitions, Map<String, String> settings) {
+    NewTopic topic = topic(name, partitions, layout(), settings);
+    ensure(List.of(topic));
+    internal.put(name, () -> create(name, partitions, settings));
+  }
+
+  /** Mends the topics that hold no table, if one was made anew or more brokers have come. */
+  public void review() {
+    int running = Math.min(TopicSettings.REPLICAS, brokers().size());
+    possibleReplicas = Math.max(layout().replicas(), running);
+    maker().describe(names.fixed()).values().stream()
+        .filter(topic -> Replicas.of(topic) < running)
+        .map(topic -> internal.getOrDefault(topic.name(), fixedMaker))
+        .distinct()
+        .forEach(Runnable::run);
+  }
+
+  List<NewTopic> wantedFor(List<Placement> placements) {
     Layout layout = layout();
     Map<String, NewTopic> topics = new LinkedHashMap<>();
     for (Placement placement : placements) {
@@ -85,14 +109,26 @@ public final class Topics {
       topics.computeIfAbsent(
           placement.topic(), name -> topic(name, partitions, layout, options.topicSettings()));
     }
-    maker().ensure(List.copyOf(topics.values()));
+    return List.copyOf(topics.values());
   }
 
-  public void create(String name, int partitions, Map<String, String> settings) {
-    maker().ensure(List.of(topic(name, partitions, layout(), settings)));
+  /** Throws unless all can be written to. One that has Tidemark's settings is taken to be its own. */
+  private void ensure(List<NewTopic> wanted) {
+    TopicMaker.Outcome outcome = maker().create(wanted);
+    List<NewTopic> existing = outcome.existing();
+    Map<String, TopicDescription> found = maker().awaitAll(TopicMaker.names(existing), _ -> true);
+    Adoption adoption = new Adoption(clients, this);
+    List<TopicDescription> strange = adoption.changes(existing).keySet().stream().map(found::get).toList();
+    for (String name : new Authorship(clients).begunByOthers(strange)) {
+      outcome.refusals().put(name, TableTopicSet.foreignness(name) + "; " + TableTopicSet.REMEDY);
+    }
+    Map<String, String> refusals = outcome.refusals().isEmpty() ? adoption.adopt(existing, found) : outcome.refusals();
+    if (!refusals.isEmpty()) {
+      throw new PipelineException(refusals.values().iterator().next());
+    }
   }
 
-  /** The id of a fixed topic, which is created anew if it has been deleted. */
+/** The id of a fixed topic, which is created anew if it has been deleted. */
   public Uuid id(String topic) {
     var found = clients.links().use(link -> Opinions.describe(link, topic));
     if (found.error() == Errors.NONE
@@ -101,7 +137,7 @@ public final class Topics {
       return found.topicId();
     }
     createFixed();
-    return requireNonNull(maker().awaitAll(List.of(topic)).get(topic)).topicId();
+    return requireNonNull(maker().awaitAll(List.of(topic), _ -> true).get(topic)).topicId();
   }
 
   /** Whether a broker knows no such topic, or another one. False if none answers. */
@@ -152,21 +188,10 @@ public final class Topics {
 
   /** Whether any partition of a fixed topic has ever held a record. */
   public boolean isWritten(Topic topic) {
-    TopicDescription found = maker().describe(List.of(names.of(topic))).get(names.of(topic));
-    if (found == null) {
-      return false;
-    }
-    Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
-    found
-        .partitions()
-        .forEach(one -> ends.put(names.partition(topic, one.partition()), OffsetSpec.latest()));
-    return Futures.await("read " + found.name(), clients.admin().listOffsets(ends).all())
-        .values()
-        .stream()
-        .anyMatch(end -> end.offset() > 0);
+    return !new Authorship(clients).written(maker().describe(List.of(names.of(topic))).values()).isEmpty();
   }
 
-  /** Does not wait: what a failed trim leaves, the next one takes. */
+/** Does not wait: what a failed trim leaves, the next one takes. */
   public void trim(Map<TopicPartition, Long> below) {
     trimmer.trim(below);
   }
@@ -220,19 +245,27 @@ public final class Topics {
 
   /** Nodes whose configurations differ race for one topic, and all follow the winner. */
   private Layout layout() {
-    return findLayout()
-        .orElseGet(() -> {
-          int replicas = Math.min(TopicSettings.REPLICAS, brokers().size());
-          NewTopic first = fixed(Topic.CHECKPOINTS, new Layout(options.shards(), replicas));
-          maker().create(List.of(first));
-          Layout won =
-              Layout.of(requireNonNull(maker().awaitAll(List.of(first.name())).get(first.name())));
-          knownLayout = won;
-          return won;
-        });
+    if (findLayout().isEmpty()) {
+      NewTopic first = fixed(Topic.CHECKPOINTS, new Layout(options.shards(), replicas()));
+      String refusal = maker().create(List.of(first)).refusals().get(first.name());
+      if (refusal != null) {
+        throw new PipelineException(refusal);
+      }
+      knownLayout = Layout.of(requireNonNull(maker().awaitAll(List.of(first.name()), _ -> true).get(first.name())));
+    }
+    return new Layout(shards(), replicas());
   }
 
-  private NewTopic fixed(Topic topic, Layout layout) {
+  /** How many a topic must have. A broker that is down counts, as it will be back. */
+  int replicas() {
+    int known = findLayout().map(Layout::replicas).orElse(0);
+    if (known < TopicSettings.REPLICAS && possibleReplicas == 0) {
+      possibleReplicas = new Replicas(clients.admin()).possible(names.internal("trial"), brokers().size());
+    }
+    return Math.max(known, possibleReplicas);
+  }
+
+private NewTopic fixed(Topic topic, Layout layout) {
     Map<String, String> settings = new HashMap<>();
     settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(topic.segmentBytes()));
     settings.put(TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");

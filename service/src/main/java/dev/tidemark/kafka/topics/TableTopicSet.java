@@ -1,0 +1,169 @@
+package dev.tidemark.kafka.topics;
+
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.connection.Clients;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import java.util.Optional;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.table.Placement;
+import dev.tidemark.kafka.Problem;
+import java.util.Set;
+import org.apache.kafka.clients.admin.TopicDescription;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.kafka.common.Uuid;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * The topics of a pipeline's tables. Safe to share between threads.
+ *
+ * <p>A topic is the pipeline's once the catalog has its id, which is recorded while it is empty and
+ * before any table starts in it. Where the catalog cannot know the id (an earlier release made the
+ * topic, the catalog was restored, or the topic was copied), its oldest records decide.
+ */
+public final class TableTopicSet {
+  static final String REMEDY = "give the pipeline another name, or delete that topic";
+
+  private final Topics topics;
+  private final KafkaCatalog catalog;
+  private final Authorship authorship;
+  private final Adoption adoption;
+  private final Map<String, String> refusals = new ConcurrentHashMap<>();
+
+  public TableTopicSet(Clients clients, Topics topics, KafkaCatalog catalog) {
+    this.topics = topics;
+    this.catalog = catalog;
+    authorship = new Authorship(clients);
+    adoption = new Adoption(clients, topics);
+  }
+
+  /** Why the topic must not be written to, as of the last look at it. */
+  public Optional<String> refusal(String topic) {
+    return Optional.ofNullable(refusals.get(topic));
+  }
+
+  /** Creates or adopts the topics, and notes a {@link #refusal} for each where neither can be done. */
+  public void create(List<Placement> placements) {
+    List<NewTopic> wanted = topics.wantedFor(placements);
+    TopicMaker.Outcome outcome = topics.maker().create(wanted);
+    catalog.claim(outcome.created());
+    refusals.keySet().removeAll(outcome.created().keySet());
+    refusals.putAll(outcome.refusals());
+    vet(outcome.existing(), topics.maker().awaitAll(TopicMaker.names(outcome.existing()), _ -> true));
+  }
+
+  /** Makes anew those that have been deleted. Throws if one of them must not be written to. */
+  public void recreate(List<Placement> placements) {
+    Set<String> present = topics.list();
+    List<Placement> missing = placements.stream().filter(one -> !present.contains(one.topic())).toList();
+    create(missing);
+    missing.stream().flatMap(one -> refusal(one.topic()).stream()).findFirst()
+        .ifPresent(reason -> {
+          throw new PipelineException(reason);
+        });
+  }
+
+  /** Looks for topics that were replaced, or lack replicas, and mends them if they are its own. */
+  public void review() {
+    review(placements());
+  }
+
+  /**
+   * Mends the topics that an earlier release left, before any shard writes to them. Throws if one
+   * cannot be made durable. One that is another program's is left for the coordinator to refuse.
+   */
+  public void upgrade() {
+    Map<String, Uuid> claims = catalog.claims();
+    List<Placement> unknown = placements().stream().filter(one -> Uuid.ZERO_UUID.equals(claims.get(one.topic()))).toList();
+    review(unknown).values().stream().findFirst()
+        .ifPresent(reason -> {
+          throw new PipelineException(reason);
+        });
+  }
+
+  /** A problem if any of these topics exists and is another program's. */
+  public List<Problem> check(Collection<String> names) {
+    Map<Boolean, List<TopicDescription>> byFixed =
+        topics.maker().describe(names).values().stream()
+            .collect(Collectors.partitioningBy(topic -> topics.names().isFixed(topic.name())));
+    Set<String> foreign = new TreeSet<>(foreign(requireNonNull(byFixed.get(false))));
+    foreign.addAll(authorship.begunByOthers(requireNonNull(byFixed.get(true))));
+    return foreign.isEmpty()
+        ? List.of()
+        : List.of(new Problem(SettingsCheck.listed(List.copyOf(foreign)) + ": written to by another program", REMEDY));
+  }
+
+/** Those of these topics that hold, as far as can be seen, no record of another program. */
+  public Set<String> exclusive(Collection<String> names) {
+    Map<String, TopicDescription> found = topics.maker().describe(names);
+    found.keySet().removeAll(foreign(found.values().stream().filter(topic -> !topics.names().isFixed(topic.name())).toList()));
+    found.keySet().removeAll(authorship.begunByOthers(found.values()));
+    found.keySet().removeAll(authorship.continuedByOthers(found.values()));
+    return found.keySet();
+  }
+
+  private List<Placement> placements() {
+    return catalog.routes().stream().map(Catalog.Route::placement).toList();
+  }
+
+  private Map<String, String> review(List<Placement> placements) {
+    List<NewTopic> wanted = topics.wantedFor(placements);
+    Map<String, TopicDescription> found = topics.maker().describe(TopicMaker.names(wanted));
+    return vet(wanted.stream().filter(topic -> found.containsKey(topic.name())).toList(), found);
+  }
+
+  /** Returns why, for each that is the pipeline's own and could not be mended. */
+  private Map<String, String> vet(List<NewTopic> existing, Map<String, TopicDescription> found) {
+    Set<String> foreign = foreign(found.values());
+    Map<String, Uuid> claims = catalog.claims();
+    List<NewTopic> unfit =
+        existing.stream()
+            .filter(topic -> !foreign.contains(topic.name()))
+            .filter(topic -> !isFit(topic, requireNonNull(found.get(topic.name())), claims))
+            .toList();
+    Map<String, String> unmended = adoption.adopt(unfit, found);
+    Map<String, Uuid> ids = new TreeMap<>();
+    topics.maker().describe(TopicMaker.names(unfit)).forEach((name, topic) -> ids.put(name, topic.topicId()));
+    ids.keySet().removeAll(unmended.keySet());
+    catalog.claim(ids);
+    for (String name : found.keySet()) {
+      refusals.compute(name, (_, _) -> foreign.contains(name) ? foreignness(name) + "; " + REMEDY : unmended.get(name));
+    }
+    return unmended;
+  }
+
+  private static boolean isFit(NewTopic wanted, TopicDescription found, Map<String, Uuid> claims) {
+    return found.topicId().equals(claims.get(found.name()))
+        && Replicas.of(found) >= wanted.replicationFactor()
+        && found.partitions().size() >= wanted.numPartitions();
+  }
+
+  private Set<String> foreign(Collection<TopicDescription> found) {
+    if (found.isEmpty()) {
+return Set.of();
+}
+Map<String, Uuid> before = claims();
+    List<TopicDescription> unknown = found.stream().filter(topic -> !topic.topicId().equals(before.get(topic.name()))).toList();
+    Set<String> foreign = authorship.written(unknown);
+    // Another node may have claimed one meanwhile, and a table may have written to it.
+    Map<String, Uuid> claims = foreign.isEmpty() ? before : claims();
+    List<TopicDescription> plausible =
+        unknown.stream().filter(topic -> foreign.contains(topic.name()) && claims.containsKey(topic.name())).toList();
+    plausible.forEach(topic -> foreign.remove(topic.name()));
+    foreign.addAll(authorship.begunByOthers(plausible));
+    return foreign;
+  }
+
+  private Map<String, Uuid> claims() {
+    return topics.exists(topics.names().of(Topic.CATALOG)) ? catalog.claims() : Map.of();
+  }
+
+  static String foreignness(String topic) {
+    return "the topic " + topic + " has records that this pipeline did not write";
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tidemark.node;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Optional;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.table.Placement;
+import java.util.concurrent.ScheduledExecutorService;
+import dev.tidemark.table.TableName;
+import dev.tidemark.coordinator.tables.TableTopics;
+import java.util.concurrent.TimeUnit;
+
+/** Makes tables' topics, and reviews them now and then, on a thread of its own. */
+final class KafkaTableTopics implements TableTopics, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaTableTopics.class);
+  private static final long REVIEW_SECONDS = 5;
+
+  private final Pipeline pipeline;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("topics").daemon().factory());
+
+  KafkaTableTopics(Pipeline pipeline) {
+    this.pipeline = pipeline;
+  }
+
+  /** The thread starts only now, so until then there is nothing to close. */
+  void beginReviews() {
+    var _ = thread.scheduleWithFixedDelay(this::review, REVIEW_SECONDS, REVIEW_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void review() {
+    try {
+      pipeline.reviewTopics();
+    } catch (PipelineException e) {
+      LOG.debug("The topics were not reviewed", e);
+    }
+  }
+
+  @Override
+  public String topicFor(TableName table) {
+    return pipeline.topicFor(table);
+  }
+
+  @Override
+  public boolean shared() {
+    return pipeline.sharedTopics();
+  }
+
+  @Override
+  public CompletableFuture<Void> create(List<Placement> placements) {
+    return CompletableFuture.runAsync(() -> pipeline.createTopics(placements), thread);
+  }
+
+  @Override
+  public Optional<String> refusal(Placement table) {
+    return pipeline.topicRefusal(table);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}
