@@ -45,7 +45,7 @@ public final class Envelope {
       throw new DamagedDataException(what + " fails its checksum");
     }
     ByteReader body = new ByteReader(new ByteReader(sealed).read(sealed.length() - Integer.BYTES));
-int found = body.readByte();
+    int found = body.readByte();
     if (found < 1 || found > version) {
       throw new IllegalStateException(
           "%s has format version %d and this release reads %d; upgrade Tidemark on this node"

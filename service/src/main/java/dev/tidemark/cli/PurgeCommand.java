@@ -43,8 +43,7 @@ final class PurgeCommand implements Runnable {
       }
       List<String> laggards = purge.laggards().stream().map(Units::printable).toList();
       if (delete && !laggards.isEmpty()) {
-        throw new IllegalStateException(
-            "nothing was deleted, as " + laggards.getFirst());
+        throw new IllegalStateException("nothing was deleted, as " + laggards.getFirst());
       }
       if (delete) {
         purge.delete();

@@ -79,13 +79,23 @@ public final class Checks {
     try (Pipeline pipeline = Pipeline.open(config)) {
       List<Source.Problem> problems = new ArrayList<>();
       pipeline
-          .check()
-          .forEach(found -> problems.add(new Source.Problem(found.what(), found.fix(), false)));
+          .check(included(config))
+          .forEach(found ->
+              problems.add(new Source.Problem(found.what(), found.fix(), false, found.note())));
       otherSource(config, pipeline).ifPresent(problems::add);
       return problems;
     } catch (PipelineException e) {
       String remedy = "check kafka.bootstrap and [kafka.properties]";
       return List.of(new Source.Problem(String.valueOf(e.getMessage()), remedy, true));
+    }
+  }
+
+  /** None if the source cannot be asked, which its own check reports. */
+  private static List<TableName> included(Config config) {
+    try (Session session = Sources.open(config).connect(Source.COMMAND)) {
+      return session.list().stream().map(Session.Listing::name).filter(config::includes).toList();
+    } catch (SourceException unreachable) {
+      return List.of();
     }
   }
 

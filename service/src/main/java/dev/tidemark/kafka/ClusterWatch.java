@@ -11,13 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Listens to a cluster without joining it, for one thread. Only what is said while it listens
- * counts, so it needs no timestamps to tell the living from the dead.
+ * counts, so it needs no timestamps to tell the living from the dead. The exception is a quota on
+ * writes, under which a living node can be silent for many seconds.
  */
 public final class ClusterWatch implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -25,6 +28,12 @@ public final class ClusterWatch implements AutoCloseable {
   /** Longer than the slowest beat. */
   private static final long LISTEN_MILLIS = 1500;
 
+  /** How long a node counts as running after its last beat, while a quota holds it back. */
+  private static final long THROTTLED_MILLIS = 60_000;
+
+  private static final int THROTTLED_BACKLOG_RECORDS = 5_000;
+
+  private final Pipeline pipeline;
   private final ControlReader reader;
   private final List<TopicPartition> partitions;
   private final Map<String, Heard<Beat>> beats = new TreeMap<>();
@@ -36,6 +45,7 @@ public final class ClusterWatch implements AutoCloseable {
   private record Heard<T>(T message, long millis) {}
 
   private ClusterWatch(Pipeline pipeline) {
+    this.pipeline = pipeline;
     reader = new ControlReader(pipeline);
     TopicNames names = new TopicNames(pipeline.name());
     partitions =
@@ -56,6 +66,9 @@ public final class ClusterWatch implements AutoCloseable {
       }
       if (listening) {
         listen();
+        if (!hasHeardAll() && isThrottled()) {
+          return recall();
+        }
       }
     } catch (KafkaException e) {
       listening = false;
@@ -87,8 +100,55 @@ public final class ClusterWatch implements AutoCloseable {
   }
 
   private boolean complete() {
-    return (decree != null && beats.size() >= decree.message().nodes())
-        || nowMillis() - listeningSinceMillis >= LISTEN_MILLIS;
+    return hasHeardAll() || nowMillis() - listeningSinceMillis >= LISTEN_MILLIS;
+  }
+
+  private boolean hasHeardAll() {
+    return decree != null
+        && nowMillis() - decree.millis() <= LISTEN_MILLIS
+        && beats.size() >= decree.message().nodes();
+  }
+
+  /** Kafka forgets an excess sooner than it lets the node that caused it speak again. */
+  private boolean isThrottled() {
+    boolean[] said = {false};
+    readRecent(
+        1, record -> said[0] |= record.headers().lastHeader(ControlTopics.THROTTLED) != null);
+    return said[0] || pipeline.isOverQuota(partitions);
+  }
+
+  private ClusterView recall() {
+    readRecent(THROTTLED_BACKLOG_RECORDS, record -> hear(Signal.decode(Slice.of(record.value()))));
+    listening = false;
+    ClusterView view =
+        ClusterView.of(
+            beats.values().stream().map(Heard::message).toList(),
+            Optional.ofNullable(decree).map(Heard::message));
+    String warning =
+        "a quota in Kafka holds back this user's writes, so output lags and nodes are heard late; raise it";
+    return new ClusterView(
+        view.nodes(),
+        view.assignment(),
+        view.headroomBytes(),
+        view.error().or(() -> Optional.of(warning)));
+  }
+
+  /** Gives those of each partition's last records that are recent enough. */
+  private void readRecent(int records, Consumer<ConsumerRecord<byte[], byte[]>> sink) {
+    long oldestMillis = System.currentTimeMillis() - THROTTLED_MILLIS;
+    long deadlineMillis = nowMillis() + TIMEOUT.toMillis();
+    for (TopicPartition partition : partitions) {
+      long end = reader.followFromBehind(partition, records, 0, TIMEOUT);
+      while (reader.position(partition, TIMEOUT) < end && nowMillis() < deadlineMillis) {
+        reader.poll(
+            20,
+            record -> {
+              if (record.timestamp() >= oldestMillis) {
+                sink.accept(record);
+              }
+            });
+      }
+    }
   }
 
   private void hear(Signal message) {

@@ -7,11 +7,14 @@ import dev.tidemark.cluster.Letter;
 import dev.tidemark.cluster.Signal;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -26,6 +29,11 @@ import org.slf4j.LoggerFactory;
 public final class ControlTopics implements AutoCloseable {
   static final String LEAD = "lead";
   static final String BEATS = "beats";
+
+  /** The header of a message from a node that a quota has lately held back. */
+  static final String THROTTLED = "throttled";
+
+  private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
   private static final String MAIL = "mail";
   private static final Logger LOG = LoggerFactory.getLogger(ControlTopics.class);
   private static final int MAIL_PARTITIONS = 16;
@@ -52,7 +60,14 @@ public final class ControlTopics implements AutoCloseable {
   private final TopicPartition beats;
   private final TopicPartition mail;
   private final KafkaProducer<byte[], byte[]> producer;
+  private final Metric throttleMillis;
   private final ControlReader reader;
+  private final Pipeline pipeline;
+
+  /** When the topics may next be looked for. The maximum while that is being done. */
+  private final AtomicLong lookAtNanos = new AtomicLong(System.nanoTime());
+
+  private volatile boolean closed;
   private boolean readingMail;
   private long nextMailOffset;
 
@@ -66,6 +81,7 @@ public final class ControlTopics implements AutoCloseable {
   /** Creates the topics unless they exist. */
   public ControlTopics(Pipeline pipeline, String node) {
     self = node.getBytes(UTF_8);
+    this.pipeline = pipeline;
     lead = new TopicPartition(pipeline.createInternal(LEAD, 1, EXPIRING), 0);
     beats = new TopicPartition(pipeline.createInternal(BEATS, 1, EXPIRING), 0);
     mail =
@@ -85,6 +101,11 @@ public final class ControlTopics implements AutoCloseable {
     settings.put("max.request.size", LARGEST_LETTER_BYTES);
     settings.put("metadata.max.idle.ms", Long.MAX_VALUE / 2);
     producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    throttleMillis =
+        producer.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+            .findFirst()
+            .orElseThrow();
     reader = new ControlReader(pipeline);
   }
 
@@ -116,7 +137,11 @@ public final class ControlTopics implements AutoCloseable {
 
   public void say(Signal message) {
     String topic = (message instanceof Signal.Beat ? beats : lead).topic();
-    send(new ProducerRecord<>(topic, 0, null, message.encode()));
+    var record = new ProducerRecord<byte[], byte[]>(topic, 0, null, message.encode());
+    if (throttleMillis.metricValue() instanceof Double millis && millis > 0) {
+      record.headers().add(THROTTLED, null);
+    }
+    send(record);
   }
 
   public void post(String node, Letter letter) {
@@ -127,9 +152,38 @@ public final class ControlTopics implements AutoCloseable {
 
   private void send(ProducerRecord<byte[], byte[]> record) {
     try {
-      var _ = producer.send(record);
+      var _ =
+          producer.send(
+              record,
+              (_, failure) -> {
+                if (failure != null) {
+                  lookForTopics();
+                }
+              });
     } catch (KafkaException | IllegalStateException e) {
       LOG.debug("a control message was lost: {}", e.getMessage());
+    }
+  }
+
+  /** Without these topics there may be no coordinator, so every node sees to them. */
+  private void lookForTopics() {
+    long dueNanos = lookAtNanos.get();
+    if (!closed
+        && System.nanoTime() >= dueNanos
+        && lookAtNanos.compareAndSet(dueNanos, Long.MAX_VALUE)) {
+      Thread.ofPlatform()
+          .name("control-topics")
+          .daemon()
+          .start(() -> {
+            try {
+              List.of(lead, beats, mail)
+                  .forEach(partition -> pipeline.restoreInternal(partition.topic()));
+            } catch (PipelineException e) {
+              LOG.debug("the control topics were not found: {}", e.getMessage());
+            } finally {
+              lookAtNanos.set(System.nanoTime() + LOOK_INTERVAL.toNanos());
+            }
+          });
     }
   }
 
@@ -178,6 +232,7 @@ public final class ControlTopics implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     try (reader) {
       producer.close(Duration.ofMillis(300));
     }

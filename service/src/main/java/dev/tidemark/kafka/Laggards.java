@@ -1,22 +1,21 @@
 package dev.tidemark.kafka;
 
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.ArrayList;
-import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import dev.tidemark.kafka.connection.Futures;
-import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.common.GroupType;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.common.TopicPartition;
-
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 /** Finds the groups of consumers that have yet to read records which are about to be deleted. */
 final class Laggards {
@@ -38,7 +37,8 @@ final class Laggards {
 
   private List<String> find() {
     // Without this right, Kafka silently lists only the groups that the caller may describe.
-    var cluster = admin.describeCluster(new DescribeClusterOptions().includeAuthorizedOperations(true));
+    var cluster =
+        admin.describeCluster(new DescribeClusterOptions().includeAuthorizedOperations(true));
     Set<AclOperation> rights = Futures.await("look up rights", cluster.authorizedOperations());
     if (rights == null || !rights.contains(AclOperation.DESCRIBE)) {
       found.add("Kafka may be hiding consumer groups; run purge as a user with " + RIGHTS);
@@ -50,7 +50,9 @@ final class Laggards {
         if (!(e.getCause() instanceof AuthorizationException)) {
           throw e;
         }
-        found.add("Kafka hides the offsets of the group %s; run purge as a user with %s".formatted(group.groupId(), RIGHTS));
+        found.add(
+            "Kafka hides the offsets of the group %s; run purge as a user with %s"
+                .formatted(group.groupId(), RIGHTS));
       }
     }
     return found;
@@ -63,10 +65,12 @@ final class Laggards {
     if (group.type().equals(Optional.of(GroupType.SHARE))) {
       var asked = admin.listShareGroupOffsets(Map.of(name, new ListShareGroupOffsetsSpec()));
       Futures.await(what, asked.partitionsToOffsetInfo(name))
-          .forEach((partition, info) -> offsets.put(partition, info == null ? 0 : info.startOffset()));
+          .forEach(
+              (partition, info) -> offsets.put(partition, info == null ? 0 : info.startOffset()));
     } else {
       Futures.await(what, admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata())
-          .forEach((partition, reached) -> offsets.put(partition, reached == null ? 0 : reached.offset()));
+          .forEach((partition, reached) ->
+              offsets.put(partition, reached == null ? 0 : reached.offset()));
     }
     if (group.protocol().equals(ConsumerProtocol.PROTOCOL_TYPE)) {
       // A member that has committed nothing yet may be anywhere in its partitions.
@@ -77,7 +81,9 @@ final class Laggards {
     }
     offsets.forEach((partition, offset) -> {
       if (offset < cuts.getOrDefault(partition, 0L)) {
-        found.add("the group %s is at offset %d of %s; let it catch up, or delete it".formatted(name, offset, Purge.describe(partition)));
+        found.add(
+            "the group %s is at offset %d of %s; let it catch up, or delete it"
+                .formatted(name, offset, Purge.describe(partition)));
       }
     });
   }

@@ -4,6 +4,8 @@ import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.Quota;
 import dev.tidemark.kafka.readback.CommittedReads;
 import dev.tidemark.kafka.readback.KafkaEmitted;
 import dev.tidemark.kafka.readback.KafkaProgress;
@@ -17,6 +19,7 @@ import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.topics.CatalogSalvage;
 import dev.tidemark.kafka.topics.KafkaCatalog;
 import dev.tidemark.kafka.topics.SettingsCheck;
+import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.TopicNames;
 import dev.tidemark.kafka.topics.Topics;
@@ -30,12 +33,13 @@ import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * One process's access to a pipeline's topics. Safe to share between threads. Opening it connects
@@ -49,6 +53,7 @@ public final class Pipeline implements AutoCloseable {
   private final CommittedReads reads;
   private final KafkaStaging staging;
   private final KafkaCatalog catalog;
+  private final TableTopicSet tables;
   private final KafkaProgress progress;
   private final KafkaTopicReader topicReader;
   private final Runs runs;
@@ -61,6 +66,7 @@ public final class Pipeline implements AutoCloseable {
     reads = new CommittedReads(clients, topics);
     staging = new KafkaStaging(clients.links(), topics);
     catalog = new KafkaCatalog(clients.links(), topics);
+    tables = new TableTopicSet(clients, topics, catalog);
     progress = new KafkaProgress(clients, topics);
     topicReader = new KafkaTopicReader(reads, topics);
     runs = new KafkaRuns(clients, topics);
@@ -84,9 +90,15 @@ public final class Pipeline implements AutoCloseable {
     return options.name();
   }
 
-  /** Creates the topics that belong to no table, unless they exist. Nodes may race to do so. */
+  /**
+   * Creates the topics that belong to no table, and mends those that are less durable than they
+   * should be. Nodes may race to do so.
+   */
   public void create() {
     topics.createFixed();
+    if (!catalog.isLost()) {
+      tables.upgrade();
+    }
   }
 
   /** Whether {@link #create} has ever finished. */
@@ -136,7 +148,7 @@ public final class Pipeline implements AutoCloseable {
 
   /** Fences the shard's earlier owners. */
   public ShardLog openShard(int shard, String node) {
-    return new KafkaShardLog(shard, node, clients, topics, reads, staging, catalog);
+    return new KafkaShardLog(shard, node, clients, topics, reads, staging, catalog, tables);
   }
 
   /** Reads the shard as an owner would, and disturbs none. */
@@ -171,9 +183,20 @@ public final class Pipeline implements AutoCloseable {
     return options.sharedTopics();
   }
 
-  /** Creates those of the tables' topics that are missing. */
+  /** Creates those of the tables' topics that are missing. See {@link #topicRefusal} afterwards. */
   public void createTopics(List<Placement> placements) {
-    topics.createFor(placements);
+    tables.create(placements);
+  }
+
+  /** Mends the topics that have been replaced or lack replicas, or notes why it cannot. */
+  public void reviewTopics() {
+    topics.review();
+    tables.review();
+  }
+
+  /** Why the table's topic must not be written to, as of this process's last look at it. */
+  public Optional<String> topicRefusal(Placement table) {
+    return tables.refusal(table.topic());
   }
 
   /**
@@ -183,6 +206,24 @@ public final class Pipeline implements AutoCloseable {
   String createInternal(String suffix, int partitions, Map<String, String> settings) {
     topics.create(names.internal(suffix), partitions, settings);
     return names.internal(suffix);
+  }
+
+  /** Makes a topic of {@link #createInternal} again, if it has been deleted. */
+  void restoreInternal(String topic) {
+    topics.restore(topic);
+  }
+
+  /** Whether the leader of one of these is holding back this Kafka user's writes. */
+  boolean isOverQuota(List<TopicPartition> partitions) {
+    // A link that has been told so must stay silent for as long, so it is not a shared one.
+    try (Link link = clients.link("quota")) {
+      return Quota.isExceeded(link, partitions);
+    }
+  }
+
+  /** Why a topic is growing without bound, if Kafka has lately refused this process a trim. */
+  public Optional<String> trimRefusal() {
+    return topics.trimRefusal();
   }
 
   public Runs runs() {
@@ -204,7 +245,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   public Purge purge() {
-    return new Purge(clients, topics, reads);
+    return new Purge(clients, topics, tables, reads);
   }
 
   /** A fresh copy of what any client needs to connect. */
@@ -213,32 +254,40 @@ public final class Pipeline implements AutoCloseable {
   }
 
   /**
-   * Lists the pipeline's topics, and deletes them if {@code remove} is set. A topic that only
-   * begins with the pipeline's name is someone else's.
+   * Lists the pipeline's topics, and deletes them if {@code remove} is set. A topic with another
+   * program's records is left alone.
    */
   public List<String> destroy(boolean remove) {
-    Set<String> all = topics.list();
-    Set<String> ofTables = tableTopics(all);
-    List<String> own =
-        all.stream()
-            .filter(topic -> names.isFixed(topic) || ofTables.contains(topic))
-            .sorted()
-            .toList();
+    List<String> own = tables.exclusive(named()).stream().sorted().toList();
     if (remove) {
       // The catalog goes last, so that a second try still knows the tables' topics.
       String last = names.of(Topic.CATALOG);
       topics.delete(own.stream().filter(topic -> !topic.equals(last)).toList());
-      topics.delete(List.of(last));
+      topics.delete(own.stream().filter(last::equals).toList());
     }
     return own;
   }
 
   /** Changes nothing. Throws if Kafka cannot be reached. */
   public List<Problem> check() {
-    Set<String> kept = tableTopics(topics.list());
-    Arrays.stream(Topic.values()).map(names::of).forEach(kept::add);
+    return check(List.of());
+  }
+
+  /** As above, and also whether the topics that these tables would get are free. */
+  public List<Problem> check(List<TableName> included) {
+    Set<String> kept = named();
+    kept.removeAll(names.expiring());
     List<Problem> problems = new ArrayList<>(catalogLoss().stream().toList());
     problems.addAll(new SettingsCheck(clients, topics).check(kept, options.topicSettings()));
+    if (catalogLoss().isEmpty()) {
+      Map<TableName, String> placed = new HashMap<>();
+      routes().forEach(route -> placed.put(route.placement().table(), route.placement().topic()));
+      Set<String> needed =
+          new HashSet<>(
+              List.of(names.of(Topic.PROGRESS), names.of(Topic.SCHEMAS), names.of(Topic.EARLY)));
+      included.forEach(table -> needed.add(placed.getOrDefault(table, topicFor(table))));
+      problems.addAll(tables.check(needed));
+    }
     return problems;
   }
 
@@ -249,11 +298,14 @@ public final class Pipeline implements AutoCloseable {
     clients.close();
   }
 
-  private Set<String> tableTopics(Set<String> existing) {
-    Set<String> found = new HashSet<>();
-    if (existing.contains(names.of(Topic.CATALOG)) && !catalog.isLost()) {
-      catalog.routes().forEach(route -> found.add(route.placement().topic()));
-    }
-    return found;
+  /** Every topic that the pipeline has a use for, whether or not it exists. */
+  private Set<String> named() {
+    Set<String> all = new HashSet<>(names.fixed());
+    routes().forEach(route -> all.add(route.placement().topic()));
+    return all;
+  }
+
+  private List<Catalog.Route> routes() {
+    return exists() && !catalog.isLost() ? catalog.routes() : List.of();
   }
 }

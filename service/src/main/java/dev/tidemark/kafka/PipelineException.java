@@ -6,7 +6,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.KafkaException;
 
 /** Kafka did not do what was asked. The message is one line for an operator. */
-public final class PipelineException extends RuntimeException {
+public sealed class PipelineException extends RuntimeException permits RefusedWriteException {
   private static final long serialVersionUID = 1;
 
   public PipelineException(String message) {

@@ -5,6 +5,7 @@ public record Problem(String what, String fix, boolean note) {
   public Problem(String what, String fix) {
     this(what, fix, false);
   }
+
   public String sentence() {
     return what + "; " + fix;
   }

@@ -1,13 +1,12 @@
 package dev.tidemark.kafka;
 
-import dev.tidemark.kafka.topics.TableTopicSet;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.kafka.readback.CommittedReads;
+import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.table.Placement;
@@ -19,8 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -35,14 +32,14 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Purge {
   private final Clients clients;
   private final Topics topics;
-private final TableTopicSet tables;
+  private final TableTopicSet tables;
   private final CommittedReads reads;
   private final Map<TopicPartition, Long> cuts =
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
 
   Purge(Clients clients, Topics topics, TableTopicSet tables, CommittedReads reads) {
-this.tables = tables;
+    this.tables = tables;
     this.clients = clients;
     this.topics = topics;
     this.reads = reads;
@@ -129,12 +126,14 @@ this.tables = tables;
         .toList();
   }
 
-  /** The reasons to think that a consumer group has yet to read some of it, each with its remedy. */
+  /**
+   * The reasons to think that a consumer group has yet to read some of it, each with its remedy.
+   */
   public List<String> laggards() {
     return Laggards.of(clients.admin(), cuts);
   }
 
-public void delete() {
+  public void delete() {
     Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
     cuts.forEach(
         (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));

@@ -7,19 +7,13 @@ import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
 import dev.tidemark.coordinator.Throttle;
 import dev.tidemark.coordinator.tables.TableKeeper;
-import dev.tidemark.coordinator.tables.TableTopics;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
 import dev.tidemark.relay.WrongSourceException;
 import dev.tidemark.source.Session;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /** The coordinator's three duties in one term, as roles for workers. */
 final class CoordinatorRoles {
@@ -84,20 +78,15 @@ final class CoordinatorRoles {
     Session session = gate.connect(self);
     try {
       prepare(session);
-      ExecutorService creator =
-          Executors.newSingleThreadExecutor(Thread.ofPlatform().name("topics").daemon().factory());
+      KafkaTableTopics topics = new KafkaTableTopics(pipeline);
       TableKeeper keeper =
           new TableKeeper(
-              session,
-              config,
-              pipeline.shards(),
-              pipeline.catalog(),
-              pipeline.progress(),
-              new KafkaTopics(pipeline, creator));
+              session, config, pipeline.shards(), pipeline.catalog(), pipeline.progress(), topics);
+      topics.beginReviews();
       return new Run(
           keeper::step,
           () -> {
-            creator.shutdownNow();
+            topics.close();
             keeper.close();
           });
     } catch (RuntimeException e) {
@@ -119,23 +108,6 @@ final class CoordinatorRoles {
       opened = true;
     } finally {
       bulletin.setPrepared(prepared);
-    }
-  }
-
-  private record KafkaTopics(Pipeline pipeline, ExecutorService creator) implements TableTopics {
-    @Override
-    public String topicFor(TableName table) {
-      return pipeline.topicFor(table);
-    }
-
-    @Override
-    public boolean shared() {
-      return pipeline.sharedTopics();
-    }
-
-    @Override
-    public CompletableFuture<Void> create(List<Placement> placements) {
-      return CompletableFuture.runAsync(() -> pipeline.createTopics(placements), creator);
     }
   }
 }

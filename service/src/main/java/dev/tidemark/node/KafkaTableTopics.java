@@ -1,18 +1,18 @@
 package dev.tidemark.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
+import dev.tidemark.coordinator.tables.TableTopics;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.table.Placement;
-import java.util.concurrent.ScheduledExecutorService;
 import dev.tidemark.table.TableName;
-import dev.tidemark.coordinator.tables.TableTopics;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes tables' topics, and reviews them now and then, on a thread of its own. */
 final class KafkaTableTopics implements TableTopics, AutoCloseable {
@@ -21,7 +21,8 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
 
   private final Pipeline pipeline;
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("topics").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("topics").daemon().factory());
 
   KafkaTableTopics(Pipeline pipeline) {
     this.pipeline = pipeline;
@@ -29,7 +30,9 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
 
   /** The thread starts only now, so until then there is nothing to close. */
   void beginReviews() {
-    var _ = thread.scheduleWithFixedDelay(this::review, REVIEW_SECONDS, REVIEW_SECONDS, TimeUnit.SECONDS);
+    var _ =
+        thread.scheduleWithFixedDelay(
+            this::review, REVIEW_SECONDS, REVIEW_SECONDS, TimeUnit.SECONDS);
   }
 
   private void review() {

@@ -1,34 +1,32 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.local.Broker;
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.ConfigResource;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.HashMap;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import java.nio.file.Path;
 import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import dev.tidemark.testing.Programs;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
-import java.util.Set;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.common.TopicPartition;
-
-import dev.tidemark.local.Broker;
-
-import org.apache.kafka.clients.admin.Config;
 
 /** Brokers that enforce ACLs, and make a topic with one replica for any client that asks. */
 final class GuardedKafka implements AutoCloseable {
@@ -48,8 +46,11 @@ final class GuardedKafka implements AutoCloseable {
     settings.put("listener.security.protocol.map", "CLIENT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT");
     settings.put("sasl.enabled.mechanisms", "PLAIN");
     settings.put("sasl.mechanism.inter.broker.protocol", "PLAIN");
-    settings.put("listener.name.client.plain.sasl.jaas.config", LOGIN.formatted(ADMIN) + " user_admin='p' user_node='p';");
-    settings.put("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
+    settings.put(
+        "listener.name.client.plain.sasl.jaas.config",
+        LOGIN.formatted(ADMIN) + " user_admin='p' user_node='p';");
+    settings.put(
+        "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
     settings.put("super.users", "User:admin;User:ANONYMOUS");
     settings.put("auto.create.topics.enable", "true");
     settings.put("default.replication.factor", "1");
@@ -61,10 +62,14 @@ final class GuardedKafka implements AutoCloseable {
   Map<String, Object> client(String user) {
     return new HashMap<>(
         Map.of(
-            "bootstrap.servers", brokers.getFirst().bootstrap(),
-            "security.protocol", "SASL_PLAINTEXT",
-            "sasl.mechanism", "PLAIN",
-            "sasl.jaas.config", LOGIN.formatted(user) + ";"));
+            "bootstrap.servers",
+            brokers.getFirst().bootstrap(),
+            "security.protocol",
+            "SASL_PLAINTEXT",
+            "sasl.mechanism",
+            "PLAIN",
+            "sasl.jaas.config",
+            LOGIN.formatted(user) + ";"));
   }
 
   /** The config of a pipeline with two shards. It ends in [kafka.properties]. */
@@ -73,16 +78,16 @@ final class GuardedKafka implements AutoCloseable {
       allow(new ResourcePattern(type, name + ".", PatternType.PREFIXED), AclOperation.ALL);
     }
     return """
-        name = "%s"
-        shards = 2
-        source.url = "%s"
-        [kafka]
-        bootstrap = "%s"
-        [kafka.properties]
-        security.protocol = "SASL_PLAINTEXT"
-        sasl.mechanism = "PLAIN"
-        sasl.jaas.config = "%s;"
-        """
+    name = "%s"
+    shards = 2
+    source.url = "%s"
+    [kafka]
+    bootstrap = "%s"
+    [kafka.properties]
+    security.protocol = "SASL_PLAINTEXT"
+    sasl.mechanism = "PLAIN"
+    sasl.jaas.config = "%s;"
+    """
         .formatted(name, url, brokers.getFirst().bootstrap(), LOGIN.formatted(user));
   }
 
@@ -91,13 +96,19 @@ final class GuardedKafka implements AutoCloseable {
   }
 
   AclBinding deny(String topic, AclOperation operation) {
-    return rule(new ResourcePattern(ResourceType.TOPIC, topic, PatternType.LITERAL), operation, AclPermissionType.DENY);
+    return rule(
+        new ResourcePattern(ResourceType.TOPIC, topic, PatternType.LITERAL),
+        operation,
+        AclPermissionType.DENY);
   }
 
-  private AclBinding rule(ResourcePattern resource, AclOperation operation, AclPermissionType type) {
-    var rule = new AclBinding(resource, new AccessControlEntry("User:" + NODE, "*", operation, type));
+  private AclBinding rule(
+      ResourcePattern resource, AclOperation operation, AclPermissionType type) {
+    var rule =
+        new AclBinding(resource, new AccessControlEntry("User:" + NODE, "*", operation, type));
     get(admin.createAcls(List.of(rule)).all());
-    Programs.await("the rule holds", () -> !get(admin.describeAcls(rule.toFilter()).values()).isEmpty());
+    Programs.await(
+        "the rule holds", () -> !get(admin.describeAcls(rule.toFilter()).values()).isEmpty());
     return rule;
   }
 
@@ -106,7 +117,11 @@ final class GuardedKafka implements AutoCloseable {
   }
 
   void create(String topic, int partitions, int replicas, Map<String, String> settings) {
-    get(admin.createTopics(List.of(new NewTopic(topic, partitions, (short) replicas).configs(settings))).all());
+    get(
+        admin
+            .createTopics(
+                List.of(new NewTopic(topic, partitions, (short) replicas).configs(settings)))
+            .all());
     Programs.await(topic + " exists", () -> topics().contains(topic));
   }
 
@@ -129,7 +144,8 @@ final class GuardedKafka implements AutoCloseable {
 
   long end(String topic) {
     TopicPartition first = new TopicPartition(topic, 0);
-    return get(admin.listOffsets(Map.of(first, OffsetSpec.latest())).partitionResult(first)).offset();
+    return get(admin.listOffsets(Map.of(first, OffsetSpec.latest())).partitionResult(first))
+        .offset();
   }
 
   /** Zero if there is no such topic. */
@@ -150,7 +166,11 @@ final class GuardedKafka implements AutoCloseable {
 
   void set(String topic, String name, String value) {
     var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
-    get(admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change))).all());
+    get(
+        admin
+            .incrementalAlterConfigs(
+                Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+            .all());
     Programs.await(topic + " has its setting", () -> setting(topic, name).equals(value));
   }
 

@@ -1,16 +1,16 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import java.sql.Connection;
-import java.io.IOException;
-import java.nio.file.Path;
-import dev.tidemark.testing.PostgresServer;
-import dev.tidemark.testing.Programs;
-import java.sql.SQLException;
-import java.sql.Statement;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test a pipeline's name, a database of that name, and an operator. */
@@ -69,7 +69,10 @@ abstract class OnGuardedKafka {
     Programs.await(
         table + " is " + state,
         () ->
-            operator.status().get("tables").valueStream()
+            operator
+                .status()
+                .get("tables")
+                .valueStream()
                 .filter(each -> each.get("name").asString().equals("public." + table))
                 .peek(each -> error[0] = each.path("error").asString(""))
                 .anyMatch(each -> each.get("state").asString().equals(state)));

@@ -1,25 +1,25 @@
 package dev.tidemark.cli;
 
-import org.apache.kafka.common.acl.AclOperation;
-import org.junit.jupiter.api.BeforeAll;
+import static dev.tidemark.cli.GuardedKafka.NODE;
+import static dev.tidemark.cli.GuardedKafka.get;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
 import java.time.Duration;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.nio.file.Path;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.PatternType;
-import dev.tidemark.testing.Programs;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.tidemark.cli.GuardedKafka.NODE;
-import static dev.tidemark.cli.GuardedKafka.get;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A pipeline with the documented ACLs, on a Kafka that others use too. */
 class OthersTopicsIT extends OnGuardedKafka {
@@ -33,14 +33,17 @@ class OthersTopicsIT extends OnGuardedKafka {
     for (String table : List.of("theirs", "earlier", "free", "joined")) {
       table(table, 10);
     }
-    List<String> theirs = List.of(topic("theirs"), topic("earlier"), name + "._backup", name + ".tables");
+    List<String> theirs =
+        List.of(topic("theirs"), topic("earlier"), name + "._backup", name + ".tables");
     for (String topic : theirs) {
       kafka.create(topic, 1, 1, Map.of("cleanup.policy", "compact"));
       // An earlier pipeline of this name left records that look like this one's.
-      kafka.write(topic, topic.endsWith("earlier") ? new String[] {"table", "seq", "pos"} : new String[0]);
+      kafka.write(
+          topic, topic.endsWith("earlier") ? new String[] {"table", "seq", "pos"} : new String[0]);
     }
     configure(NODE);
-    assertThat(operator.run("check").out()).contains(topic("theirs"), topic("earlier"), "another program");
+    assertThat(operator.run("check").out())
+        .contains(topic("theirs"), topic("earlier"), "another program");
 
     up();
     await("free", "live");
@@ -53,7 +56,11 @@ class OthersTopicsIT extends OnGuardedKafka {
     kafka.write(topic("joined"));
     operator.ok("destroy", "--yes");
 
-    assertThat(kafka.topics()).filteredOn(topic -> topic.startsWith(name + ".")).containsAll(theirs).contains(topic("joined")).hasSize(5);
+    assertThat(kafka.topics())
+        .filteredOn(topic -> topic.startsWith(name + "."))
+        .containsAll(theirs)
+        .contains(topic("joined"))
+        .hasSize(5);
     for (String topic : theirs) {
       assertThat(kafka.end(topic)).isOne();
       assertThat(kafka.setting(topic, "cleanup.policy")).isEqualTo("compact");
@@ -69,7 +76,9 @@ class OthersTopicsIT extends OnGuardedKafka {
 
     assertThat(operator.fails(1, "up", "--nodes=1")).contains(progress, "did not write");
     operator.ok("destroy", "--yes");
-    assertThat(kafka.topics()).filteredOn(topic -> topic.startsWith(name + ".")).containsExactly(progress);
+    assertThat(kafka.topics())
+        .filteredOn(topic -> topic.startsWith(name + "."))
+        .containsExactly(progress);
     assertThat(kafka.setting(progress, "retention.ms")).isNotEqualTo("-1");
   }
 
@@ -90,15 +99,20 @@ class OthersTopicsIT extends OnGuardedKafka {
     var unread = Map.of(new TopicPartition(topic("people"), 0), new OffsetAndMetadata(0));
     get(kafka.admin.alterConsumerGroupOffsets("billing", unread).all());
     assertThat(operator.fails(1, "purge", "--yes")).contains("DESCRIBE on the cluster");
-    kafka.allow(new ResourcePattern(ResourceType.CLUSTER, "kafka-cluster", PatternType.LITERAL), AclOperation.DESCRIBE);
-    assertThat(operator.fails(1, "purge", "--yes")).contains("hides the offsets of the group billing");
-    kafka.allow(new ResourcePattern(ResourceType.GROUP, "*", PatternType.LITERAL), AclOperation.DESCRIBE);
+    kafka.allow(
+        new ResourcePattern(ResourceType.CLUSTER, "kafka-cluster", PatternType.LITERAL),
+        AclOperation.DESCRIBE);
+    assertThat(operator.fails(1, "purge", "--yes"))
+        .contains("hides the offsets of the group billing");
+    kafka.allow(
+        new ResourcePattern(ResourceType.GROUP, "*", PatternType.LITERAL), AclOperation.DESCRIBE);
     assertThat(operator.fails(1, "purge", "--yes")).contains("billing is at offset 0");
     get(kafka.admin.deleteConsumerGroups(List.of("billing")).all());
 
     Map<String, Object> settings = kafka.client(GuardedKafka.ADMIN);
     settings.putAll(Map.of("group.id", "fraud", "enable.auto.commit", false));
-    try (var uncommitted = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+    try (var uncommitted =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
       uncommitted.subscribe(List.of(topic("people")));
       while (uncommitted.assignment().isEmpty()) {
         uncommitted.poll(Duration.ofMillis(50));

@@ -1,33 +1,32 @@
 package dev.tidemark.cli;
 
-import org.apache.kafka.common.acl.AclOperation;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import java.nio.file.Files;
-import java.util.HashMap;
-import dev.tidemark.kafka.KafkaOptions;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import org.apache.kafka.common.resource.PatternType;
-import dev.tidemark.kafka.Pipeline;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import dev.tidemark.testing.Programs;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.resource.ResourceType;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static dev.tidemark.cli.GuardedKafka.ADMIN;
+import static dev.tidemark.cli.GuardedKafka.NODE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.output.Samples;
+import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.local.Broker;
-
-import static dev.tidemark.cli.GuardedKafka.ADMIN;
-import static dev.tidemark.cli.GuardedKafka.NODE;
+import dev.tidemark.output.Samples;
+import dev.tidemark.testing.Programs;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** On three brokers, no topic is written to with one replica, or with one in sync. */
 class ReplicasIT extends OnGuardedKafka {
@@ -52,7 +51,9 @@ class ReplicasIT extends OnGuardedKafka {
     }
     down.close();
     try {
-      Programs.await("Kafka misses it", () -> GuardedKafka.get(kafka.admin.describeCluster().nodes()).size() == 2);
+      Programs.await(
+          "Kafka misses it",
+          () -> GuardedKafka.get(kafka.admin.describeCluster().nodes()).size() == 2);
       up();
       operator.ok("status", "--wait-live=120");
     } finally {
@@ -65,7 +66,16 @@ class ReplicasIT extends OnGuardedKafka {
 
   @Test
   void topicsThatAnEarlierReleaseLeftThinAreMendedBeforeAnyWrite() throws Exception {
-    Map<String, String> old = Map.of("min.insync.replicas", "1", "flush.messages", "1", "retention.ms", "-1", "max.message.bytes", "100663296");
+    Map<String, String> old =
+        Map.of(
+            "min.insync.replicas",
+            "1",
+            "flush.messages",
+            "1",
+            "retention.ms",
+            "-1",
+            "max.message.bytes",
+            "100663296");
     List<String> topics = new ArrayList<>();
     for (String suffix : List.of("_checkpoints", "_journal", "_catalog", "progress")) {
       topics.add(name + "." + suffix);
@@ -80,7 +90,8 @@ class ReplicasIT extends OnGuardedKafka {
     topics.add(table);
     kafka.create(table, 1, 1, old);
     kafka.write(table, "table", "seq", "pos");
-    kafka.allow(new ResourcePattern(ResourceType.TOPIC, table, PatternType.LITERAL), AclOperation.ALL);
+    kafka.allow(
+        new ResourcePattern(ResourceType.TOPIC, table, PatternType.LITERAL), AclOperation.ALL);
 
     try (Pipeline limited = open(NODE)) {
       assertThatThrownBy(limited::create).hasMessageContainingAll(table, "one replica");
@@ -105,14 +116,18 @@ class ReplicasIT extends OnGuardedKafka {
 
   private static Broker brokerWithout(String... topics) {
     List<Broker> spare = new ArrayList<>(kafka.brokers);
-    GuardedKafka.get(kafka.admin.describeTopics(List.of(topics)).allTopicNames()).values()
-        .forEach(topic -> spare.remove(kafka.brokers.get(topic.partitions().getFirst().leader().id())));
+    GuardedKafka.get(kafka.admin.describeTopics(List.of(topics)).allTopicNames())
+        .values()
+        .forEach(
+            topic -> spare.remove(kafka.brokers.get(topic.partitions().getFirst().leader().id())));
     return spare.getFirst();
   }
 
   private static void assertDurable(List<String> topics) {
     for (String topic : topics) {
-      Programs.await(topic + " has two in sync", () -> kafka.setting(topic, "min.insync.replicas").equals("2"));
+      Programs.await(
+          topic + " has two in sync",
+          () -> kafka.setting(topic, "min.insync.replicas").equals("2"));
       assertThat(kafka.replicas(topic)).as(topic).isEqualTo(3);
       assertThat(kafka.setting(topic, "flush.messages")).as(topic).isNotEqualTo("1");
     }

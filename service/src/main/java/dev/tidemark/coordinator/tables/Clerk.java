@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.tables;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.coordinator.tables.Judge.Ruling;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.mark.Mark;
@@ -67,33 +65,24 @@ final class Clerk {
   }
 
   private void conclude(Docket docket, long nowMillis) {
-    List<Ruling> rulings = docket.rulings();
-    if (failure(docket.topicsCreated()).isPresent()) {
-      rulings = rulings.stream().map(this::refuseWithoutTopic).toList();
+    try {
+      docket.topicsCreated().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    publish(rulings, nowMillis);
+    publish(docket.rulings().stream().map(this::refuseWithoutTopic).toList(), nowMillis);
   }
 
-  /** A topic that Kafka will not create fails its own table, and not the rest of its batch. */
+  /** A topic that cannot be had fails its own table, and not the rest of its batch. */
   private Ruling refuseWithoutTopic(Ruling ruling) {
     if (ruling.mark() instanceof Mark.Start start) {
-      Optional<String> reason = failure(topics.create(List.of(start.placement())));
+      Optional<String> reason = topics.refusal(start.placement());
       if (reason.isPresent()) {
-        placements.requireKafka();
         Mark refusal = new Mark.Refuse(start.placement(), start.basis(), reason.get(), true);
         return new Ruling(start.placement(), refusal, ruling.restMillis());
       }
     }
     return ruling;
-  }
-
-  private static Optional<String> failure(CompletableFuture<Void> creation) {
-    try {
-      creation.join();
-      return Optional.empty();
-    } catch (CompletionException e) {
-      return Optional.of(String.valueOf(requireNonNull(e.getCause()).getMessage()));
-    }
   }
 
   /** For rulings that need no topic, or whose topics exist. */

@@ -79,11 +79,6 @@ final class Placements {
     }
   }
 
-  /** Throws if Kafka does not answer, which tells an outage from a refusal. */
-  void requireKafka() {
-    remember(catalog.routes());
-  }
-
   private void remember(List<Route> known) {
     known.forEach(route -> relations.add(route.relation()));
     known.forEach(route -> placed.put(route.placement().table(), route.placement()));

@@ -37,6 +37,7 @@ public final class TableKeeper implements AutoCloseable {
   private final Config config;
   private final ProgressView progress;
   private final Catalog catalog;
+  private final TableTopics topics;
   private final Placements placements;
   private final Holds holds;
   private final Judge judge;
@@ -58,6 +59,7 @@ public final class TableKeeper implements AutoCloseable {
     this.config = config;
     this.progress = progress;
     this.catalog = catalog;
+    this.topics = topics;
     placements = new Placements(catalog, topics, shards);
     holds = new Holds(progress);
     judge = new Judge(config, placements::isRouted);
@@ -93,6 +95,9 @@ public final class TableKeeper implements AutoCloseable {
       if (placement != null && !holds.held(table.name())) {
         List<LaneProgress> lanes = progress.lanes(placement);
         Need need = Need.of(table, lanes, config.settings(table.name()));
+        if (need == Need.AUDIT && topics.refusal(placement).isPresent()) {
+          need = Need.RETRY;
+        }
         if (need != Need.NOTHING && !(need == Need.AUDIT && judge.audited(table.name()))) {
           cases.add(new Case(table, placement, lanes, need));
         }

@@ -1,10 +1,9 @@
 package dev.tidemark.coordinator.tables;
 
-import java.util.Optional;
-
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The topics that tables are written to. */

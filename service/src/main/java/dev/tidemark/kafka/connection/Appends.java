@@ -1,8 +1,16 @@
 package dev.tidemark.kafka.connection;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.RefusedWriteException;
+import dev.tidemark.kafka.batch.Batches;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -14,12 +22,19 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one batch to each of some partitions, and waits until all in-sync replicas have them. */
+/**
+ * Writes one batch to each of some partitions, and waits until all in-sync replicas have them. A
+ * batch that a topic refuses is sent in parts, until they pass or one record is to blame.
+ */
 public final class Appends {
   /** Far below the 100 MB that a stock broker takes. A larger batch travels alone. */
   private static final int REQUEST_BYTES = 16 << 20;
 
   private static final int REPLICATION_MILLIS = 10_000;
+
+  /** Kafka's answers to what a batch holds. */
+  private static final Set<Errors> OBJECTIONS =
+      Set.of(Errors.MESSAGE_TOO_LARGE, Errors.RECORD_LIST_TOO_LARGE, Errors.INVALID_RECORD);
 
   private final Link link;
   private final @Nullable String transactionalId;
@@ -32,17 +47,18 @@ public final class Appends {
     this.recreateTopics = recreateTopics;
   }
 
-  /** Returns the offset of each batch's first record. */
+  /**
+   * Returns the offset of each batch's first record.
+   *
+   * @throws RefusedWriteException if trying again would not help
+   */
   public Map<TopicPartition, Long> append(Map<TopicPartition, MemoryRecords> batches) {
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    Map<TopicPartition, MemoryRecords> left = new LinkedHashMap<>(batches);
+    Map<TopicPartition, Deque<MemoryRecords>> left = new LinkedHashMap<>();
+    batches.forEach((partition, batch) -> left.put(partition, new ArrayDeque<>(List.of(batch))));
     Attempts attempts = link.attempts("write to Kafka").ifTopicIsMissing(recreateTopics);
     while (!left.isEmpty()) {
-      int before = left.size();
-      Errors error = round(left, offsets);
-      if (left.size() < before) {
-        attempts.progressed();
-      }
+      Errors error = round(left, offsets, attempts);
       if (error != Errors.NONE) {
         attempts.failed(error);
       }
@@ -51,18 +67,22 @@ public final class Appends {
   }
 
   /** Sends one request to each leader, and returns an error that may pass, if there was one. */
-  private Errors round(Map<TopicPartition, MemoryRecords> left, Map<TopicPartition, Long> offsets) {
+  private Errors round(
+      Map<TopicPartition, Deque<MemoryRecords>> left,
+      Map<TopicPartition, Long> offsets,
+      Attempts attempts) {
     Errors passing = Errors.NONE;
     Map<TopicPartition, Node> leaders = link.leaders(left.keySet());
     Map<Node, Request> requests = new HashMap<>();
-    for (Map.Entry<TopicPartition, MemoryRecords> batch : left.entrySet()) {
+    for (Map.Entry<TopicPartition, Deque<MemoryRecords>> batch : left.entrySet()) {
       Node leader = leaders.get(batch.getKey());
       if (leader == null) {
         passing = link.absence(batch.getKey());
+        refuseIfDenied(batch.getKey(), passing);
       } else {
         requests
             .computeIfAbsent(leader, _ -> new Request())
-            .offer(batch.getKey(), batch.getValue());
+            .offer(batch.getKey(), fitting(batch.getKey(), batch.getValue()));
       }
     }
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
@@ -73,11 +93,19 @@ public final class Appends {
         for (var result : topic.partitionResponses()) {
           TopicPartition partition = new TopicPartition(topic.name(), result.index());
           Errors error = Errors.forCode(result.errorCode());
+          Deque<MemoryRecords> parts = requireNonNull(left.get(partition));
+          refuseIfDenied(partition, error);
           if (error == Errors.NONE) {
-            left.remove(partition);
-            offsets.put(partition, result.baseOffset());
+            parts.removeFirst();
+            if (parts.isEmpty()) {
+              left.remove(partition);
+            }
+            offsets.putIfAbsent(partition, result.baseOffset());
+            attempts.progressed();
           } else if (Attempts.passes(error)) {
             passing = error;
+          } else if (OBJECTIONS.contains(error)) {
+            narrow(partition, parts, error);
           } else {
             throw link.attempts("write to " + partition).fatal(error);
           }
@@ -85,6 +113,37 @@ public final class Appends {
       }
     }
     return answers.size() < requests.size() ? Errors.NETWORK_EXCEPTION : passing;
+  }
+
+  public static void refuseIfDenied(TopicPartition partition, Errors error) {
+    if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+      throw new RefusedWriteException(partition.topic(), null, error);
+    }
+  }
+
+  private void narrow(TopicPartition partition, Deque<MemoryRecords> parts, Errors error) {
+    MemoryRecords refused = parts.getFirst();
+    if (Batches.records(refused) == 1) {
+      throw new RefusedWriteException(partition.topic(), Batches.table(refused), error);
+    }
+    if (error != Errors.INVALID_RECORD) {
+      link.refusedBytes().merge(partition.topic(), refused.sizeInBytes(), Math::min);
+    }
+    cutFirst(parts, 2);
+  }
+
+  /** The next part to send, which is smaller than any that the topic has refused, if it can be. */
+  private MemoryRecords fitting(TopicPartition partition, Deque<MemoryRecords> parts) {
+    int refusedBytes = link.refusedBytes().getOrDefault(partition.topic(), Integer.MAX_VALUE);
+    while (parts.getFirst().sizeInBytes() >= refusedBytes
+        && Batches.records(parts.getFirst()) > 1) {
+      cutFirst(parts, parts.getFirst().sizeInBytes() / refusedBytes + 1);
+    }
+    return parts.getFirst();
+  }
+
+  private static void cutFirst(Deque<MemoryRecords> parts, int into) {
+    Batches.cut(parts.removeFirst(), into).reversed().forEach(parts::addFirst);
   }
 
   private final class Request {

@@ -1,12 +1,11 @@
 package dev.tidemark.kafka.connection;
 
-import org.apache.kafka.common.errors.ApiException;
-import java.util.Optional;
-import org.apache.kafka.common.errors.RetriableException;
-
 import dev.tidemark.kafka.PipelineException;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
 
 /** Waits for the admin client, whose calls all have a time limit. {@code what} is for errors. */
 public final class Futures {
@@ -26,7 +25,8 @@ public final class Futures {
       result.get();
       return Optional.empty();
     } catch (ExecutionException | InterruptedException e) {
-      if (e.getCause() instanceof ApiException refusal && !(refusal instanceof RetriableException)) {
+      if (e.getCause() instanceof ApiException refusal
+          && !(refusal instanceof RetriableException)) {
         return Optional.of(refusal);
       }
       throw PipelineException.of(what, e);

@@ -41,6 +41,7 @@ public final class Link implements AutoCloseable {
   private static final int GRACE_MILLIS = 250;
 
   private final Set<Node> used = new HashSet<>();
+  private final Map<String, Integer> refusedBytes = new HashMap<>();
   private final Metrics metrics = new Metrics();
   private final Lookout lookout;
   private final ClusterMap metadata;
@@ -106,6 +107,11 @@ public final class Link implements AutoCloseable {
     for (MetadataResponse answer : Opinions.ofTwo(this, names)) {
       metadata.updateWithCurrentRequestVersion(answer, true, now());
     }
+  }
+
+  /** The smallest batch that each topic has refused as too large on this link. */
+  Map<String, Integer> refusedBytes() {
+    return refusedBytes;
   }
 
   /** Why {@link #leaders} left this partition out. */
@@ -215,7 +221,7 @@ public final class Link implements AutoCloseable {
     try {
       metadata.maybeThrowAnyException();
     } catch (TopicAuthorizationException e) {
-      throw new PipelineException("Kafka denies access to " + e.unauthorizedTopics(), e);
+      // One topic must not stop the link's others. Whoever needs it learns why from its absence.
     }
   }
 

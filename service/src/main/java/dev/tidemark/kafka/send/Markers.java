@@ -41,7 +41,7 @@ final class Markers {
     this.link = link;
   }
 
-  /** Waits for partitions that have no leader, and passes over those that do not exist. */
+  /** Waits for partitions that have no leader, and passes over those that are missing or denied. */
   Set<Open> missing(Collection<TopicPartition> partitions, long producerId) {
     Set<Open> open = new HashSet<>();
     Set<TopicPartition> left = new HashSet<>(partitions);
@@ -52,8 +52,10 @@ final class Markers {
       for (TopicPartition partition : List.copyOf(left)) {
         if (!leaders.containsKey(partition)) {
           error = link.absence(partition);
-          if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+          if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION
+              || error == Errors.TOPIC_AUTHORIZATION_FAILED) {
             left.remove(partition);
+            error = Errors.NETWORK_EXCEPTION;
           }
         }
       }
@@ -61,7 +63,8 @@ final class Markers {
         for (var topic : ((DescribeProducersResponse) answer).data().topics()) {
           for (var result : topic.partitions()) {
             TopicPartition partition = new TopicPartition(topic.name(), result.partitionIndex());
-            if (result.errorCode() != Errors.NONE.code()) {
+            if (result.errorCode() != Errors.NONE.code()
+                && result.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
               error = Errors.forCode(result.errorCode());
               continue;
             }

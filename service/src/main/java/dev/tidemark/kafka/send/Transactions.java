@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Attempts;
 import dev.tidemark.kafka.connection.Link;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,7 +105,11 @@ public final class Transactions {
     while (!fresh.isEmpty()) {
       var request =
           AddPartitionsToTxnRequest.Builder.forClient(id(), own.producerId(), own.epoch(), fresh);
-      Errors error = Attempts.cause(own.coordinator().ask(request, attempts));
+      AbstractResponse response = own.coordinator().ask(request, attempts);
+      if (response instanceof AddPartitionsToTxnResponse answer) {
+        answer.errors().values().forEach(errors -> errors.forEach(Appends::refuseIfDenied));
+      }
+      Errors error = Attempts.cause(response);
       if (error == Errors.NONE) {
         joined.addAll(fresh);
         lastWasCommit = false;

@@ -1,8 +1,5 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.output.TopicReader.Stored;
-import dev.tidemark.kafka.topics.TableTopicSet;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -19,9 +16,11 @@ import dev.tidemark.kafka.send.Sender;
 import dev.tidemark.kafka.send.Transactions;
 import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.staging.Prefetcher;
+import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.TopicReader.Stored;
 import dev.tidemark.progress.LatestProgress;
 import dev.tidemark.progress.ProgressJson;
 import dev.tidemark.progress.ShardProgress;
@@ -44,7 +43,7 @@ public final class KafkaShardLog implements ShardLog {
   private final int shard;
   private final int patienceMillis;
   private final Topics topics;
-private final TableTopicSet tables;
+  private final TableTopicSet tables;
   private final CommittedReads reads;
   private final Links links;
   private final Transactions transactions;
@@ -62,9 +61,10 @@ private final TableTopicSet tables;
       Topics topics,
       CommittedReads reads,
       KafkaStaging store,
-      Catalog catalog, TableTopicSet tables) {
-this.shard = shard;
-this.tables = tables;
+      Catalog catalog,
+      TableTopicSet tables) {
+    this.shard = shard;
+    this.tables = tables;
     this.topics = topics;
     this.reads = reads;
     links = clients.links();

@@ -1,27 +1,28 @@
 package dev.tidemark.kafka.topics;
 
-import org.apache.kafka.common.errors.InvalidPartitionsException;
-import org.apache.kafka.clients.admin.NewPartitions;
+import static java.util.Objects.requireNonNull;
 
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import java.util.ArrayList;
 import dev.tidemark.kafka.connection.Clients;
-import java.util.Collection;
-import org.apache.kafka.common.config.ConfigResource;
 import dev.tidemark.kafka.connection.Futures;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.Node;
 import java.util.Set;
-import org.apache.kafka.clients.admin.TopicDescription;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 
 /**
  * Makes existing topics as Tidemark would have created them: those that a broker made for an early
- * consumer, and those made while brokers were missing. It must not be given another program's topic.
+ * consumer, and those made while brokers were missing. It must not be given another program's
+ * topic.
  */
 final class Adoption {
   /** A consumer that waits for a topic can have the broker make it again first. */
@@ -57,7 +58,9 @@ final class Adoption {
     return refusals;
   }
 
-  /** Adding replicas takes a right on the whole cluster. An empty topic can be replaced without it. */
+  /**
+   * Adding replicas takes a right on the whole cluster. An empty topic can be replaced without it.
+   */
   private void widen(List<NewTopic> wanted, Map<String, TopicDescription> found) {
     List<NewTopic> thin = thin(wanted, found, TopicSettings.REPLICAS);
     if (thin.isEmpty()) {
@@ -67,11 +70,12 @@ final class Adoption {
     int replicas = Math.min(thin.getFirst().replicationFactor(), brokers.size());
     thin = thin(thin, found, replicas);
     Set<String> refused = new Replicas(clients.admin()).grow(among(found, thin), brokers, replicas);
-    List<String> growing = thin.stream().map(NewTopic::name).filter(name -> !refused.contains(name)).toList();
+    List<String> growing =
+        thin.stream().map(NewTopic::name).filter(name -> !refused.contains(name)).toList();
     found.putAll(topics.maker().awaitAll(growing, topic -> Replicas.of(topic) >= replicas));
     for (int round = 0; round < REMAKES && replicas > 1; round++) {
       thin = unused(thin(thin, found, 2), found);
-if (thin.isEmpty()) {
+      if (thin.isEmpty()) {
         return;
       }
       found.putAll(topics.maker().replace(thin, among(found, thin)));
@@ -86,9 +90,12 @@ if (thin.isEmpty()) {
     return some.stream().filter(topic -> configs.containsKey(topic.name())).toList();
   }
 
-  private static List<NewTopic> thin(List<NewTopic> wanted, Map<String, TopicDescription> found, int replicas) {
+  private static List<NewTopic> thin(
+      List<NewTopic> wanted, Map<String, TopicDescription> found, int replicas) {
     return wanted.stream()
-        .filter(topic -> Replicas.of(requireNonNull(found.get(topic.name()))) < Math.min(replicas, topic.replicationFactor()))
+        .filter(topic ->
+            Replicas.of(requireNonNull(found.get(topic.name())))
+                < Math.min(replicas, topic.replicationFactor()))
         .toList();
   }
 
@@ -96,27 +103,36 @@ if (thin.isEmpty()) {
     return some.stream().map(topic -> requireNonNull(found.get(topic.name()))).toList();
   }
 
-  private void addPartitions(List<NewTopic> wanted, Map<String, TopicDescription> found, Map<String, String> refusals) {
+  private void addPartitions(
+      List<NewTopic> wanted, Map<String, TopicDescription> found, Map<String, String> refusals) {
     Map<String, NewPartitions> growth = new HashMap<>();
     for (NewTopic topic : wanted) {
       if (requireNonNull(found.get(topic.name())).partitions().size() < topic.numPartitions()) {
         growth.put(topic.name(), NewPartitions.increaseTo(topic.numPartitions()));
       }
     }
-    clients.admin().createPartitions(growth).values()
+    clients
+        .admin()
+        .createPartitions(growth)
+        .values()
         .forEach((name, result) ->
             Futures.refusal("set up " + name, result)
                 .filter(refusal -> !(refusal instanceof InvalidPartitionsException))
-                .ifPresent(refusal -> refusals.put(name, TopicMaker.words("add partitions to", name, refusal))));
+                .ifPresent(refusal ->
+                    refusals.put(name, TopicMaker.words("add partitions to", name, refusal))));
   }
 
   private void configure(List<NewTopic> wanted, Map<String, String> refusals) {
     Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
     changes(wanted).forEach((name, some) -> changes.put(TopicMaker.resource(name), some));
-    clients.admin().incrementalAlterConfigs(changes).values()
+    clients
+        .admin()
+        .incrementalAlterConfigs(changes)
+        .values()
         .forEach((topic, result) ->
             Futures.refusal("set up " + topic.name(), result)
-                .ifPresent(refusal -> refusals.put(topic.name(), TopicMaker.words("set up", topic.name(), refusal))));
+                .ifPresent(refusal ->
+                    refusals.put(topic.name(), TopicMaker.words("set up", topic.name(), refusal))));
   }
 
   /** What must be altered, for each topic whose settings are not right. */
@@ -126,7 +142,8 @@ if (thin.isEmpty()) {
     for (NewTopic topic : wanted) {
       // A broker that has yet to hear of the topic knows no settings, but then it is a node's work.
       if (configs.containsKey(topic.name())) {
-        changes.put(topic.name(), TopicSettings.changes(topic.configs(), configs.get(topic.name())));
+        changes.put(
+            topic.name(), TopicSettings.changes(topic.configs(), configs.get(topic.name())));
       }
     }
     changes.values().removeIf(List::isEmpty);

@@ -1,30 +1,32 @@
 package dev.tidemark.kafka.topics;
 
-import dev.tidemark.kafka.connection.Clients;
-import java.util.Collection;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.connection.Receipts;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.tidemark.kafka.batch.Headers;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.kafka.connection.Receipts;
 import java.util.Set;
-import dev.tidemark.bytes.Slice;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Tells by their records whether topics are another program's. Every record of Tidemark's has a
- * {@code pos} header or is an {@link Envelope}. A topic can hold terabytes, so only its ends are read.
+ * {@code pos} header or is an {@link Envelope}. A topic can hold terabytes, so only its ends are
+ * read.
  */
 final class Authorship {
   private static final int FETCH_BYTES = 256 << 10;
@@ -89,7 +91,10 @@ final class Authorship {
   }
 
   private static boolean hasForeign(
-      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, Topics.Extent extent, int records) {
+      KafkaConsumer<byte[], byte[]> consumer,
+      TopicPartition partition,
+      Topics.Extent extent,
+      int records) {
     consumer.assign(List.of(partition));
     consumer.seek(partition, extent.start());
     long startNanos = System.nanoTime();
@@ -100,7 +105,7 @@ final class Authorship {
         }
         seen++;
       }
-      
+
       if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
         throw new PipelineException("cannot read " + partition + ": Kafka does not answer");
       }
@@ -117,7 +122,9 @@ final class Authorship {
 
   private static List<TopicPartition> partitions(Collection<TopicDescription> topics) {
     return topics.stream()
-        .flatMap(topic -> topic.partitions().stream().map(one -> new TopicPartition(topic.name(), one.partition())))
+        .flatMap(topic ->
+            topic.partitions().stream()
+                .map(one -> new TopicPartition(topic.name(), one.partition())))
         .toList();
   }
 }

@@ -1,15 +1,11 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.stream.Gatherers;
-import dev.tidemark.journal.Catalog.Route;
-import java.util.TreeMap;
-import org.apache.kafka.common.Uuid;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.Catalog.Route;
 import dev.tidemark.journal.Epochs;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.Problem;
@@ -26,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +39,11 @@ public final class KafkaCatalog implements Catalog {
   private static final int ROUTES_PER_RECORD = 2_000;
 
   /**
-   * @param claims the ids of topics that the pipeline has taken, by name. Null in version 1 and after
-   *     a loss, where the routes' topics may have been written to without one.
+   * @param claims the ids of topics that the pipeline has taken, by name. Null in version 1 and
+   *     after a loss, where the routes' topics may have been written to without one.
    */
-  private record Addition(@Nullable Binding binding, List<Route> routes, @Nullable Map<String, String> claims) {}
+  private record Addition(
+      @Nullable Binding binding, List<Route> routes, @Nullable Map<String, String> claims) {}
 
   private final Links links;
   private final TopicPartition partition;
@@ -52,7 +52,7 @@ public final class KafkaCatalog implements Catalog {
   private final Set<String> takenTopics = new HashSet<>();
   private final Set<Route> routes = new LinkedHashSet<>();
   private final Map<String, Uuid> claims = new HashMap<>();
-private @Nullable Binding binding;
+  private @Nullable Binding binding;
   private Fetches.@Nullable Fetched last;
   private boolean lost;
 
@@ -89,7 +89,9 @@ private @Nullable Binding binding;
     for (int from = 0; from < fresh.size(); from += ROUTES_PER_RECORD) {
       append(
           new Addition(
-              null, fresh.subList(from, Math.min(fresh.size(), from + ROUTES_PER_RECORD)), Map.of()));
+              null,
+              fresh.subList(from, Math.min(fresh.size(), from + ROUTES_PER_RECORD)),
+              Map.of()));
     }
     return wanted.stream().map(this::inForce).toList();
   }
@@ -179,7 +181,7 @@ private @Nullable Binding binding;
     placements.clear();
     takenTopics.clear();
     routes.clear();
-claims.clear();
+    claims.clear();
     binding = null;
     last = null;
   }

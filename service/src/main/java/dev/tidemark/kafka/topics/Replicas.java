@@ -1,29 +1,28 @@
 package dev.tidemark.kafka.topics;
 
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
-
-import org.apache.kafka.clients.admin.Admin;
+import dev.tidemark.kafka.connection.Futures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import dev.tidemark.kafka.connection.Futures;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.Node;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds how many replicas the cluster has room for, and adds those that topics lack. */
 final class Replicas {
@@ -41,8 +40,8 @@ final class Replicas {
   }
 
   /**
-   * Kafka lists only the brokers that run, but also places replicas on those that are down. So it is
-   * asked what it would create.
+   * Kafka lists only the brokers that run, but also places replicas on those that are down. So it
+   * is asked what it would create.
    */
   int possible(String unusedName, int runningBrokers) {
     for (int replicas = TopicSettings.REPLICAS; replicas > runningBrokers; replicas--) {
@@ -59,7 +58,9 @@ final class Replicas {
     return Math.min(TopicSettings.REPLICAS, runningBrokers);
   }
 
-  /** Returns the topics for which Kafka refuses. It copies the others' records in the background. */
+  /**
+   * Returns the topics for which Kafka refuses. It copies the others' records in the background.
+   */
   Set<String> grow(Collection<TopicDescription> topics, Collection<Node> brokers, int replicas) {
     Map<TopicPartition, Optional<NewPartitionReassignment>> moves = new HashMap<>();
     for (TopicDescription topic : topics) {
@@ -92,7 +93,9 @@ final class Replicas {
     others.sort(Comparator.comparingInt(Node::id));
     Collections.rotate(others, partition.hashCode());
     while (chosen.size() < replicas) {
-      others.sort(Comparator.comparing(broker -> chosen.stream().anyMatch(one -> Objects.equals(one.rack(), broker.rack()))));
+      others.sort(
+          Comparator.comparing(broker ->
+              chosen.stream().anyMatch(one -> Objects.equals(one.rack(), broker.rack()))));
       chosen.add(others.removeFirst());
     }
     return new NewPartitionReassignment(chosen.stream().map(Node::id).toList());

@@ -1,8 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import org.apache.kafka.common.errors.AuthorizationException;
-import java.util.TreeMap;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.KafkaOptions;
@@ -14,7 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -22,6 +19,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 /** Finds settings of Kafka under which output or journal could be lost. It changes nothing. */
 public final class SettingsCheck {
@@ -53,7 +51,7 @@ public final class SettingsCheck {
       if (replicas < topics.replicas()) {
         thin.add(name);
       }
-List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
+      List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
       if (!name.equals(TRANSACTION_LOG)) {
         flaws.addAll(retentionFlaws(setting -> value(config, setting)));
       }
@@ -61,9 +59,10 @@ List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
     }
     flawed.forEach((flaw, affected) -> problems.add(problem(flaw, affected)));
     if (!thin.isEmpty()) {
-      problems.add(new Problem(
-          listed(thin) + ": fewer than " + topics.replicas() + " replicas",
-          "add replicas with kafka-reassign-partitions.sh; a running node does so for its own topics if it has ALTER on the cluster"));
+      problems.add(
+          new Problem(
+              listed(thin) + ": fewer than " + topics.replicas() + " replicas",
+              "add replicas with kafka-reassign-partitions.sh; a running node does so for its own topics if it has ALTER on the cluster"));
     }
     checkChosen(chosenForOutput, problems);
     return problems;
@@ -89,9 +88,11 @@ List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
         new ConfigResource(ConfigResource.Type.BROKER, brokers.iterator().next().idString());
     var answer = clients.admin().describeConfigs(List.of(any)).all();
     if (Futures.failsWith(AuthorizationException.class, "read Kafka's settings", answer)) {
-      problems.add(new Problem(
-          "the brokers' own settings were not checked, only the topics'",
-          "to check them too, grant DESCRIBE_CONFIGS on the cluster", true));
+      problems.add(
+          new Problem(
+              "the brokers' own settings were not checked, only the topics'",
+              "to check them too, grant DESCRIBE_CONFIGS on the cluster",
+              true));
       return;
     }
     Config broker = requireNonNull(Futures.await("read Kafka's settings", answer).get(any));
@@ -172,7 +173,7 @@ List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
     return shown + (others > 0 ? " and " + others + " more" : "");
   }
 
-/** Empty for a setting that a hosted service hides. */
+  /** Empty for a setting that a hosted service hides. */
   private static String value(Config config, String name) {
     ConfigEntry entry = config.get(name);
     return entry == null || entry.value() == null ? "" : entry.value();

@@ -1,23 +1,24 @@
 package dev.tidemark.kafka.topics;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.Problem;
 import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.table.Placement;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
 import java.util.Optional;
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.table.Placement;
-import dev.tidemark.kafka.Problem;
 import java.util.Set;
-import org.apache.kafka.clients.admin.TopicDescription;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Uuid;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The topics of a pipeline's tables. Safe to share between threads.
@@ -47,22 +48,29 @@ public final class TableTopicSet {
     return Optional.ofNullable(refusals.get(topic));
   }
 
-  /** Creates or adopts the topics, and notes a {@link #refusal} for each where neither can be done. */
+  /**
+   * Creates or adopts the topics, and notes a {@link #refusal} for each where neither can be done.
+   */
   public void create(List<Placement> placements) {
     List<NewTopic> wanted = topics.wantedFor(placements);
     TopicMaker.Outcome outcome = topics.maker().create(wanted);
     catalog.claim(outcome.created());
     refusals.keySet().removeAll(outcome.created().keySet());
     refusals.putAll(outcome.refusals());
-    vet(outcome.existing(), topics.maker().awaitAll(TopicMaker.names(outcome.existing()), _ -> true));
+    vet(
+        outcome.existing(),
+        topics.maker().awaitAll(TopicMaker.names(outcome.existing()), _ -> true));
   }
 
   /** Makes anew those that have been deleted. Throws if one of them must not be written to. */
   public void recreate(List<Placement> placements) {
     Set<String> present = topics.list();
-    List<Placement> missing = placements.stream().filter(one -> !present.contains(one.topic())).toList();
+    List<Placement> missing =
+        placements.stream().filter(one -> !present.contains(one.topic())).toList();
     create(missing);
-    missing.stream().flatMap(one -> refusal(one.topic()).stream()).findFirst()
+    missing.stream()
+        .flatMap(one -> refusal(one.topic()).stream())
+        .findFirst()
         .ifPresent(reason -> {
           throw new PipelineException(reason);
         });
@@ -79,8 +87,12 @@ public final class TableTopicSet {
    */
   public void upgrade() {
     Map<String, Uuid> claims = catalog.claims();
-    List<Placement> unknown = placements().stream().filter(one -> Uuid.ZERO_UUID.equals(claims.get(one.topic()))).toList();
-    review(unknown).values().stream().findFirst()
+    List<Placement> unknown =
+        placements().stream()
+            .filter(one -> Uuid.ZERO_UUID.equals(claims.get(one.topic())))
+            .toList();
+    review(unknown).values().stream()
+        .findFirst()
         .ifPresent(reason -> {
           throw new PipelineException(reason);
         });
@@ -95,13 +107,22 @@ public final class TableTopicSet {
     foreign.addAll(authorship.begunByOthers(requireNonNull(byFixed.get(true))));
     return foreign.isEmpty()
         ? List.of()
-        : List.of(new Problem(SettingsCheck.listed(List.copyOf(foreign)) + ": written to by another program", REMEDY));
+        : List.of(
+            new Problem(
+                SettingsCheck.listed(List.copyOf(foreign)) + ": written to by another program",
+                REMEDY));
   }
 
-/** Those of these topics that hold, as far as can be seen, no record of another program. */
+  /** Those of these topics that hold, as far as can be seen, no record of another program. */
   public Set<String> exclusive(Collection<String> names) {
     Map<String, TopicDescription> found = topics.maker().describe(names);
-    found.keySet().removeAll(foreign(found.values().stream().filter(topic -> !topics.names().isFixed(topic.name())).toList()));
+    found
+        .keySet()
+        .removeAll(
+            foreign(
+                found.values().stream()
+                    .filter(topic -> !topics.names().isFixed(topic.name()))
+                    .toList()));
     found.keySet().removeAll(authorship.begunByOthers(found.values()));
     found.keySet().removeAll(authorship.continuedByOthers(found.values()));
     return found.keySet();
@@ -128,11 +149,17 @@ public final class TableTopicSet {
             .toList();
     Map<String, String> unmended = adoption.adopt(unfit, found);
     Map<String, Uuid> ids = new TreeMap<>();
-    topics.maker().describe(TopicMaker.names(unfit)).forEach((name, topic) -> ids.put(name, topic.topicId()));
+    topics
+        .maker()
+        .describe(TopicMaker.names(unfit))
+        .forEach((name, topic) -> ids.put(name, topic.topicId()));
     ids.keySet().removeAll(unmended.keySet());
     catalog.claim(ids);
     for (String name : found.keySet()) {
-      refusals.compute(name, (_, _) -> foreign.contains(name) ? foreignness(name) + "; " + REMEDY : unmended.get(name));
+      refusals.compute(
+          name,
+          (_, _) ->
+              foreign.contains(name) ? foreignness(name) + "; " + REMEDY : unmended.get(name));
     }
     return unmended;
   }
@@ -145,15 +172,18 @@ public final class TableTopicSet {
 
   private Set<String> foreign(Collection<TopicDescription> found) {
     if (found.isEmpty()) {
-return Set.of();
-}
-Map<String, Uuid> before = claims();
-    List<TopicDescription> unknown = found.stream().filter(topic -> !topic.topicId().equals(before.get(topic.name()))).toList();
+      return Set.of();
+    }
+    Map<String, Uuid> before = claims();
+    List<TopicDescription> unknown =
+        found.stream().filter(topic -> !topic.topicId().equals(before.get(topic.name()))).toList();
     Set<String> foreign = authorship.written(unknown);
     // Another node may have claimed one meanwhile, and a table may have written to it.
     Map<String, Uuid> claims = foreign.isEmpty() ? before : claims();
     List<TopicDescription> plausible =
-        unknown.stream().filter(topic -> foreign.contains(topic.name()) && claims.containsKey(topic.name())).toList();
+        unknown.stream()
+            .filter(topic -> foreign.contains(topic.name()) && claims.containsKey(topic.name()))
+            .toList();
     plausible.forEach(topic -> foreign.remove(topic.name()));
     foreign.addAll(authorship.begunByOthers(plausible));
     return foreign;

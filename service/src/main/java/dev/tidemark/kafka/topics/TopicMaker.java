@@ -1,36 +1,35 @@
 package dev.tidemark.kafka.topics;
 
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.errors.TopicExistsException;
+import static java.util.Objects.requireNonNull;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.errors.ApiException;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.connection.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.config.ConfigResource;
-import java.time.Duration;
-import java.util.function.Function;
-import dev.tidemark.kafka.connection.Futures;
-import java.util.stream.Gatherers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
-import dev.tidemark.kafka.PipelineException;
-import java.util.function.Predicate;
 import java.util.Set;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.TopicCollection;
-import org.apache.kafka.clients.admin.TopicDescription;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicCollection;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.Uuid;
-import static java.util.Objects.requireNonNull;
-
-import org.apache.kafka.clients.admin.Config;
 
 /** Creates and describes topics in bulk. Any number of nodes may do so at once. */
 public final class TopicMaker {
@@ -41,7 +40,8 @@ public final class TopicMaker {
   private static final long SPREAD_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** The ids of the new topics, those that were there already, and why Kafka refused the rest. */
-  record Outcome(Map<String, Uuid> created, List<NewTopic> existing, Map<String, String> refusals) {}
+  record Outcome(
+      Map<String, Uuid> created, List<NewTopic> existing, Map<String, String> refusals) {}
 
   private final Admin admin;
 
@@ -52,8 +52,10 @@ public final class TopicMaker {
   /** Returns once Kafka describes the new ones. */
   Outcome create(List<NewTopic> topics) {
     Outcome outcome = new Outcome(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
-    for (List<NewTopic> some : topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_REQUEST)).toList()) {
-      var results = admin.createTopics(some, new CreateTopicsOptions().timeoutMs(CREATE_MILLIS)).values();
+    for (List<NewTopic> some :
+        topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_REQUEST)).toList()) {
+      var results =
+          admin.createTopics(some, new CreateTopicsOptions().timeoutMs(CREATE_MILLIS)).values();
       List<String> created = new ArrayList<>();
       for (NewTopic topic : some) {
         String name = topic.name();
@@ -63,16 +65,23 @@ public final class TopicMaker {
           case ApiException refusal -> outcome.refusals().put(name, words("create", name, refusal));
         }
       }
-      awaitAll(created, _ -> true).forEach((name, found) -> outcome.created().put(name, found.topicId()));
+      awaitAll(created, _ -> true)
+          .forEach((name, found) -> outcome.created().put(name, found.topicId()));
     }
     return outcome;
   }
 
-  /** Deletes by id, so that it cannot hit a topic that another node has just made in their place. */
+  /**
+   * Deletes by id, so that it cannot hit a topic that another node has just made in their place.
+   */
   Map<String, TopicDescription> replace(List<NewTopic> topics, List<TopicDescription> old) {
     Set<Uuid> ids = old.stream().map(TopicDescription::topicId).collect(Collectors.toSet());
-    admin.deleteTopics(TopicCollection.ofTopicIds(ids)).topicIdValues().values()
-        .forEach(result -> Futures.failsWith(UnknownTopicIdException.class, "replace a topic", result));
+    admin
+        .deleteTopics(TopicCollection.ofTopicIds(ids))
+        .topicIdValues()
+        .values()
+        .forEach(
+            result -> Futures.failsWith(UnknownTopicIdException.class, "replace a topic", result));
     create(topics);
     return awaitAll(names(topics), topic -> !ids.contains(topic.topicId()));
   }
@@ -84,17 +93,21 @@ public final class TopicMaker {
 
   /** Leaves out what {@link #describe} does. */
   Map<String, Config> configs(Collection<String> names) {
-    return known(admin.describeConfigs(names.stream().map(TopicMaker::resource).toList()).values(), ConfigResource::name);
+    return known(
+        admin.describeConfigs(names.stream().map(TopicMaker::resource).toList()).values(),
+        ConfigResource::name);
   }
 
-  private static <K, T> Map<String, T> known(Map<K, KafkaFuture<T>> results, Function<K, String> naming) {
+  private static <K, T> Map<String, T> known(
+      Map<K, KafkaFuture<T>> results, Function<K, String> naming) {
     Map<String, T> found = new HashMap<>();
     results.forEach((key, result) -> {
       String what = "look up " + naming.apply(key);
       try {
         found.put(naming.apply(key), Futures.await(what, result));
       } catch (PipelineException e) {
-        if (!(e.getCause() instanceof UnknownTopicOrPartitionException || e.getCause() instanceof TopicAuthorizationException)) {
+        if (!(e.getCause() instanceof UnknownTopicOrPartitionException
+            || e.getCause() instanceof TopicAuthorizationException)) {
           throw e;
         }
       }
@@ -103,7 +116,8 @@ public final class TopicMaker {
   }
 
   Map<String, TopicDescription> awaitAll(List<String> names, Predicate<TopicDescription> ready) {
-    return await(names, found -> found.size() == names.size() && found.values().stream().allMatch(ready));
+    return await(
+        names, found -> found.size() == names.size() && found.values().stream().allMatch(ready));
   }
 
   void awaitNone(List<String> names) {
@@ -111,7 +125,8 @@ public final class TopicMaker {
   }
 
   /** Brokers hear of a change a moment after the controller has made it. */
-  private Map<String, TopicDescription> await(List<String> names, Predicate<Map<String, TopicDescription>> done) {
+  private Map<String, TopicDescription> await(
+      List<String> names, Predicate<Map<String, TopicDescription>> done) {
     long startNanos = System.nanoTime();
     while (true) {
       Map<String, TopicDescription> found = describe(names);

@@ -1,14 +1,13 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.List;
-import java.util.stream.Stream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.table.TableName;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -41,9 +40,7 @@ public record TopicNames(String pipeline) {
 
   /** The topics that hold no table. Another with the same prefix is someone else's. */
   public List<String> fixed() {
-    return Stream.concat(
-            Arrays.stream(Topic.values()).map(this::of),
-            expiring().stream()).toList();
+    return Stream.concat(Arrays.stream(Topic.values()).map(this::of), expiring().stream()).toList();
   }
 
   /** The fixed topics whose loss costs only time. */
@@ -55,7 +52,7 @@ public record TopicNames(String pipeline) {
     return fixed().contains(topic);
   }
 
-public String of(TableName table) {
+  public String of(TableName table) {
     String schema = escape(table.schema()).replaceFirst("^_|^$", "-5F");
     String topic = pipeline + "." + schema + "." + escape(table.table());
     return topic.length() <= MAX_LENGTH ? topic : withSuffix(topic, table, 0);

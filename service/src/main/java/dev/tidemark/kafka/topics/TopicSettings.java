@@ -1,15 +1,14 @@
 package dev.tidemark.kafka.topics;
 
-import org.apache.kafka.clients.admin.AlterConfigOp;
 import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
-import org.apache.kafka.clients.admin.Config;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.TopicConfig;
+import org.jspecify.annotations.Nullable;
 
 /** What Tidemark's topics are created with. Nothing is left to the broker's defaults. */
 final class TopicSettings {
@@ -57,7 +56,9 @@ final class TopicSettings {
     });
     String flush = TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG;
     ConfigEntry inSync = found.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
-    if (inSync != null && isWeaker(inSync, wanted.getOrDefault(inSync.name(), "1")) && !wanted.containsKey(flush)) {
+    if (inSync != null
+        && isWeaker(inSync, wanted.getOrDefault(inSync.name(), "1"))
+        && !wanted.containsKey(flush)) {
       // A second replica now vouches for each write, as the disk did before.
       changes.add(new AlterConfigOp(new ConfigEntry(flush, ""), AlterConfigOp.OpType.DELETE));
     }

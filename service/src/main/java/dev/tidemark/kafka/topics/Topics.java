@@ -1,7 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.concurrent.ConcurrentHashMap;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -18,14 +16,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.DeleteTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
@@ -44,7 +43,8 @@ public final class Topics {
   /** Set by the first topic. The shards never change, and the replicas only rise. */
   private record Layout(int shards, int replicas) {
     static Layout of(TopicDescription topic) {
-      return new Layout(topic.partitions().size(), Math.min(TopicSettings.REPLICAS, Replicas.of(topic)));
+      return new Layout(
+          topic.partitions().size(), Math.min(TopicSettings.REPLICAS, Replicas.of(topic)));
     }
   }
 
@@ -52,8 +52,11 @@ public final class Topics {
   private final Clients clients;
   private final TopicNames names;
   private final Trimmer trimmer;
-  private final Runnable fixedMaker = this::createFixed;
-  private final Map<String, Runnable> internal = new ConcurrentHashMap<>();
+
+  /** How to make each topic that holds no table, and its id when it was last found to be right. */
+  private final Map<String, Runnable> makers = new ConcurrentHashMap<>();
+
+  private final Map<String, Uuid> ids = new ConcurrentHashMap<>();
   private volatile @Nullable Layout knownLayout;
 
   /** Zero until Kafka has been asked. */
@@ -64,6 +67,8 @@ public final class Topics {
     this.clients = clients;
     names = new TopicNames(options.name());
     trimmer = new Trimmer(clients.links());
+    Runnable fixed = this::createFixed;
+    Arrays.stream(Topic.values()).forEach(topic -> makers.put(names.of(topic), fixed));
   }
 
   public TopicNames names() {
@@ -87,7 +92,7 @@ public final class Topics {
   public void create(String name, int partitions, Map<String, String> settings) {
     NewTopic topic = topic(name, partitions, layout(), settings);
     ensure(List.of(topic));
-    internal.put(name, () -> create(name, partitions, settings));
+    makers.put(name, () -> create(name, partitions, settings));
   }
 
   /** Mends the topics that hold no table, if one was made anew or more brokers have come. */
@@ -95,10 +100,19 @@ public final class Topics {
     int running = Math.min(TopicSettings.REPLICAS, brokers().size());
     possibleReplicas = Math.max(layout().replicas(), running);
     maker().describe(names.fixed()).values().stream()
-        .filter(topic -> Replicas.of(topic) < running)
-        .map(topic -> internal.getOrDefault(topic.name(), fixedMaker))
+        .filter(
+            topic -> Replicas.of(topic) < running || !topic.topicId().equals(ids.get(topic.name())))
+        .map(topic -> makers.get(topic.name()))
+        .filter(Objects::nonNull)
         .distinct()
         .forEach(Runnable::run);
+  }
+
+  /** Makes a topic that this process has created before again, if it has been deleted. */
+  public void restore(String name) {
+    if (!exists(name)) {
+      requireNonNull(makers.get(name)).run();
+    }
   }
 
   List<NewTopic> wantedFor(List<Placement> placements) {
@@ -112,23 +126,29 @@ public final class Topics {
     return List.copyOf(topics.values());
   }
 
-  /** Throws unless all can be written to. One that has Tidemark's settings is taken to be its own. */
+  /**
+   * Throws unless all can be written to. One that has Tidemark's settings is taken to be its own.
+   */
   private void ensure(List<NewTopic> wanted) {
     TopicMaker.Outcome outcome = maker().create(wanted);
     List<NewTopic> existing = outcome.existing();
     Map<String, TopicDescription> found = maker().awaitAll(TopicMaker.names(existing), _ -> true);
     Adoption adoption = new Adoption(clients, this);
-    List<TopicDescription> strange = adoption.changes(existing).keySet().stream().map(found::get).toList();
+    List<TopicDescription> strange =
+        adoption.changes(existing).keySet().stream().map(found::get).toList();
     for (String name : new Authorship(clients).begunByOthers(strange)) {
       outcome.refusals().put(name, TableTopicSet.foreignness(name) + "; " + TableTopicSet.REMEDY);
     }
-    Map<String, String> refusals = outcome.refusals().isEmpty() ? adoption.adopt(existing, found) : outcome.refusals();
+    Map<String, String> refusals =
+        outcome.refusals().isEmpty() ? adoption.adopt(existing, found) : outcome.refusals();
     if (!refusals.isEmpty()) {
       throw new PipelineException(refusals.values().iterator().next());
     }
+    ids.putAll(outcome.created());
+    found.forEach((name, topic) -> ids.put(name, topic.topicId()));
   }
 
-/** The id of a fixed topic, which is created anew if it has been deleted. */
+  /** The id of a fixed topic, which is created anew if it has been deleted. */
   public Uuid id(String topic) {
     var found = clients.links().use(link -> Opinions.describe(link, topic));
     if (found.error() == Errors.NONE
@@ -188,12 +208,19 @@ public final class Topics {
 
   /** Whether any partition of a fixed topic has ever held a record. */
   public boolean isWritten(Topic topic) {
-    return !new Authorship(clients).written(maker().describe(List.of(names.of(topic))).values()).isEmpty();
+    return !new Authorship(clients)
+        .written(maker().describe(List.of(names.of(topic))).values())
+        .isEmpty();
   }
 
-/** Does not wait: what a failed trim leaves, the next one takes. */
+  /** Does not wait: what a failed trim leaves, the next one takes. */
   public void trim(Map<TopicPartition, Long> below) {
     trimmer.trim(below);
+  }
+
+  /** Why a topic is growing without bound, if Kafka has lately refused to trim one. */
+  public Optional<String> trimRefusal() {
+    return trimmer.refusal();
   }
 
   /** Deletes all records, and waits until that is done. */
@@ -251,7 +278,9 @@ public final class Topics {
       if (refusal != null) {
         throw new PipelineException(refusal);
       }
-      knownLayout = Layout.of(requireNonNull(maker().awaitAll(List.of(first.name()), _ -> true).get(first.name())));
+      knownLayout =
+          Layout.of(
+              requireNonNull(maker().awaitAll(List.of(first.name()), _ -> true).get(first.name())));
     }
     return new Layout(shards(), replicas());
   }
@@ -260,12 +289,13 @@ public final class Topics {
   int replicas() {
     int known = findLayout().map(Layout::replicas).orElse(0);
     if (known < TopicSettings.REPLICAS && possibleReplicas == 0) {
-      possibleReplicas = new Replicas(clients.admin()).possible(names.internal("trial"), brokers().size());
+      possibleReplicas =
+          new Replicas(clients.admin()).possible(names.internal("trial"), brokers().size());
     }
     return Math.max(known, possibleReplicas);
   }
 
-private NewTopic fixed(Topic topic, Layout layout) {
+  private NewTopic fixed(Topic topic, Layout layout) {
     Map<String, String> settings = new HashMap<>();
     settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(topic.segmentBytes()));
     settings.put(TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");

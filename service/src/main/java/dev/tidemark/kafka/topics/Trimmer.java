@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.Node;
@@ -21,6 +23,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsResponse;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +36,9 @@ final class Trimmer {
   private static final Logger LOG = LoggerFactory.getLogger(Trimmer.class);
   private static final int REPLICATION_MILLIS = 1_000;
 
+  /** A shard trims every few seconds, so a refusal that is older has been remedied. */
+  private static final Duration REFUSAL_LASTS = Duration.ofSeconds(10);
+
   private final Links links;
   private final Map<TopicPartition, Long> due = new HashMap<>();
 
@@ -41,7 +47,10 @@ final class Trimmer {
 
   private final Set<Errors> logged = ConcurrentHashMap.newKeySet();
 
+  private volatile @Nullable Refusal refusal;
   private boolean running;
+
+  private record Refusal(String reason, long nanos) {}
 
   Trimmer(Links links) {
     this.links = links;
@@ -53,6 +62,12 @@ final class Trimmer {
       running = true;
       Thread.ofPlatform().name("trimmer").daemon().start(this::run);
     }
+  }
+
+  Optional<String> refusal() {
+    return Optional.ofNullable(refusal)
+        .filter(last -> System.nanoTime() - last.nanos() < REFUSAL_LASTS.toNanos())
+        .map(Refusal::reason);
   }
 
   private synchronized Map<TopicPartition, Long> take() {
@@ -110,8 +125,14 @@ final class Trimmer {
         Errors error = Errors.forCode(result.errorCode());
         if (error == Errors.NONE) {
           done.put(partition, requireNonNull(below.remove(partition)));
-        } else if (isLasting(error) && logged.add(error)) {
-          LOG.warn("Kafka refuses to trim {}, which will grow: {}", partition, error.message());
+        } else if (isLasting(error)) {
+          String reason =
+              "Kafka refuses to trim %s (%s), so it grows without bound; grant DELETE on it, and keep its cleanup.policy at delete"
+                  .formatted(topic.name(), error.name());
+          refusal = new Refusal(reason, System.nanoTime());
+          if (logged.add(error)) {
+            LOG.warn(reason);
+          }
         }
       }
     }

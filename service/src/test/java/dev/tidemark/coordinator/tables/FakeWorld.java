@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.journal.Catalog;
+import dev.tidemark.journal.Catalog.Route;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ProgressView;
@@ -189,11 +190,15 @@ final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
   }
 
   @Override
+  public Optional<String> refusal(Placement table) {
+    return forbiddenTopics.contains(table.topic()) ? Optional.of("not allowed") : Optional.empty();
+  }
+
+  @Override
   public CompletableFuture<Void> create(List<Placement> placements) {
-    if (placements.stream().anyMatch(placement -> forbiddenTopics.contains(placement.topic()))) {
-      return CompletableFuture.failedFuture(new IllegalStateException("not allowed"));
-    }
-    placements.forEach(placement -> topics.add(placement.topic()));
+    placements.stream()
+        .filter(one -> refusal(one).isEmpty())
+        .forEach(one -> topics.add(one.topic()));
     return CompletableFuture.completedFuture(null);
   }
 
