@@ -1,6 +1,7 @@
 package dev.tidemark.node;
 
 import dev.tidemark.source.Description;
+import dev.tidemark.source.FailoverOutlook;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Token;
@@ -61,6 +62,16 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   @Override
   public Optional<Snapshot> join(Shape shape, String shared) {
     return session.join(shape, shared);
+  }
+
+  @Override
+  public List<Shape> shapes(List<Long> relations) {
+    return session.shapes(relations);
+  }
+
+  @Override
+  public Optional<FailoverOutlook> failoverOutlook() {
+    return session.failoverOutlook();
   }
 
   @Override

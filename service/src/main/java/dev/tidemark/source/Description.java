@@ -3,10 +3,15 @@ package dev.tidemark.source;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
+import java.util.Optional;
 
 /** What the source says about a table. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 public sealed interface Description {
+  default Optional<Shape> usableShape() {
+    return this instanceof Usable(Shape shape) ? Optional.of(shape) : Optional.empty();
+  }
+
   /** The table can be captured. */
   record Usable(Shape shape) implements Description {}
 

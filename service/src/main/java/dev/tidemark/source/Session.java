@@ -25,6 +25,14 @@ public interface Session extends AutoCloseable {
    */
   List<Description> capture(List<TableName> tables);
 
+  /**
+   * The shapes that those of these relations which can be captured have now, under this session's
+   * options. It changes nothing.
+   */
+  default List<Shape> shapes(List<Long> relations) {
+    return List.of();
+  }
+
   /** Stops logging these tables' changes for Tidemark, where the source can. */
   void release(List<TableName> tables);
 
@@ -65,6 +73,11 @@ public interface Session extends AutoCloseable {
    * second or so, as it also helps the source to let go of what has been confirmed.
    */
   OptionalLong headroomBytes();
+
+  /** A recent outlook, without waiting for a standby. Empty if there is none to fail over to. */
+  default Optional<FailoverOutlook> failoverOutlook() {
+    return Optional.empty();
+  }
 
   /**
    * Ends each of Tidemark's reads, on any node, that others are waiting for. Returns the number of

@@ -13,6 +13,7 @@ import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.log.PostgresTail;
 import dev.tidemark.source.postgres.log.Rollbacks;
+import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
@@ -94,6 +95,7 @@ public final class PostgresSource implements Source {
                 "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop",
                 false));
       }
+      problems.addAll(FailoverCheck.of(database, connector.primary(), names).problems(database));
       try {
         problems.addAll(Inventory.take(database, options, url.user()).problems());
       } catch (SourceException e) {

@@ -85,6 +85,13 @@ final class StoreSession implements Session {
   }
 
   @Override
+  public List<Shape> shapes(List<Long> relations) {
+    return Calls.get(() -> client.describe(relations)).stream()
+        .flatMap(table -> new Projection(table, options).description().usableShape().stream())
+        .toList();
+  }
+
+  @Override
   public void release(List<TableName> tables) {}
 
   @Override

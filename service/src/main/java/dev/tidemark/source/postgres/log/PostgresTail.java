@@ -4,12 +4,14 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.Timeline;
 import dev.tidemark.source.postgres.catalog.Derivations;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Wire;
+import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import java.nio.ByteBuffer;
@@ -35,6 +37,7 @@ public final class PostgresTail implements LogTail {
   private final long start;
   private final long end;
   private final long boot;
+  private final Timeline timeline;
   private final Wire wire;
   private final ReadPause pause = new ReadPause();
   private final LogDecoder decoder;
@@ -51,7 +54,9 @@ public final class PostgresTail implements LogTail {
     identity = database.identity();
     String guard = installation.ensure(database);
     start = takeSlot(guard);
+    letStandbysCopySlot();
     confirmed = start;
+    timeline = Timelines.read(database);
     boot = database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
     Messages messages =
@@ -105,6 +110,11 @@ public final class PostgresTail implements LogTail {
   @Override
   public long boot() {
     return boot;
+  }
+
+  @Override
+  public Timeline timeline() {
+    return timeline;
   }
 
   @Override
@@ -168,6 +178,12 @@ public final class PostgresTail implements LogTail {
     slot.drop();
     database.find(names.sql("SELECT @name@.accept_guard(?)"), guard);
     return slot.create();
+  }
+
+  private void letStandbysCopySlot() {
+    if (FailoverCheck.syncsSlots(database)) {
+      database.execute(names.sql("ALTER_REPLICATION_SLOT @name@ (FAILOVER)"));
+    }
   }
 
   private boolean await(long deadlineNanos) {

@@ -1,0 +1,161 @@
+package dev.tidemark.source.postgres.setup;
+
+import static dev.tidemark.source.FailoverOutlook.Outcome.LOSES_EVENTS;
+import static dev.tidemark.source.FailoverOutlook.Outcome.LOSSLESS;
+import static dev.tidemark.source.FailoverOutlook.Outcome.UNKNOWN;
+
+import dev.tidemark.source.FailoverOutlook;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.PostgresUrl;
+import dev.tidemark.source.postgres.connection.PrimaryFinder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds out whether a promotion would lose events. It would not if the standby has a copy of the
+ * slot, and if the primary holds each commit back from the relay until that standby has it.
+ *
+ * @param awaitedSlots the primary's {@code synchronized_standby_slots}
+ * @param others the hosts of {@code source.url} besides the primary
+ */
+public record FailoverCheck(
+    PrimaryFinder finder,
+    Names names,
+    boolean syncsSlots,
+    boolean hasStandbys,
+    List<String> awaitedSlots,
+    List<PostgresUrl> others) {
+
+  private static final String AWAITED =
+      """
+      SELECT lower(btrim(name, ' "')) AS name
+      FROM string_to_table(current_setting('synchronized_standby_slots', true), ',') name
+      """;
+
+  /** Takes what it needs from the primary. The slower questions to standbys come later. */
+  public static FailoverCheck of(Database primary, PrimaryFinder finder, Names names) {
+    return new FailoverCheck(
+        finder,
+        names,
+        syncsSlots(primary),
+        primary.test(
+            """
+            SELECT slot_type = 'physical' FROM pg_replication_slots UNION ALL
+            SELECT pid NOT IN (SELECT active_pid FROM pg_replication_slots WHERE active)
+              AND NOT starts_with(application_name, 'tidemark_') FROM pg_stat_replication
+            """),
+        primary.query(AWAITED, row -> row.getString(1)),
+        finder.othersThan(primary));
+  }
+
+  /** Whether the server can keep a copy of a slot on its standbys. */
+  public static boolean syncsSlots(Database database) {
+    return database.number("SHOW server_version_num") >= 170_000;
+  }
+
+  /** What stalls the relay, and the outlook as a note. It changes nothing. */
+  public List<Problem> problems(Database primary) {
+    List<Problem> problems = new ArrayList<>(stalls(primary));
+    outlook(Source.COMMAND, false)
+        .ifPresent(found -> problems.add(Problem.note(found.sentence(), found.remedy())));
+    return problems;
+  }
+
+  /** PostgreSQL sends a failover slot nothing that a listed standby has not received. */
+  private static List<Problem> stalls(Database primary) {
+    return primary.query(
+        "SELECT name FROM (%s) awaited WHERE name NOT IN (SELECT slot_name FROM pg_replication_slots WHERE active)"
+            .formatted(AWAITED),
+        row ->
+            new Problem(
+                "all output waits for the standby of the slot %s, which is not connected"
+                    .formatted(row.getString(1)),
+                "start that standby, or take its slot out of synchronized_standby_slots",
+                false));
+  }
+
+  /**
+   * The worst outlook among the standbys; empty if the source has none. With {@code mend}, it drops
+   * a slot that a former primary has kept, as that stands in the way of the copy.
+   */
+  public Optional<FailoverOutlook> outlook(String owner, boolean mend) {
+    if (others.isEmpty() && !hasStandbys) {
+      return Optional.empty();
+    }
+    if (others.isEmpty() && !syncsSlots) {
+      return Optional.of(tooOld());
+    }
+    if (others.isEmpty()) {
+      return Optional.of(
+          awaitedSlots.isEmpty()
+              ? notAwaited("its standbys")
+              : new FailoverOutlook(
+                  UNKNOWN,
+                  "source.url names no standby that could be asked",
+                  "list every host that may be promoted in source.url"));
+    }
+    return others.stream()
+        .map(server -> ask(server, names.application(owner), mend))
+        .max(Comparator.comparing(FailoverOutlook::outcome));
+  }
+
+  private FailoverOutlook ask(PostgresUrl server, String application, boolean mend) {
+    String address = server.address();
+    try (Database standby = Database.openAny(server, application)) {
+      if (!standby.test("SELECT pg_is_in_recovery()")) {
+        return new FailoverOutlook(
+            LOSES_EVENTS,
+            address + (finder.notice(standby) ? " is a second primary" : " is a former primary"),
+            "stop the older primary, or make it a standby");
+      }
+      if (!syncsSlots) {
+        return tooOld();
+      }
+      String slot = "FROM pg_replication_slots WHERE slot_name = ?";
+      boolean syncs = standby.test("SELECT current_setting('sync_replication_slots')::boolean");
+      if (syncs && mend) {
+        standby.find(
+            "SELECT pg_drop_replication_slot(slot_name) " + slot + " AND NOT synced AND NOT active",
+            names.object());
+      }
+      if (!standby.test(
+          "SELECT synced AND NOT temporary AND invalidation_reason IS NULL " + slot,
+          names.object())) {
+        return new FailoverOutlook(
+            LOSES_EVENTS,
+            "%s has no usable copy of the slot %s".formatted(address, names.object()),
+            syncs
+                ? "let the nodes run for a minute; the standby needs hot_standby_feedback,"
+                    + " primary_slot_name, and a dbname in primary_conninfo"
+                : "set sync_replication_slots = on and hot_standby_feedback = on there");
+      }
+      return awaitedSlots.contains(standby.text("SHOW primary_slot_name"))
+          ? new FailoverOutlook(
+              LOSSLESS, "every standby in source.url has a copy of the slot", "none is needed")
+          : notAwaited(address);
+    } catch (SourceException e) {
+      return new FailoverOutlook(
+          UNKNOWN, String.valueOf(e.getMessage()), "start it, or take it out of source.url");
+    }
+  }
+
+  private FailoverOutlook tooOld() {
+    return new FailoverOutlook(
+        UNKNOWN,
+        "PostgreSQL copies slots to standbys only from version 17",
+        "upgrade, or have your cluster manager copy the slot " + names.object());
+  }
+
+  private static FailoverOutlook notAwaited(String standby) {
+    return new FailoverOutlook(
+        LOSES_EVENTS,
+        "the primary sends Tidemark commits without waiting for " + standby,
+        "list the standbys' slots in the primary's synchronized_standby_slots");
+  }
+}
