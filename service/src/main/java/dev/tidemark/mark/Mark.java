@@ -25,7 +25,7 @@ import java.util.List;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "mark")
 public sealed interface Mark {
-  int VERSION = 1;
+  int VERSION = 2;
 
   /**
    * Moves every table's position on, and tells mergers which commits are no longer doubtful.
@@ -54,6 +54,9 @@ public sealed interface Mark {
     Placement placement();
   }
 
+  /** A start will follow. It is void if the log shows DDL on this relation, or a gap, before it. */
+  record Watch(Placement placement, long relation) implements ForTable {}
+
   /**
    * Begins a generation: a copy, or a repair if rows have been emitted.
    *
@@ -62,6 +65,9 @@ public sealed interface Mark {
    * @param basis the highest generation that the writer saw in any lane; zero for a new table
    * @param written whether the writer saw rows in any lane. After a gap, lanes may not agree.
    * @param estimatedBytes for planning only, as is {@code estimatedRows}
+   * @param describedAfter the relation had this name, and was being logged, at some time after this
+   *     position. Zero if the mark holds without a {@link Watch}, as those of 0.3.0 did.
+   * @param late whether the pipeline was running without this table
    */
   record Start(
       Capture capture,
@@ -69,8 +75,22 @@ public sealed interface Mark {
       long basis,
       boolean written,
       long estimatedBytes,
-      long estimatedRows)
+      long estimatedRows,
+      long describedAfter,
+      boolean late)
       implements ForTable {
+    public Start(Capture capture, int epoch, long basis, boolean written, long bytes, long rows) {
+      this(capture, epoch, basis, written, bytes, rows, 0, false);
+    }
+
+    public Start confirmed(long pos, boolean isLate) {
+      return new Start(capture, epoch, basis, written, estimatedBytes, estimatedRows, pos, isLate);
+    }
+
+    public long relation() {
+      return capture.shape().relation();
+    }
+
     @Override
     public Placement placement() {
       return capture.placement();

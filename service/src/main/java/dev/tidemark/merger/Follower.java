@@ -1,6 +1,7 @@
 package dev.tidemark.merger;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.UnorderedValueException;
 import dev.tidemark.journal.Entry;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.output.Change;
@@ -21,13 +22,13 @@ final class Follower {
   private Follower() {}
 
   static void row(LaneState lane, Entry.Row row) {
-    LaneState.Next next = lane.next;
+    LaneState.Next next = lane.next();
     Capture capture = next == null ? lane.capture() : next.lane().capture();
     if (row.layout() != capture.shape().layout()) {
       // The table changed shape and no mark said so, or nodes disagree on its excluded columns.
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
-      if (lane.state != TableState.PENDING) {
+      if (lane.state() != TableState.PENDING) {
         lane.freeze();
       }
     } else if (!RecordLimit.admits(capture, row.before(), row.after())) {
@@ -36,7 +37,7 @@ final class Follower {
       throw RecordLimit.exceeded();
     } else if (next != null) {
       early(lane, next, row);
-    } else if (lane.state == TableState.LIVE && lane.placement.lanes() == 1) {
+    } else if (lane.state() == TableState.LIVE && lane.placement.lanes() == 1) {
       lane.ledger.change(lane.lane(), row.before(), row.after(), null);
     } else {
       halves(lane, row);
@@ -45,7 +46,7 @@ final class Follower {
 
   /** Puts back into the windows a change that was merged before the lane's state was saved. */
   static void restore(LaneState lane, Entry.Row row) {
-    Copy copy = lane.copy;
+    Copy copy = lane.copy();
     if (copy != null && !copy.retracting() && lane.shard.pos() >= copy.generation()) {
       Half before = half(lane, row.before());
       Half after = half(lane, row.after());
@@ -59,7 +60,7 @@ final class Follower {
   }
 
   static void high(LaneState lane, Mark.High high) {
-    Copy copy = lane.copy;
+    Copy copy = lane.copy();
     if (copy == null) {
       return;
     }
@@ -84,8 +85,17 @@ final class Follower {
   }
 
   private static void halves(LaneState lane, Entry.Row row) {
-    Half before = half(lane, row.before());
-    Half after = half(lane, row.after());
+    Half before;
+    Half after;
+    try {
+      before = half(lane, row.before());
+      after = half(lane, row.after());
+    } catch (UnorderedValueException e) {
+      // No chunk can be said to hold this value. Once frozen nothing is covered, so it is early.
+      lane.freeze();
+      before = half(lane, row.before());
+      after = half(lane, row.after());
+    }
     boolean early = keepIfUncovered(lane, before, -1);
     early |= keepIfUncovered(lane, after, 1);
     if (early) {
@@ -106,17 +116,18 @@ final class Follower {
     if (RowHasher.lane(hash, lane.placement.lanes()) != lane.index) {
       return null;
     }
-    Copy copy = lane.copy;
+    Copy copy = lane.copy();
     return new Half(
-        image, hash, copy == null ? lane.state == TableState.LIVE : copy.covers(image, hash));
+        image, hash, copy == null ? lane.state() == TableState.LIVE : copy.covers(image, hash));
   }
 
   private static boolean keepIfUncovered(LaneState lane, @Nullable Half half, long count) {
     if (half == null || half.covered()) {
       return false;
     }
-    if (lane.copy != null) {
-      lane.copy.windows.add(half.hash(), count, half.image());
+    Copy copy = lane.copy();
+    if (copy != null) {
+      copy.windows.add(half.hash(), count, half.image());
     }
     return true;
   }
@@ -139,11 +150,11 @@ final class Follower {
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : lane.shard.staging.fetch(staged);
     if (rows.isEmpty()) {
-      lane.freeze();
-      lane.damage = LaneState.Damage.LOST;
+      lane.interrupt(lane.shard.pos() - 1, LaneState.Damage.LOST);
       return;
     }
     lane.written = true;
+    lane.passBarrier();
     copy.reconcile(
         high,
         rows.get(),
@@ -159,10 +170,9 @@ final class Follower {
     if (copy.isComplete() && copy.retracting()) {
       lane.ledger.emptied();
       lane.written = false;
-      lane.enter(TableState.PENDING);
+      lane.move(Transition.FREEZE);
     } else if (copy.isComplete()) {
-      lane.dropCopy();
-      lane.state = TableState.LIVE;
+      lane.move(Transition.COMPLETE);
     }
   }
 }

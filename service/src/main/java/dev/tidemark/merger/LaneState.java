@@ -14,14 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane of one table: its state, and the few moves between states. {@link Lifecycle} decides
- * which move a mark calls for, and {@link Follower} merges rows.
- *
- * <pre>
- * pending ──start──► copying or repairing ──all covered──► live
- *    ▲                        │                              │
- *    └──── gap, change of shape, resnapshot ─────────────────┘      any ──► failed, retired
- * </pre>
+ * One lane of one table. Its state changes only here, by a {@link Transition}, and {@link #check}
+ * says what must hold in each. {@link Lifecycle} decides which move a mark calls for, {@link
+ * Follower} merges rows, and {@link Following} accounts for the changes that have no event.
  */
 final class LaneState {
   /** Why the lane's output has to be emptied before anything else happens to it. */
@@ -38,6 +33,9 @@ final class LaneState {
 
   record Failure(String reason, boolean retry) {}
 
+  /** The log has said nothing about this relation since {@code pos}, and has had no gap. */
+  record Watch(long relation, long pos) {}
+
   record Saved(
       Placement placement,
       @Nullable Capture capture,
@@ -45,6 +43,7 @@ final class LaneState {
       TableState state,
       long generation,
       boolean following,
+      boolean joining,
       long followedToPos,
       boolean written,
       boolean approved,
@@ -54,7 +53,8 @@ final class LaneState {
       LaneProgress.@Nullable Gap gap,
       Ledger.Saved ledger,
       Copy.@Nullable Saved copy,
-      @Nullable Fingerprint fingerprint) {
+      @Nullable Fingerprint fingerprint,
+      @Nullable Watch watch) {
 
     static Saved of(Placement placement) {
       return new Saved(
@@ -63,6 +63,7 @@ final class LaneState {
           null,
           TableState.PENDING,
           0,
+          false,
           false,
           0,
           false,
@@ -73,6 +74,7 @@ final class LaneState {
           null,
           Ledger.Saved.NEW,
           null,
+          null,
           null);
     }
   }
@@ -81,15 +83,7 @@ final class LaneState {
   final Placement placement;
   final int index;
   final Ledger ledger;
-
-  TableState state;
-  long generation;
-
-  /** Whether the relation's changes belong to this table. */
-  boolean following;
-
-  /** Once it has stopped following, the position through which it missed no change; else zero. */
-  private long followedToPos;
+  private final Following following;
 
   /** Whether any lane may have emitted rows. Set by marks alone, so that lanes agree on it. */
   boolean written;
@@ -98,12 +92,6 @@ final class LaneState {
   boolean approved;
 
   boolean paused;
-  Damage damage;
-  @Nullable Failure failure;
-  LaneProgress.@Nullable Gap gap;
-  boolean gapIsUnreported;
-  @Nullable Copy copy;
-  @Nullable Next next;
 
   /** The latest that was logged since the present copy, or the last one, began. */
   @Nullable Fingerprint fingerprint;
@@ -115,6 +103,13 @@ final class LaneState {
 
   boolean unreported;
 
+  private TableState state;
+  private long generation;
+  private Damage damage;
+  private @Nullable Failure failure;
+  private @Nullable Copy copy;
+  private @Nullable Next next;
+  private @Nullable Watch watch;
   private @Nullable Lane lane;
 
   LaneState(Shard shard, Saved saved) {
@@ -124,14 +119,13 @@ final class LaneState {
     ledger = new Ledger(shard, saved.ledger());
     state = saved.state();
     generation = saved.generation();
-    following = saved.following();
-    followedToPos = saved.followedToPos();
+    following = new Following(saved);
+    watch = saved.watch();
     written = saved.written();
     approved = saved.approved();
     paused = saved.paused();
     damage = saved.damage();
     failure = saved.failure();
-    gap = saved.gap();
     fingerprint = saved.fingerprint();
     if (saved.capture() != null) {
       setCapture(saved.capture());
@@ -144,29 +138,107 @@ final class LaneState {
     }
   }
 
-  /** A report has room for one gap, which must cover all since the report before. */
-  void noteGap(long from, long to) {
-    gap =
-        new LaneProgress.Gap(
-            gapIsUnreported && gap != null ? Math.min(gap.from(), from) : from, to);
-    gapIsUnreported = true;
+  TableState state() {
+    return state;
   }
 
-  /** Tells consumers of a gap if changes under this name went by unseen, as in a swap of tables. */
-  void follow() {
-    if (followedToPos != 0) {
-      noteGap(followedToPos, shard.pos());
+  long generation() {
+    return generation;
+  }
+
+  Damage damage() {
+    return damage;
+  }
+
+  @Nullable Copy copy() {
+    return copy;
+  }
+
+  @Nullable Next next() {
+    return next;
+  }
+
+  boolean isFollowing() {
+    return following.isActive();
+  }
+
+  void watch(long relation) {
+    if (watch == null || watch.relation() != relation) {
+      watch = new Watch(relation, shard.pos());
     }
-    following = true;
+  }
+
+  /** The log says that this relation's definition has changed. */
+  void unwatch(long relation) {
+    if (watch != null && watch.relation() == relation) {
+      watch = null;
+    }
+  }
+
+  /** Whether the lane would know if the relation had lost its name or its logging after pos. */
+  boolean hasWatched(long relation, long pos) {
+    return follows(relation)
+        || (watch != null && watch.relation() == relation && watch.pos() <= pos);
+  }
+
+  /**
+   * Takes the changes of this capture's relation from here on. Unless this is the lane's first move
+   * and {@code onTime}, the changes that it has missed are announced as a gap.
+   */
+  void follow(Capture capture, boolean onTime) {
+    if (!follows(capture.shape().relation())) {
+      unfollow();
+    }
+    if (onTime && generation == 0) {
+      following.begin();
+    }
+    following.resume(shard.pos());
+    dropCopy();
+    setCapture(capture);
     next = null;
-    followedToPos = 0;
+    watch = null;
   }
 
+  /** From the present transaction on, changes have no events. */
   void unfollow() {
-    if (following) {
-      followedToPos = shard.pos() - 1;
+    unfollowAbove(shard.pos() - 1);
+  }
+
+  void unfollowAbove(long pos) {
+    following.stop(pos);
+    next = null;
+  }
+
+  /** Every transaction that was open when the present copy began has ended. */
+  void passBarrier() {
+    if (copy != null && !copy.retracting()) {
+      following.passBarrier(shard.pos());
     }
-    following = false;
+  }
+
+  void announceGap(long from, long to) {
+    following.announce(from, to);
+  }
+
+  /**
+   * Entries above {@code pos} may have been missed. Any of them could have given the relation
+   * another name or taken it out of the log, so only a new start can say whose changes follow.
+   */
+  void interrupt(long pos, Damage cause) {
+    unfollowAbove(pos);
+    watch = null;
+    freeze();
+    damage = cause.compareTo(damage) > 0 ? cause : damage;
+  }
+
+  /** Also voids any start that was based on the damaged lane. */
+  void healed() {
+    damage = Damage.NONE;
+    freeze();
+    generation = shard.pos();
+  }
+
+  void clearNext() {
     next = null;
   }
 
@@ -176,26 +248,31 @@ final class LaneState {
   }
 
   Saved save() {
+    Long eventsTo = following.eventsTo();
     return new Saved(
         placement,
         isKnown() ? capture() : null,
         next == null ? null : next.lane().capture().shape(),
         state,
         generation,
-        following,
-        followedToPos,
+        following.isActive(),
+        following.isJoining(),
+        eventsTo == null ? 0 : eventsTo,
         written,
         approved,
         paused,
         damage,
         failure,
-        gap,
+        following.gap(),
         ledger.save(),
         copy == null ? null : copy.save(),
-        fingerprint);
+        fingerprint,
+        watch);
   }
 
-  LaneProgress progress() {
+  LaneProgress report() {
+    unreported = false;
+    following.reported();
     Ledger.Saved emitted = ledger.save();
     return new LaneProgress(
         placement,
@@ -217,7 +294,8 @@ final class LaneState {
         copy != null && !copy.isPastBarrier(),
         failure == null ? null : failure.reason(),
         failure != null && failure.retry(),
-        gap,
+        following.gap(),
+        following.eventsTo(),
         copy == null ? "" : copy.map());
   }
 
@@ -256,28 +334,43 @@ final class LaneState {
     written |= byAnyLane && isKnown() && placement.lanes() > 1;
   }
 
-  /** Ends the generation. What was emitted stays as it is. */
-  void enter(TableState target) {
-    dropCopy();
-    state = target;
-    generation = shard.pos();
+  /** What was emitted stays as it is. A complete copy keeps its generation; all else ends it. */
+  void move(Transition transition) {
+    state = transition.from(state);
+    generation = transition == Transition.COMPLETE ? generation : shard.pos();
     failure = null;
+    dropCopy();
   }
 
   /** Asks for a new start, unless the lane is not being captured anyway. */
   void freeze() {
-    if (state != TableState.FAILED && state != TableState.RETIRED) {
-      enter(TableState.PENDING);
+    if (Transition.FREEZE.leaves(state)) {
+      move(Transition.FREEZE);
     }
   }
 
   void fail(String reason, boolean retry) {
-    enter(TableState.FAILED);
+    move(Transition.FAIL);
     failure = new Failure(reason, retry);
   }
 
+  /** Throws if the parts of the lane contradict its state. */
+  void check() {
+    boolean consistent =
+        switch (state) {
+          case PENDING, FAILED -> copy == null;
+          case COPYING, REPAIRING -> copy != null && (isFollowing() || copy.retracting());
+          case LIVE -> copy == null && isFollowing() && !following.isJoining() && next == null;
+          case RETIRED -> copy == null && !isFollowing();
+        };
+    if (!consistent || (failure != null) != (state == TableState.FAILED)) {
+      throw new IllegalStateException(
+          "the lane of %s cannot be %s".formatted(placement.table(), state));
+    }
+  }
+
   void beginCopy(Copy.Mode mode, long estimatedBytes, long estimatedRows) {
-    enter(mode == Copy.Mode.FRESH ? TableState.COPYING : TableState.REPAIRING);
+    move(mode == Copy.Mode.FRESH ? Transition.COPY : Transition.REPAIR);
     fingerprint = null;
     LaneProgress.Frozen frozen =
         new LaneProgress.Frozen(ledger.save().seq(), ledger.save().digest());
@@ -298,6 +391,10 @@ final class LaneState {
       copy.close();
       copy = null;
     }
+  }
+
+  private boolean follows(long relation) {
+    return isFollowing() && capture().shape().relation() == relation;
   }
 
   private void setCopy(Copy.Saved saved, Windows windows) {

@@ -48,8 +48,9 @@ final class Lanes {
   List<CopyView> planned() {
     List<CopyView> copies = new ArrayList<>();
     for (LaneState lane : all()) {
-      if (lane.copy != null && (lane.index == 0 || lane.copy.retracting())) {
-        copies.add(lane.copy);
+      Copy copy = lane.copy();
+      if (copy != null && (lane.index == 0 || copy.retracting())) {
+        copies.add(copy);
       }
     }
     return copies;
@@ -70,7 +71,7 @@ final class Lanes {
   }
 
   private Stream<Copy> copies() {
-    return all().stream().flatMap(lane -> Stream.ofNullable(lane.copy));
+    return all().stream().flatMap(lane -> Stream.ofNullable(lane.copy()));
   }
 
   /** To be called when a lane may have taken on another relation. */

@@ -19,11 +19,11 @@ final class Lifecycle {
   private Lifecycle() {}
 
   static void mark(LaneState lane, Mark.ForTable mark) {
-    Copy copy = lane.copy;
+    Copy copy = lane.copy();
     switch (mark) {
       case Mark.High high -> Follower.high(lane, high);
       case Mark.Low low -> {
-        if (copy != null && low.generation() == lane.generation) {
+        if (copy != null && low.generation() == lane.generation()) {
           copy.windows.open(low.read(), low.range());
         }
       }
@@ -43,10 +43,11 @@ final class Lifecycle {
         }
       }
       case Mark.Regions regions -> {
-        if (copy != null && regions.generation() == lane.generation) {
+        if (copy != null && regions.generation() == lane.generation()) {
           copy.cut(regions.bounds());
         }
       }
+      case Mark.Watch watch -> lane.watch(watch.relation());
       case Mark.Start start -> start(lane, start);
       case Mark.Retire retire -> retire(lane, retire);
       case Mark.Refuse refuse -> {
@@ -55,8 +56,8 @@ final class Lifecycle {
         }
       }
       case Mark.Resnapshot _ -> {
-        if (lane.state != TableState.RETIRED) {
-          lane.enter(TableState.PENDING);
+        if (Transition.RESNAPSHOT.leaves(lane.state())) {
+          lane.move(Transition.RESNAPSHOT);
           lane.approved = true;
         }
       }
@@ -68,6 +69,8 @@ final class Lifecycle {
       }
       case Mark.Stale stale -> {
         if (isCurrent(lane, stale.generation()) && stale.shape().equals(lane.capture().shape())) {
+          // The log did not announce the change, so it may be older than this generation.
+          lane.unfollowAbove(lane.generation() - 1);
           lane.freeze();
         }
       }
@@ -80,16 +83,20 @@ final class Lifecycle {
   }
 
   static void truncate(LaneState lane) {
-    if (lane.state != TableState.LIVE && lane.copy == null) {
+    if (lane.state() == TableState.FAILED) {
+      // Its output must stand still, and early has no truncates.
+      lane.announceGap(lane.shard.pos() - 1, lane.shard.pos());
       return;
     }
+    Copy copy = lane.copy();
     // Only a read shows that the shape was still right when the generation began.
-    boolean confirmed = lane.copy == null || (!lane.copy.repair() && lane.written);
+    boolean confirmed =
+        copy == null ? lane.state() == TableState.LIVE : !copy.repair() && lane.written;
     if (lane.canTruncate()) {
       lane.ledger.truncate(lane.lane(), true);
       lane.written = confirmed;
     }
-    lane.enter(confirmed && lane.canTruncate() ? TableState.LIVE : TableState.PENDING);
+    lane.move(confirmed && lane.canTruncate() ? Transition.EMPTY : Transition.FREEZE);
   }
 
   static void altered(LaneState lane, Entry.Altered altered) {
@@ -119,7 +126,8 @@ final class Lifecycle {
   static void inspected(LaneState lane, Fingerprint now) {
     Fingerprint before = lane.fingerprint;
     lane.fingerprint = now;
-    boolean current = lane.copy == null ? lane.state == TableState.LIVE : !lane.copy.retracting();
+    Copy copy = lane.copy();
+    boolean current = copy == null ? lane.state() == TableState.LIVE : !copy.retracting();
     if (current && before != null && !now.continues(before)) {
       invalidate(lane);
     } else if (current && now.fields().size() > lane.capture().shape().columns().size()) {
@@ -129,8 +137,7 @@ final class Lifecycle {
 
   /** Empties a damaged lane where its format allows; else the next repair settles it. */
   static void heal(LaneState lane) {
-    boolean lost = lane.damage == LaneState.Damage.LOST;
-    lane.damage = LaneState.Damage.NONE;
+    boolean lost = lane.damage() == LaneState.Damage.LOST;
     if (lane.isKnown()) {
       if (lost) {
         lane.ledger.jump();
@@ -139,12 +146,14 @@ final class Lifecycle {
       lane.written = true;
       lane.tryToEmpty();
     }
-    lane.freeze();
-    lane.generation = lane.shard.pos();
+    lane.healed();
   }
 
   private static void start(LaneState lane, Mark.Start start) {
-    if (start.epoch() != lane.shard.epoch || !heeds(lane, start.basis())) {
+    if (start.epoch() != lane.shard.epoch
+        || !heeds(lane, start.basis())
+        || (start.describedAfter() != 0
+            && !lane.hasWatched(start.relation(), start.describedAfter()))) {
       return;
     }
     Capture next = start.capture();
@@ -163,9 +172,7 @@ final class Lifecycle {
         return;
       }
     }
-    lane.dropCopy();
-    lane.setCapture(next);
-    lane.follow();
+    lane.follow(next, !start.late());
     lane.approved = false;
     lane.ledger.schema(lane.lane());
     lane.beginCopy(
@@ -181,24 +188,25 @@ final class Lifecycle {
     lane.agreeOnWritten(retire.written());
     lane.unfollow();
     if (!retire.dropped() || empty(lane)) {
-      lane.enter(TableState.RETIRED);
+      lane.move(Transition.RETIRE);
     }
   }
 
   private static void reshape(LaneState lane, Shape shape, boolean imagesChanged) {
     Capture old = lane.capture();
-    boolean sameRows = !imagesChanged && lane.next == null && shape.continues(old.shape());
+    boolean sameRows = !imagesChanged && lane.next() == null && shape.continues(old.shape());
     if (!sameRows) {
       invalidate(lane);
-    } else if (lane.state == TableState.PENDING || (lane.copy != null && reorders(old, shape))) {
+    } else if (lane.state() == TableState.PENDING
+        || (lane.copy() != null && reorders(old, shape))) {
       lane.freeze();
     }
     // With no rows in the old shape, the new one can serve early changes until the next start.
-    lane.next = null;
+    lane.clearNext();
     if (!sameRows && lane.written) {
       lane.setNext(shape);
     } else if (!shape.equals(old.shape())) {
-      List<Integer> chunkColumns = lane.copy == null ? List.of() : old.chunkColumns();
+      List<Integer> chunkColumns = lane.copy() == null ? List.of() : old.chunkColumns();
       lane.setCapture(new Capture(shape, lane.placement, old.settings(), chunkColumns));
       if (!shape.columns().equals(old.shape().columns())) {
         lane.ledger.schema(lane.lane());
@@ -235,7 +243,7 @@ final class Lifecycle {
       Capture old = lane.capture();
       lane.dropCopy();
       lane.setCapture(new Capture(old.shape(), lane.placement, old.settings(), List.of()));
-      if (lane.next == null) {
+      if (lane.next() == null) {
         lane.unfollow();
       }
       lane.beginCopy(Copy.Mode.RETRACT, 0, lane.ledger.save().digest().rows());
@@ -257,10 +265,10 @@ final class Lifecycle {
   }
 
   private static boolean heeds(LaneState lane, long basis) {
-    return lane.generation <= basis && !lane.awaitsOperator();
+    return lane.generation() <= basis && !lane.awaitsOperator();
   }
 
   private static boolean isCurrent(LaneState lane, long generation) {
-    return lane.isKnown() && lane.generation == generation;
+    return lane.isKnown() && lane.generation() == generation;
   }
 }

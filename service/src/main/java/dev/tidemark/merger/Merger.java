@@ -80,8 +80,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       }
       case Entry.Marked marked -> mark(marked.mark());
       case Entry.Truncate truncate -> apply(truncate.relation(), Lifecycle::truncate);
-      case Entry.Altered altered ->
-          apply(altered.relation(), lane -> Lifecycle.altered(lane, altered));
+      case Entry.Altered altered -> {
+        lanes.all().forEach(lane -> lane.unwatch(altered.relation()));
+        apply(altered.relation(), lane -> Lifecycle.altered(lane, altered));
+      }
     }
   }
 
@@ -91,7 +93,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       shard.transaction = begin;
     } else if (entry instanceof Entry.Row row) {
       for (LaneState lane : lanes.of(row.relation())) {
-        if (lane.following) {
+        if (lane.isFollowing()) {
           Follower.restore(lane, row);
         }
       }
@@ -100,20 +102,20 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   @Override
   public void gap(long from, long to) {
-    interrupt(to, LaneState.Damage.NONE);
-    lanes.all().forEach(lane -> lane.noteGap(from, to));
+    interrupt(from, to, LaneState.Damage.NONE);
+    lanes.all().forEach(lane -> lane.announceGap(from, to));
   }
 
   @Override
   public void restart(int epoch, long pos) {
     shard.epoch = epoch;
-    interrupt(pos, LaneState.Damage.RESTORED);
+    interrupt(pos, pos, LaneState.Damage.RESTORED);
   }
 
   @Override
   public void renew(int epoch, long pos) {
     shard.epoch = epoch;
-    interrupt(pos, LaneState.Damage.NONE);
+    interrupt(pos, pos, LaneState.Damage.NONE);
   }
 
   /** Journal that was, or may have been, merged before is gone. */
@@ -121,7 +123,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.epoch = epoch;
     orphaned = true;
     replayable = false;
-    interrupt(shard.pos(), LaneState.Damage.LOST);
+    interrupt(Math.max(0, shard.pos() - 1), shard.pos(), LaneState.Damage.LOST);
   }
 
   /** Lets go of the batch that has just been merged, as its transaction goes on. */
@@ -142,9 +144,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     List<LaneProgress> reported = new ArrayList<>();
     for (LaneState lane : lanes.all()) {
       if (full || lane.unreported) {
-        reported.add(lane.progress());
-        lane.unreported = false;
-        lane.gapIsUnreported = false;
+        reported.add(lane.report());
       }
     }
     long commitMicros = shard.transaction.commitMicros();
@@ -227,8 +227,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     boolean wasKnown = lane.isKnown();
     apply(lane, same -> Lifecycle.mark(same, mark));
     if (orphaned && !wasKnown && lane.isKnown()) {
-      lane.damage = LaneState.Damage.LOST;
-      lane.freeze();
+      lane.interrupt(0, LaneState.Damage.LOST);
       damaged = true;
       hasDamagedNewcomer = true;
     }
@@ -236,15 +235,18 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       lanes.reindex();
       reshaped |= !wasKnown;
     }
-    eventful |= !(mark instanceof Mark.Low);
+    eventful |= !(mark instanceof Mark.Low || mark instanceof Mark.Watch);
   }
 
   private void heartbeat(Mark.Heartbeat heartbeat) {
     for (LaneState lane : lanes.all()) {
-      Copy copy = lane.copy;
+      Copy copy = lane.copy();
       if (copy != null) {
         lane.unreported |= !copy.isPastBarrier();
         copy.heartbeat(heartbeat);
+        if (copy.isPastBarrier()) {
+          lane.passBarrier();
+        }
       }
     }
     for (Fingerprint now : heartbeat.fingerprints()) {
@@ -254,18 +256,18 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void apply(long relation, Consumer<LaneState> step) {
     for (LaneState lane : lanes.of(relation)) {
-      if (lane.following) {
+      if (lane.isFollowing()) {
         apply(lane, step);
       }
     }
   }
 
   private void apply(LaneState lane, Consumer<LaneState> step) {
-    if (lane.damage != LaneState.Damage.NONE) {
+    if (lane.damage() != LaneState.Damage.NONE) {
       return;
     }
     touch(lane);
-    TableState before = lane.state;
+    TableState before = lane.state();
     try {
       step.accept(lane);
     } catch (UnorderedValueException e) {
@@ -273,8 +275,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     } catch (TableException e) {
       lane.fail(String.valueOf(e.getMessage()), false);
     }
-    eventful |= lane.state != before;
-    damaged |= lane.damage != LaneState.Damage.NONE;
+    lane.check();
+    eventful |= lane.state() != before;
+    damaged |= lane.damage() != LaneState.Damage.NONE;
   }
 
   private void touch(LaneState lane) {
@@ -289,11 +292,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     damaged = false;
     hasDamagedNewcomer = false;
     for (LaneState lane : lanes.all()) {
-      if (lane.damage == LaneState.Damage.LOST && replaying) {
+      if (lane.damage() == LaneState.Damage.LOST && replaying) {
         damaged = true;
-      } else if (lane.damage != LaneState.Damage.NONE) {
+      } else if (lane.damage() != LaneState.Damage.NONE) {
         touch(lane);
-        replayable &= lane.damage != LaneState.Damage.LOST;
+        replayable &= lane.damage() != LaneState.Damage.LOST;
         Lifecycle.heal(lane);
         eventful = true;
         reshaped = true;
@@ -303,19 +306,19 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void release() {
     for (LaneState lane : touched) {
-      lane.ledger.release(lane.state == TableState.LIVE ? Ending.EXACT : Ending.LAST);
+      lane.ledger.release(lane.state() == TableState.LIVE ? Ending.EXACT : Ending.LAST);
       lane.touched = false;
     }
     touched.clear();
     shard.spills.clearParking();
   }
 
-  private void interrupt(long pos, LaneState.Damage damage) {
+  /** Entries above {@code from} may be missing, and the log goes on after {@code pos}. */
+  private void interrupt(long from, long pos, LaneState.Damage damage) {
     shard.transaction = new Entry.Begin(pos, 0, shard.transaction.commitMicros());
     for (LaneState lane : lanes.all()) {
       touch(lane);
-      lane.freeze();
-      lane.damage = damage.compareTo(lane.damage) > 0 ? damage : lane.damage;
+      lane.interrupt(from, damage);
     }
     release();
     stagingFloor.forget();

@@ -1,5 +1,7 @@
 package dev.tidemark.merger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidemark.journal.Entry;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ShardProgress;
@@ -59,7 +61,8 @@ public record MergerState(
         stopped ? lane.state() : TableState.PENDING,
         lane.generation(),
         false,
-        lane.settings() == null ? 0 : pos,
+        false,
+        requireNonNullElse(lane.eventsTo(), lane.settings() == null ? 0 : pos),
         false,
         true,
         lane.paused(),
@@ -67,6 +70,7 @@ public record MergerState(
         lane.error() == null ? null : new LaneState.Failure(lane.error(), lane.retry()),
         lane.gap(),
         new Ledger.Saved(lane.seq(), lane.earlySeq(), lane.firstSeq(), lane.digest()),
+        null,
         null,
         null);
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param retry whether a failure ends by itself once the source accepts the table
  * @param waiting whether the copy waits for transactions that were open when it started
  * @param gap the latest stretch of the log that was lost, or in which the table was not followed
+ * @param eventsTo changes above this position may have no events; null while every change has one
  * @param map a {@link dev.tidemark.chunk.CopyMap}; empty outside a copy or a repair
  */
 public record LaneProgress(
@@ -41,6 +42,7 @@ public record LaneProgress(
     @Nullable String error,
     boolean retry,
     @Nullable Gap gap,
+    @Nullable Long eventsTo,
     String map) {
 
   /** Whether the lane is deleting what it has emitted, row by row. */

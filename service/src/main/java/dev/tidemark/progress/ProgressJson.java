@@ -104,6 +104,7 @@ public final class ProgressJson {
       String digest,
       @Nullable Format format,
       @Nullable GapReport gap,
+      @Nullable Long eventsTo,
       @Nullable String error,
       @Nullable FrozenReport frozen,
       long relation,
@@ -143,6 +144,7 @@ public final class ProgressJson {
           lane.digest().hex(),
           settings == null ? null : settings.format(),
           gap == null ? null : new GapReport(gap.from(), gap.to()),
+          lane.eventsTo(),
           lane.error(),
           frozen == null
               ? null
@@ -191,6 +193,7 @@ public final class ProgressJson {
           error,
           retry,
           gap == null ? null : new LaneProgress.Gap(gap.from(), gap.to()),
+          eventsTo,
           map == null ? "" : map);
     }
   }

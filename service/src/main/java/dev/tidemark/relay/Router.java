@@ -63,6 +63,8 @@ final class Router implements LogListener {
     if (mark instanceof Mark.Start start) {
       routes.add(start.capture().shape().relation(), start.placement());
       starts = true;
+    } else if (mark instanceof Mark.Watch watch) {
+      routes.add(watch.relation(), watch.placement());
     }
     int[] shards = mark instanceof Mark.ForTable one ? Routes.lanes(one.placement()) : allShards;
     for (int shard : shards) {

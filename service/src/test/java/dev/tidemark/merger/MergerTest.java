@@ -1,6 +1,7 @@
 package dev.tidemark.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Chunk;
@@ -188,6 +189,45 @@ class MergerTest {
 
     assertThat(merger.report(txid, true).lanes().getFirst().gap())
         .isEqualTo(new LaneProgress.Gap(missed - 1, txid));
+  }
+
+  @Test
+  void aChangeWhoseChunkValueHasNoOrderIsStillAnEvent() {
+    high(seeingAll(), Chunk.of(new Range(List.of(), List.of("5"))), Map.of(row(1, 0), 1L));
+    change(null, Image.of(List.of("unknown", "0")));
+
+    assertThat(mirror.early).isOne();
+    assertThat(merger.report(txid, true).lanes().getFirst().state()).isEqualTo(TableState.PENDING);
+  }
+
+  @Test
+  void aStartIsVoidIfItsTableWasAlteredSinceItWasDescribed() {
+    Capture capture = merger.copies().getFirst().capture();
+    merger.gap(txid, ++txid);
+    Mark.Start start = new Mark.Start(capture, 0, txid, false, 0, 0);
+    mark(new Mark.Watch(PLACEMENT, RELATION));
+    long described = txid;
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), true));
+    mark(new Mark.Watch(PLACEMENT, RELATION));
+    mark(start.confirmed(described, false));
+    assertThat(merger.copies()).isEmpty();
+
+    mark(start.confirmed(txid, false));
+    assertThat(merger.copies()).hasSize(1);
+  }
+
+  @Test
+  void aTruncateIsAnEventWhileTheTableWaitsForItsStart() {
+    mark(new Mark.Resnapshot(PLACEMENT));
+    commit(new Entry.Truncate(1, RELATION));
+
+    assertThat(mirror.changes).containsExactly(new Change(1, txid, null, null, txid, 1, null));
+  }
+
+  @Test
+  void aMoveThatIsNotListedThrows() {
+    assertThatIllegalStateException()
+        .isThrownBy(() -> Transition.COMPLETE.from(TableState.PENDING));
   }
 
   @Test

@@ -98,6 +98,7 @@ public final class Samples {
         null,
         false,
         null,
+        null,
         "");
   }
 }

@@ -65,6 +65,7 @@ class GenerationTest {
             null,
             false,
             null,
+            null,
             "");
     progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(repairing)));
   }

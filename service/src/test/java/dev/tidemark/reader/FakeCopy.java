@@ -155,6 +155,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
             null,
             false,
             null,
+            null,
             ""));
   }
 

@@ -42,7 +42,11 @@ final class Application {
         });
   }
 
+  /** Does nothing if the name is taken. */
   void create(TableName name) {
+    if (database.find(name).isPresent()) {
+      return;
+    }
     Relation relation = new Relation(database.newId(), name, world.chance(0.3), world.chance(0.75));
     for (int count = world.random.nextInt(rows); count > 0; count--) {
       long id = database.newId();
@@ -56,9 +60,7 @@ final class Application {
   /** Makes one change of definition, unless a writer holds the table. */
   void alter(TableName spare) {
     if (database.relations.isEmpty() || world.chance(0.1)) {
-      if (database.find(spare).isEmpty()) {
-        create(spare);
-      }
+      create(spare);
       return;
     }
     Relation relation = world.pick(database.relations);
@@ -85,12 +87,7 @@ final class Application {
         commit(List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), name);
       }
       case 4 -> swap(relation, spare);
-      case 5 -> {
-        relation.usable = false;
-        relation.published = false;
-        commit(List.of(altered(relation, false)), name);
-        world.after(world.random.nextInt(1000), this::repairAll);
-      }
+      case 5 -> refuse(relation);
       case 6 -> {
         // The same rows now hash to other lanes.
         relation.keyed = false;
@@ -98,6 +95,27 @@ final class Application {
       }
       default -> truncate(relation);
     }
+  }
+
+  /** Gives a table the other name or has it refused, unless a writer holds it. */
+  void renameOrRefuse(TableName one, TableName other) {
+    database
+        .find(one)
+        .filter(this::lock)
+        .ifPresent(relation -> {
+          if (world.chance(0.5)) {
+            swap(relation, other);
+          } else {
+            refuse(relation);
+          }
+        });
+  }
+
+  private void refuse(Relation relation) {
+    relation.usable = false;
+    relation.published = false;
+    commit(List.of(altered(relation, false)), relation.name);
+    world.after(world.random.nextInt(1000), this::repairAll);
   }
 
   void truncate(Relation relation) {
@@ -160,6 +178,7 @@ final class Application {
     long txid = database.begin();
     Map<Long, Slice> writes = new TreeMap<>();
     List<Consumer<LogListener>> entries = new ArrayList<>();
+    List<Database.Half> halves = new ArrayList<>();
     relation.writers++;
     for (int count =
             world.chance(0.05)
@@ -167,14 +186,16 @@ final class Application {
                 : 1 + world.random.nextInt(2);
         count > 0;
         count--) {
-      writeRow(relation, writes, entries);
+      halves.addAll(writeRow(relation, writes, entries));
     }
     world.sleep(delay(slowRate));
     if (crashes != database.crashes) {
       return;
     }
     apply(writes, relation.logged);
-    database.log(txid, entries);
+    database
+        .writes(database.histories.size() - 1, relation.name)
+        .put(database.log(txid, entries), new Database.Write(txid, relation.shape().key(), halves));
     database.recordTruth(relation.name);
     world.sleep(delay(slowRate));
     if (crashes == database.crashes) {
@@ -185,7 +206,7 @@ final class Application {
     }
   }
 
-  private void writeRow(
+  private List<Database.Half> writeRow(
       Relation relation, Map<Long, Slice> writes, List<Consumer<LogListener>> entries) {
     List<Long> free =
         relation.visible.keySet().stream().filter(id -> !relation.lockedRows.contains(id)).toList();
@@ -199,6 +220,7 @@ final class Application {
     if (relation.published) {
       entries.add(log -> log.change(relation.id, layout, before, after));
     }
+    return Database.Half.of(before, after);
   }
 
   private long delay(double slowRate) {

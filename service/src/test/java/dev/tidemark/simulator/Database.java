@@ -5,12 +5,17 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.Token;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The simulated source's state. A commit is logged first and becomes visible later, in any order. A
@@ -23,6 +28,18 @@ final class Database {
   record Truth(Map<Slice, Long> counts, List<Integer> key) {
     static final Truth ABSENT = new Truth(Map.of(), List.of());
   }
+
+  /** A row that a change took away or added. */
+  record Half(Slice image, boolean added) {
+    static List<Half> of(Slice before, Slice after) {
+      return Stream.of(new Half(before, false), new Half(after, true))
+          .filter(half -> half.image() != null)
+          .toList();
+    }
+  }
+
+  /** What one transaction did to a table, whether or not the log has it. */
+  record Write(long txid, List<Integer> key, List<Half> halves) {}
 
   /** Enough to restore the database, slot included. */
   record Backup(List<Relation> relations, List<Commit> log, long pos, long txid, long confirmed) {}
@@ -37,6 +54,12 @@ final class Database {
   /** One entry for each history that the source has had. */
   final List<Map<TableName, TreeMap<Long, Truth>>> histories = new ArrayList<>();
 
+  private final Map<Integer, Map<TableName, NavigableMap<Long, Write>>> writes = new HashMap<>();
+
+  /** The names that had a table before any table's start was reported. */
+  private final Set<TableName> firstNames = new HashSet<>();
+
+  boolean anyStarted;
   String identity = "first";
   long pos = 100;
   long confirmed = -1;
@@ -82,8 +105,22 @@ final class Database {
 
   /** Notes what the table with this name holds at the present position. */
   void recordTruth(TableName name) {
+    if (!anyStarted) {
+      firstNames.add(name);
+    }
     Truth truth = find(name).map(r -> new Truth(r.counts(), r.shape().key())).orElse(Truth.ABSENT);
     histories.getLast().computeIfAbsent(name, _ -> new TreeMap<>()).put(pos, truth);
+  }
+
+  /** By position, the writes to whichever table had this name. */
+  NavigableMap<Long, Write> writes(int history, TableName name) {
+    return writes
+        .computeIfAbsent(history, _ -> new HashMap<>())
+        .computeIfAbsent(name, _ -> new TreeMap<>());
+  }
+
+  boolean isLate(TableName name) {
+    return !firstNames.contains(name);
   }
 
   /** What the table held at this position, in each history. */

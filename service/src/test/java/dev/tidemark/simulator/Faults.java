@@ -5,6 +5,7 @@ import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.Epochs;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +33,8 @@ final class Faults {
     LOSE_OUTPUT,
     LOSE_CHECKPOINTS,
     LOSE_CHECKPOINTS_AND_JOURNAL,
-    LOSE_BINDING
+    LOSE_BINDING,
+    RENAME_OR_REFUSE
   }
 
   private static final Set<Kind> NEED_TRUNCATE =
@@ -119,6 +121,13 @@ final class Faults {
         inject(Kind.KILL_ALL);
       }
       case LOSE_BINDING -> loseBinding();
+      case RENAME_OR_REFUSE -> {
+        List<TableName> names = simulation.setup.names();
+        simulation.application.renameOrRefuse(world.pick(names), world.pick(names));
+        if (world.chance(0.3)) {
+          database.expireLog();
+        }
+      }
       case LOSE_STAGING -> {
         broker.oracle.kafkaLostData = true;
         shard.staging.recreate();

@@ -43,11 +43,14 @@ final class Oracle {
   private final Map<RecordId, Sent> everSent = new HashMap<>();
   private final Map<LaneId, Mirror> mirrors = new LinkedHashMap<>();
 
+  private final EventOracle events;
+
   boolean kafkaLostData;
 
   Oracle(World world, Database database) {
     this.world = world;
     this.database = database;
+    events = new EventOracle(world, database);
   }
 
   Mirror mirror(LaneId id) {
@@ -66,6 +69,7 @@ final class Oracle {
 
   void committed(Sent sent) {
     Emission row = sent.row();
+    events.committed(sent);
     if (sent.early()) {
       world.count("early");
       return;
@@ -108,6 +112,7 @@ final class Oracle {
   /** P1 and P2: a report vouches for every lane of its shard, changed or not. */
   void reported(ShardProgress report) {
     world.trace(report);
+    events.reported(report);
     for (LaneProgress lane : report.lanes()) {
       Mirror mirror = mirror(new LaneId(lane.placement().table(), lane.lane()));
       mirror.progress = lane;

@@ -50,7 +50,7 @@ class ShortcutsTest {
         "high.generation() == terms.generation()",
         "true",
         "merger/Lifecycle",
-        "low.generation() == lane.generation",
+        "low.generation() == lane.generation()",
         "true",
         "merger/Follower",
         "copy.repair() && !high.repair()",

@@ -90,7 +90,13 @@ public final class Simulation {
   }
 
   private void run() {
-    setup.names().forEach(application::create);
+    for (TableName name : setup.names()) {
+      if (world.chance(0.85)) {
+        application.create(name);
+      } else {
+        world.after(2000 + world.random.nextInt(1000), () -> application.create(name));
+      }
+    }
     application.write(world.pick(List.of(10, 40, 200)), world.pick(List.of(0.0, 0.03, 0.2)));
     while (nodes.size() < setup.nodes()) {
       startNode();

@@ -45,6 +45,7 @@ final class Samples {
         state == TableState.FAILED ? "needs <b>REPLICA IDENTITY FULL</b>" : null,
         false,
         null,
+        null,
         map);
   }
 

@@ -19,17 +19,25 @@ final class Clerk {
   private final TableTopics topics;
   private final Patrol patrol;
   private final Holds holds;
+  private final Starts starts;
   private final Deque<Docket> dockets = new ArrayDeque<>();
 
   /** Rulings whose marks wait for their topics. */
   private record Docket(List<Ruling> rulings, CompletableFuture<Void> topicsCreated) {}
 
-  Clerk(Session session, Placements placements, TableTopics topics, Patrol patrol, Holds holds) {
+  Clerk(
+      Session session,
+      Placements placements,
+      TableTopics topics,
+      Patrol patrol,
+      Holds holds,
+      Starts starts) {
     this.session = session;
     this.placements = placements;
     this.topics = topics;
     this.patrol = patrol;
     this.holds = holds;
+    this.starts = starts;
   }
 
   /** Does not wait for Kafka to create the topics. */
@@ -70,7 +78,9 @@ final class Clerk {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    publish(docket.rulings().stream().map(this::refuseWithoutTopic).toList(), nowMillis);
+    publish(
+        starts.confirm(docket.rulings().stream().map(this::refuseWithoutTopic).toList()),
+        nowMillis);
   }
 
   /** A topic that cannot be had fails its own table, and not the rest of its batch. */

@@ -14,7 +14,6 @@ import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +41,7 @@ public final class TableKeeper implements AutoCloseable {
   private final Holds holds;
   private final Judge judge;
   private final Patrol patrol;
+  private final Starts starts;
   private final Clerk clerk;
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Exclusions exclusions;
@@ -64,7 +64,8 @@ public final class TableKeeper implements AutoCloseable {
     holds = new Holds(progress);
     judge = new Judge(config, placements::isRouted);
     patrol = new Patrol(session);
-    clerk = new Clerk(session, placements, topics, patrol, holds);
+    starts = new Starts(session);
+    clerk = new Clerk(session, placements, topics, patrol, holds, starts);
     exclusions = Exclusions.among(config, List.of());
   }
 
@@ -82,6 +83,7 @@ public final class TableKeeper implements AutoCloseable {
         included.put(table.name(), table);
       }
     }
+    starts.listed(included.keySet(), placements.all(), progress);
     placements.place(included.values(), config, exclusions.trusts(placements.all().isEmpty()));
     retire(nowMillis);
     hear(inOrder(cases()), nowMillis);
@@ -152,14 +154,8 @@ public final class TableKeeper implements AutoCloseable {
   }
 
   private List<Ruling> rule(List<Case> batch, int epoch) {
-    Map<TableName, Description> descriptions = new HashMap<>();
-    for (Description description : session.capture(batch.stream().map(Case::name).toList())) {
-      switch (description) {
-        case Description.Usable usable -> descriptions.put(usable.shape().name(), usable);
-        case Description.Refused refused -> descriptions.put(refused.name(), refused);
-        case Description.Dropped _ -> {}
-      }
-    }
+    Map<TableName, Description> descriptions =
+        Starts.describe(session, batch.stream().map(Case::name).toList());
     return batch.stream()
         .map(table ->
             judge.rule(

@@ -109,6 +109,7 @@ final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
         refusal,
         refusal != null,
         null,
+        null,
         "");
   }
 
@@ -146,7 +147,8 @@ final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
   @Override
   public long mark(List<byte[]> marks) {
     for (byte[] bytes : marks) {
-      if (Mark.decode(Slice.of(bytes)) instanceof Mark.ForTable mark) {
+      if (Mark.decode(Slice.of(bytes)) instanceof Mark.ForTable mark
+          && !(mark instanceof Mark.Watch)) {
         unmerged.add(mark);
         if (mark instanceof Mark.Start start) {
           assertThat(topics).contains(start.placement().topic());

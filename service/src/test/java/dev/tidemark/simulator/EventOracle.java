@@ -1,0 +1,143 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.output.Emission;
+import dev.tidemark.output.Op;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.row.RowHasher;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+
+/**
+ * Checks the events of P2: each is a change to the table that had that name at the time, and each
+ * change is an event or lies in a gap that has been announced.
+ */
+final class EventOracle {
+  /** What a consumer of one lane's events and reports knows. */
+  private static final class Account {
+    /** For each position, the halves that have come. */
+    final Map<Long, List<Database.Half>> events = new HashMap<>();
+
+    final List<LaneProgress.Gap> gaps = new ArrayList<>();
+    LaneProgress progress;
+
+    /** Changes up to here are accounted for. Negative until the lane has started. */
+    long settledPos = -1;
+
+    /** For a table that started on time: transactions below this id began before its start. */
+    long firstTxid;
+  }
+
+  private final World world;
+  private final Database database;
+  private final Map<Oracle.LaneId, Account> accounts = new LinkedHashMap<>();
+
+  EventOracle(World world, Database database) {
+    this.world = world;
+    this.database = database;
+  }
+
+  void committed(Oracle.Sent sent) {
+    Emission row = sent.row();
+    if (row.origin() != null || row.op() == Op.READ || row.op() == Op.TRUNCATE) {
+      return;
+    }
+    List<Database.Half> happened = new ArrayList<>();
+    for (int history = 0; history < database.histories.size(); history++) {
+      Database.Write write = database.writes(history, sent.id().table()).get(row.pos());
+      if (write != null && write.txid() == row.txid()) {
+        happened.addAll(own(write, sent.id(), sent.lanes()));
+      }
+    }
+    List<Database.Half> told =
+        account(sent.id()).events.computeIfAbsent(row.pos(), _ -> new ArrayList<>());
+    told.addAll(Database.Half.of(row.before(), row.after()));
+    // After a restore, two histories can hold the same change at the same position.
+    if (database.histories.size() == 1
+        ? !without(told, happened).isEmpty()
+        : !happened.containsAll(Database.Half.of(row.before(), row.after()))) {
+      throw new AssertionError("an event that is no change of its table: " + sent);
+    }
+  }
+
+  /** Positions say nothing once the source has been restored, so only the first history counts. */
+  void reported(ShardProgress report) {
+    for (LaneProgress lane : report.lanes()) {
+      Account account = account(new Oracle.LaneId(lane.placement().table(), lane.lane()));
+      account.progress = lane;
+      database.anyStarted |= lane.generation() != 0;
+      if (lane.gap() != null && !account.gaps.contains(lane.gap())) {
+        account.gaps.add(lane.gap());
+      }
+      if (account.settledPos < 0 && lane.state() == TableState.FAILED && lane.settings() == null) {
+        world.count("refused before its start");
+        account.settledPos = 0;
+      } else if (account.settledPos < 0 && lane.settings() != null) {
+        boolean late = database.isLate(lane.placement().table());
+        world.count(late ? "late start" : "start on time");
+        account.settledPos = 0;
+        account.firstTxid = late ? 0 : database.token().end();
+      }
+    }
+    if (database.histories.size() == 1) {
+      accounts.forEach((id, account) -> {
+        if (account.settledPos >= 0
+            && account.progress.placement().shards().get(id.lane()) == report.shard()) {
+          settle(id, account, report.pos());
+        }
+      });
+    }
+  }
+
+  private void settle(Oracle.LaneId id, Account account, long reportPos) {
+    LaneProgress lane = account.progress;
+    long pos = lane.eventsTo() == null ? reportPos : lane.eventsTo();
+    if (lane.state() == TableState.LIVE && lane.eventsTo() != null) {
+      throw new AssertionError("live without events: " + lane);
+    }
+    if (pos <= account.settledPos) {
+      return;
+    }
+    NavigableMap<Long, Database.Write> writes = database.writes(0, id.table());
+    writes
+        .subMap(account.settledPos, false, pos, true)
+        .forEach((at, write) -> {
+          List<Database.Half> missing =
+              without(
+                  own(write, id, lane.placement().lanes()),
+                  account.events.getOrDefault(at, List.of()));
+          if (missing.isEmpty() || write.txid() < account.firstTxid) {
+            return;
+          }
+          if (account.gaps.stream().noneMatch(gap -> gap.from() < at && at <= gap.to())) {
+            throw new AssertionError(
+                "the change to %s at %d has no event, and is in none of %s: %s"
+                    .formatted(id, at, account.gaps, lane));
+          }
+          world.count("change in a gap");
+        });
+    account.settledPos = pos;
+  }
+
+  private Account account(Oracle.LaneId id) {
+    return accounts.computeIfAbsent(id, _ -> new Account());
+  }
+
+  private static List<Database.Half> own(Database.Write write, Oracle.LaneId id, int lanes) {
+    RowHasher hasher = new RowHasher(write.key());
+    return write.halves().stream()
+        .filter(half -> RowHasher.lane(hasher.hash(half.image()), lanes) == id.lane())
+        .toList();
+  }
+
+  private static List<Database.Half> without(List<Database.Half> all, List<Database.Half> some) {
+    List<Database.Half> rest = new ArrayList<>(all);
+    some.forEach(rest::remove);
+    return rest;
+  }
+}
