@@ -113,7 +113,7 @@ function copyCell(table) {
     table.map && percent(table.copied_rows, table.rows_left),
     table.state !== "live" && table.paused && "paused",
     table.waiting && "waiting for transactions open in the source",
-    table.gap && `the log was lost from ${table.gap.from} to ${table.gap.to}`,
+    table.gap && `changes from ${table.gap.from} to ${table.gap.to} may have no events`,
   ];
   const cells = [...table.map].map((cell) => element("i", CELLS[cell] ?? ""));
   const map = cells.length ? element("span", "map", ...cells) : "";
