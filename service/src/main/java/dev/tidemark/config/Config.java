@@ -174,6 +174,7 @@ public record Config(
         node.spillDirectory(),
         source.maxConnections(),
         (_, _) -> List.of(),
-        new MissedExclusions(source.include(), source.exclude()));
+        new MissedExclusions(source.include(), source.exclude()),
+        new SourceOptions.Patterns(source.include().patterns(), source.exclude().patterns()));
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.table.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,15 @@ public interface LogListener {
    * @param imagesChanged whether existing rows may now have other images, with no change logged
    */
   void altered(long relation, Description now, boolean imagesChanged);
+
+  /**
+   * The source itself has begun to log a new table, whose changes may follow in this transaction.
+   *
+   * @param late whether the table may have had changes before, which the log lacks
+   */
+  default void created(Shape shape, boolean late) {
+    altered(shape.relation(), new Description.Usable(shape), true);
+  }
 
   /** A mark that one of this pipeline's sessions wrote. Forged ones are never delivered. */
   void mark(Slice mark);

@@ -30,7 +30,14 @@ public record SourceOptions(
     Path spillDirectory,
     int maxConnections,
     BiFunction<Long, TableName, List<TableName>> formerNames,
-    Doubts doubts) {
+    Doubts doubts,
+    Patterns patterns) {
+
+  /**
+   * Which tables are captured, for a source that must decide while no node runs. A {@code *} stands
+   * for any run of characters in {@code schema.table}.
+   */
+  public record Patterns(List<String> include, List<String> exclude) {}
 
   /** For a pipeline that has captured nothing. */
   public SourceOptions(
@@ -50,7 +57,8 @@ public record SourceOptions(
         spillDirectory,
         maxConnections,
         (_, _) -> List.of(),
-        Doubts.NONE);
+        Doubts.NONE,
+        new Patterns(List.of("*"), List.of()));
   }
 
   public SourceOptions withFormerNames(BiFunction<Long, TableName, List<TableName>> names) {
@@ -63,7 +71,8 @@ public record SourceOptions(
         spillDirectory,
         maxConnections,
         names,
-        doubts);
+        doubts,
+        patterns);
   }
 
   /** The table's own excluded columns, or else those that it had under an earlier name. */

@@ -1,6 +1,5 @@
 package dev.tidemark.source.postgres.log;
 
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
@@ -10,13 +9,12 @@ import dev.tidemark.table.TableName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an event trigger logged about one table.
+ * What an event trigger logged about one table. In the log it may be part of an {@link
+ * Announcement}.
  *
- * @param subtransaction the 32-bit id of the subtransaction that ran the DDL
  * @param definition null if the table was dropped, or the cause is unknown
  */
-record Alteration(
-    long subtransaction, long relation, Cause cause, @Nullable Definition definition) {
+record Alteration(long relation, Cause cause, @Nullable Definition definition) {
 
   enum Cause {
     /** Nothing is known to have touched stored values, though a new column may have a default. */
@@ -25,17 +23,23 @@ record Alteration(
     VALUES,
     /** A default was dropped, which is also how a generated column becomes an ordinary one. */
     DEFAULT_DROPPED,
+    /** The table is a new partition, and is logged from here on. It has never had a row. */
+    CREATED,
+    /** The same, but for a table that had a life before it was attached. */
+    ATTACHED,
     /** The trigger failed. */
     UNKNOWN
   }
 
-  static Alteration parse(Slice json) {
-    return Definition.JSON.readValue(json.array(), json.offset(), json.length(), Alteration.class);
-  }
-
   void deliver(LogListener listener, SourceOptions options) {
     if (definition != null) {
-      listener.altered(relation, definition.describe(options), imagesChanged(definition, options));
+      Description now = definition.describe(options);
+      if ((cause == Cause.CREATED || cause == Cause.ATTACHED)
+          && now instanceof Description.Usable usable) {
+        listener.created(usable.shape(), cause == Cause.ATTACHED);
+      } else {
+        listener.altered(relation, now, imagesChanged(definition, options));
+      }
     } else if (cause == Cause.UNKNOWN) {
       listener.altered(
           relation,

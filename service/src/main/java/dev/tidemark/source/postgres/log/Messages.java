@@ -18,8 +18,9 @@ import java.security.NoSuchAlgorithmException;
  * signature = SHA-256(secret | transaction id: 8 bytes | SHA-256(body))
  * </pre>
  *
- * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code A}, an {@link Alteration}; and
- * {@code G}, which says that the event triggers no longer match the guard in its payload.
+ * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link Announcement},
+ * which up to 0.3.0 was {@code A}; and {@code G}, which says that the event triggers no longer
+ * match the guard in its payload.
  */
 public final class Messages {
   public static final int MAX_PAYLOAD_BYTES = 16 << 20;
@@ -75,10 +76,10 @@ public final class Messages {
     Slice payload = body.rest();
     switch (kind) {
       case 'M' -> transaction.addMark(cipher.decrypt(payload));
-      case 'A' -> {
-        Alteration alteration = Alteration.parse(payload);
-        transaction.addAlteration(
-            (int) alteration.subtransaction() - (int) txid, alteration, payload);
+      case 'A', 'D' -> {
+        Announcement announcement = Announcement.parse(payload);
+        transaction.addAnnouncement(
+            (int) announcement.subtransaction() - (int) txid, announcement, payload);
       }
       case 'G' -> {
         if (payload.text().equals(guard)) {

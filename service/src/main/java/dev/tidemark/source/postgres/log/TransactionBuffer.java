@@ -60,8 +60,10 @@ final class TransactionBuffer implements AutoCloseable {
     add(MARK, 0, 0, 0, mark, null);
   }
 
-  void addAlteration(int part, Alteration alteration, Slice json) {
-    Optional.ofNullable(alteration.definition()).ifPresent(relations::proposed);
+  void addAnnouncement(int part, Announcement announcement, Slice json) {
+    for (Alteration alteration : announcement.alterations()) {
+      Optional.ofNullable(alteration.definition()).ifPresent(relations::proposed);
+    }
     add(ALTERATION, part, 0, 0, json, null);
   }
 
@@ -143,9 +145,10 @@ final class TransactionBuffer implements AutoCloseable {
         case TRUNCATE -> listener.truncate(relation);
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {
-          Alteration alteration = Alteration.parse(requireNonNull(first));
-          Optional.ofNullable(alteration.definition()).ifPresent(relations::committed);
-          alteration.deliver(listener, options);
+          for (Alteration alteration : Announcement.parse(requireNonNull(first)).alterations()) {
+            Optional.ofNullable(alteration.definition()).ifPresent(relations::committed);
+            alteration.deliver(listener, options);
+          }
         }
         default -> {
           Refusal refusal = Definition.JSON.readValue(requireNonNull(first).text(), Refusal.class);
