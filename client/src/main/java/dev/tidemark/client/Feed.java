@@ -43,16 +43,22 @@ final class Feed {
     }
   }
 
-  void add(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+  /** Takes records until it holds more than the limit, and returns the offset to fetch next. */
+  long add(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long limitBytes) {
+    fetchedTo = nextOffset;
+    beyondEnd = false;
     for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (queuedBytes > limitBytes) {
+        fetchedTo = record.offset();
+        break;
+      }
       Parcel parcel = Parcel.of(record);
       if (selection.includes(parcel.lane().table())) {
         queue.add(parcel);
         queuedBytes += parcel.bytes();
       }
     }
-    fetchedTo = nextOffset;
-    beyondEnd = false;
+    return fetchedTo;
   }
 
   void trimmed(long startOffset) {

@@ -2,6 +2,8 @@ package dev.tidemark.client;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,8 @@ final class Feeds {
   private final Map<LaneId, Cursor> cursors = new HashMap<>();
   private final Map<TopicPartition, Long> savedOffsets;
   private final Map<LaneId, Cursor.Saved> savedLanes;
+  private final Map<TopicPartition, Long> rewinds = new HashMap<>();
+  private long spareBytes;
   private boolean skipsPast;
 
   Feeds(
@@ -83,8 +87,35 @@ final class Feeds {
     return requireNonNull(cursors.get(lane));
   }
 
-  /** The partitions that have used their share of the buffer. */
-  Set<TopicPartition> full() {
+  /** Fetches for the partitions that have not used their share of the buffer. */
+  void poll(Duration wait, Topics.Receiver receiver) {
+    spareBytes = 2 * BUFFER_BYTES - feeds.values().stream().mapToLong(Feed::queuedBytes).sum();
+    try {
+      topics.poll(wait, full(), receiver);
+    } finally {
+      if (!rewinds.isEmpty()) {
+        topics.read(rewinds);
+        rewinds.clear();
+      }
+    }
+  }
+
+  /**
+   * A partition may exceed its share while there is memory to spare, as what is dropped has to be
+   * fetched again. Thousands of partitions could not each keep a whole fetch.
+   */
+  void add(
+      TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+    Feed feed = of(partition);
+    long before = feed.queuedBytes();
+    long next = feed.add(records, nextOffset, Math.max(shareBytes(), before + spareBytes));
+    spareBytes -= feed.queuedBytes() - before;
+    if (next < nextOffset) {
+      rewinds.put(partition, next);
+    }
+  }
+
+  private Set<TopicPartition> full() {
     return feeds.values().stream()
         .filter(this::isFull)
         .map(feed -> feed.partition)
@@ -92,7 +123,11 @@ final class Feeds {
   }
 
   boolean isFull(Feed feed) {
-    return feed.queuedBytes() > BUFFER_BYTES / feeds.size();
+    return feed.queuedBytes() > shareBytes();
+  }
+
+  private long shareBytes() {
+    return BUFFER_BYTES / feeds.size();
   }
 
   Map<TopicPartition, Long> offsets() {

@@ -29,6 +29,7 @@ final class KafkaTopics implements Topics {
   private final String pipeline;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Admin admin;
+  private final Ration ration = new Ration();
 
   KafkaTopics(String pipeline, Map<String, Object> settings) {
     this.pipeline = pipeline;
@@ -36,13 +37,14 @@ final class KafkaTopics implements Topics {
     // A partition that is resumed waits for the fetch under way.
     consuming.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 25);
     consuming.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
+    consuming.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 8 << 20);
     consuming.remove(ConsumerConfig.GROUP_ID_CONFIG);
     consuming.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     consuming.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     consuming.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     consuming.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     consumer =
-        new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), ration);
     try {
       admin = Admin.create(settings);
     } catch (RuntimeException e) {
@@ -81,6 +83,7 @@ final class KafkaTopics implements Topics {
   public void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver) {
     consumer.resume(consumer.paused().stream().filter(one -> !paused.contains(one)).toList());
     consumer.pause(paused);
+    ration.renew();
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
       records

@@ -147,7 +147,7 @@ public final class Subscription implements AutoCloseable {
       }
       wait = round.isReady() ? Duration.ZERO : Collections.min(List.of(left, ROUND_WAIT));
     }
-    topics.poll(wait, feeds.full(), receiver);
+    feeds.poll(wait, receiver);
   }
 
   private void begin(Target target) {
@@ -180,7 +180,7 @@ public final class Subscription implements AutoCloseable {
     public void records(
         TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
       if (fetchedTo.replace(partition, nextOffset) == null) {
-        feeds.of(partition).add(records, nextOffset);
+        feeds.add(partition, records, nextOffset);
       } else if (progressPartitions.contains(partition)) {
         records.forEach(record -> progress.add(partition.partition(), record.value()));
       } else {

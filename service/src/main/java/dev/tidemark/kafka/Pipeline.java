@@ -63,7 +63,7 @@ public final class Pipeline implements AutoCloseable {
     clients = new Clients(options);
     topics = new Topics(options, clients);
     names = topics.names();
-    reads = new CommittedReads(clients, topics);
+    reads = new CommittedReads(clients.links(), topics);
     staging = new KafkaStaging(clients.links(), topics);
     catalog = new KafkaCatalog(clients.links(), topics);
     tables = new TableTopicSet(clients, topics, catalog);
@@ -294,7 +294,6 @@ public final class Pipeline implements AutoCloseable {
   @Override
   public void close() {
     progress.close();
-    reads.close();
     clients.close();
   }
 

@@ -68,17 +68,14 @@ public final class Clients implements AutoCloseable {
         () -> new Link(avoidingLost(settings.forLink(role)), settings.requestMillis(), lookout));
   }
 
-  /** A consumer of committed records with no group, and so with no thread. */
+  /**
+   * A consumer of committed records with no group, and so with no thread. Each poll opens one
+   * record, as the size of a compressed fetch says nothing about the size of its records.
+   */
   public KafkaConsumer<byte[], byte[]> consumer(String role, int fetchBytes, Duration fetchWait) {
-    return consumer(role, fetchBytes, ConsumerConfig.DEFAULT_MAX_POLL_RECORDS, fetchWait);
-  }
-
-  /** As above. Each poll decompresses at most {@code pollRecords}. */
-  public KafkaConsumer<byte[], byte[]> consumer(
-      String role, int fetchBytes, int pollRecords, Duration fetchWait) {
     Map<String, Object> properties =
         avoidingLost(settings.forConsumer(role, fetchBytes, fetchWait));
-    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, pollRecords);
+    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 1);
     return connect(() ->
         Receipts.budget(
             new KafkaConsumer<>(
@@ -95,11 +92,6 @@ public final class Clients implements AutoCloseable {
         Thread.currentThread().interrupt();
       }
     }
-  }
-
-  /** Rises whenever Kafka gives a broker up. A client that was idle then would still ask it. */
-  public int brokersLost() {
-    return lookout.losses();
   }
 
   public Links links() {

@@ -1,5 +1,7 @@
 package dev.tidemark.kafka.connection;
 
+import java.util.function.Predicate;
+import org.apache.kafka.common.message.FetchResponseData;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import java.nio.ByteBuffer;
@@ -42,6 +44,7 @@ public final class Fetches {
   private static final int OPENED_BYTES = 1 << 20;
 
   private static final int BULK_BYTES = OPENED_BYTES / 8;
+  private static final int SETTLE_MILLIS = 50;
 
   private final Link link;
   private final Runnable recreateTopics;
@@ -112,29 +115,51 @@ public final class Fetches {
    * @throws DamagedDataException if what is stored there fails Kafka's checksum
    */
   public List<Fetched> from(TopicPartition partition, long offset, int maxBytes) {
-    var wanted =
-        new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, maxBytes, Optional.empty());
     Attempts attempts = attempts(partition);
     while (true) {
-      var request =
-          FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 1, Map.of(partition, wanted));
-      FetchResponse response = (FetchResponse) call(partition, request, attempts);
-      if (response.error() != Errors.NONE) {
-        attempts.failed(response.error());
-        continue;
-      }
-      var result = response.data().responses().getFirst().partitions().getFirst();
-      Errors error = Errors.forCode(result.errorCode());
-      if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      var answer = fetch(partition, offset, maxBytes, IsolationLevel.READ_UNCOMMITTED, attempts);
+      if (answer.isEmpty()) {
         return List.of();
       }
+      List<Fetched> records = parse(FetchResponse.recordsOrFail(answer.get()), offset);
+      // A new leader hides records that it holds until its followers have checked in.
+      if (!records.isEmpty() || offset >= end(partition)) {
+        return records;
+      }
+      attempts.failed(Errors.OFFSET_NOT_AVAILABLE);
+    }
+  }
+
+  /**
+   * The batches from {@code offset} on whose transactions have ended, still compressed, and which
+   * of those were aborted. It waits a moment if there are none. Empty if there is no such offset.
+   */
+  public Optional<FetchResponseData.PartitionData> settled(
+      TopicPartition partition, long offset, int maxBytes) {
+    return fetch(partition, offset, maxBytes, IsolationLevel.READ_COMMITTED, attempts(partition));
+  }
+
+  private Optional<FetchResponseData.PartitionData> fetch(
+      TopicPartition partition,
+      long offset,
+      int maxBytes,
+      IsolationLevel isolation,
+      Attempts attempts) {
+    var wanted =
+        new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, maxBytes, Optional.empty());
+    int waitMillis = isolation == IsolationLevel.READ_COMMITTED ? SETTLE_MILLIS : 0;
+    while (true) {
+      var request =
+          FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, Map.of(partition, wanted))
+              .isolationLevel(isolation);
+      FetchResponse response = (FetchResponse) call(partition, request, attempts);
+      Errors error = response.error();
       if (error == Errors.NONE) {
-        List<Fetched> records = parse(FetchResponse.recordsOrFail(result), offset);
-        // A new leader hides records that it holds until its followers have checked in.
-        if (!records.isEmpty() || offset >= end(partition)) {
-          return records;
+        var result = response.data().responses().getFirst().partitions().getFirst();
+        error = Errors.forCode(result.errorCode());
+        if (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE) {
+          return error == Errors.NONE ? Optional.of(result) : Optional.empty();
         }
-        error = Errors.OFFSET_NOT_AVAILABLE;
       }
       attempts.failed(error);
     }
@@ -169,28 +194,25 @@ public final class Fetches {
 
   private static List<Fetched> parse(Records stored, long offset) {
     List<Fetched> records = new ArrayList<>();
-    long openedBytes = 0;
-    try {
-      for (RecordBatch batch : stored.batches()) {
-        if (openedBytes >= OPENED_BYTES) {
-          break;
-        }
-        batch.ensureValid();
-        for (Record record : batch) {
-          if (record.offset() >= offset) {
-            ByteBuffer value =
-                record.hasValue() && !batch.isControlBatch()
-                    ? record.value()
-                    : ByteBuffer.allocate(0);
-            openedBytes += value.remaining();
-            int start = value.arrayOffset() + value.position();
-            records.add(
-                new Fetched(record.offset(), new Slice(value.array(), start, value.remaining())));
-          }
-        }
+    long[] openedBytes = {0};
+    for (RecordBatch batch : stored.batches()) {
+      Predicate<Record> keep =
+          record -> {
+            if (record.offset() >= offset) {
+              ByteBuffer value =
+                  record.hasValue() && !batch.isControlBatch()
+                      ? record.value()
+                      : ByteBuffer.allocate(0);
+              openedBytes[0] += value.remaining();
+              int start = value.arrayOffset() + value.position();
+              records.add(
+                  new Fetched(record.offset(), new Slice(value.array(), start, value.remaining())));
+            }
+            return openedBytes[0] < OPENED_BYTES;
+          };
+      if (!StoredRecords.visit(batch, keep)) {
+        break;
       }
-    } catch (CorruptRecordException | InvalidRecordException e) {
-      throw new DamagedDataException("a batch in Kafka fails its checksum", e);
     }
     return records;
   }

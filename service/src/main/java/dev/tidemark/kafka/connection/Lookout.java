@@ -34,7 +34,6 @@ final class Lookout implements AutoCloseable {
   private Set<String> living = Set.of();
   private @Nullable Thread thread;
   private long watchUntilMillis;
-  private int losses;
   private boolean closed;
   private volatile @Nullable Loss loss;
 
@@ -55,7 +54,6 @@ final class Lookout implements AutoCloseable {
       return;
     }
     if (!listed.containsAll(living)) {
-      losses++;
       var brokersOnly =
           new MetadataResponseData()
               .setBrokers(answer.data().brokers())
@@ -67,10 +65,6 @@ final class Lookout implements AutoCloseable {
     lost.addAll(living);
     lost.removeAll(listed);
     living = listed;
-  }
-
-  synchronized int losses() {
-    return losses;
   }
 
   /** The latest one. */

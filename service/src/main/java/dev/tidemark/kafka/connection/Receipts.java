@@ -29,16 +29,6 @@ public final class Receipts implements MemoryPool {
     install(client, List.of("selector"));
   }
 
-  /** Polls a consumer that is assigned just this partition. */
-  public static List<ConsumerRecord<byte[], byte[]>> poll(
-      KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, Duration wait) {
-    List<ConsumerRecord<byte[], byte[]>> records = consumer.poll(wait).records(partition);
-    if (!records.isEmpty()) {
-      letGoIfLarge(consumer, partition);
-    }
-    return records;
-  }
-
   /** A consumer keeps its last answer until the next, which may have to wait for another turn. */
   public static void letGoIfLarge(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
     if (LargeBuffers.hasTurn()) {

@@ -1,35 +1,41 @@
 package dev.tidemark.kafka.readback;
 
+import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Receipts;
+import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
 import java.time.Duration;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
 
-/** Reads the committed records of a partition once through. Safe to share between threads. */
-public final class CommittedReads implements AutoCloseable {
-  private static final Duration POLL = Duration.ofMillis(50);
+/**
+ * Reads the committed records of a partition once through, with one of them open at a time. Kafka's
+ * consumer opens a number of records at once, whatever their size. Safe to share between threads.
+ */
+public final class CommittedReads {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int FETCH_BYTES = 2 << 20;
-  private static final int MAX_IDLE = 2;
+  private static final long STOPPED = Long.MAX_VALUE;
 
-  private final Clients clients;
+  private final Links links;
   private final Topics topics;
-  private final Deque<KafkaConsumer<byte[], byte[]>> idle = new ConcurrentLinkedDeque<>();
-  private final AtomicInteger brokersLost = new AtomicInteger();
 
-  public CommittedReads(Clients clients, Topics topics) {
-    this.clients = clients;
+  public CommittedReads(Links links, Topics topics) {
+    this.links = links;
     this.topics = topics;
   }
 
@@ -44,49 +50,15 @@ public final class CommittedReads implements AutoCloseable {
       long fromOffset,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
     Topics.Extent extent = topics.extent(partition);
-    long start = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
-    if (start >= extent.end()) {
-      return;
-    }
-    int lost = clients.brokersLost();
-    if (brokersLost.getAndSet(lost) != lost) {
-      closeIdle();
-    }
-    KafkaConsumer<byte[], byte[]> spare = idle.poll();
-    KafkaConsumer<byte[], byte[]> consumer =
-        spare != null ? spare : clients.consumer("scan", FETCH_BYTES, Duration.ofMillis(10));
-    boolean reusable = false;
-    try {
-      consumer.assign(List.of(partition));
-      consumer.seek(partition, start);
-      visit(consumer, partition, extent.end(), visitor);
-      consumer.unsubscribe();
-      reusable = idle.size() < MAX_IDLE;
-    } catch (KafkaException e) {
-      throw PipelineException.of("read " + partition, e);
-    } finally {
-      if (reusable) {
-        idle.push(consumer);
-      } else {
-        Clients.close(consumer);
-      }
-    }
-  }
-
-  private static void visit(
-      KafkaConsumer<byte[], byte[]> consumer,
-      TopicPartition partition,
-      long end,
-      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    long position = -1;
+    long next = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
     long movedNanos = System.nanoTime();
-    while (position < end) {
-      if (!visitNext(consumer, partition, visitor)) {
-        return;
-      }
-      long reached = consumer.position(partition);
-      if (reached > position) {
-        position = reached;
+    boolean stalled = false;
+    while (next < extent.end()) {
+      long reached = visit(partition, fetch(partition, next, stalled), next, visitor);
+      LargeBuffers.endTurn();
+      stalled = reached == next;
+      next = reached;
+      if (!stalled) {
         movedNanos = System.nanoTime();
       } else if (System.nanoTime() - movedNanos > PATIENCE.toNanos()) {
         throw new PipelineException(
@@ -95,30 +67,76 @@ public final class CommittedReads implements AutoCloseable {
     }
   }
 
-  private static boolean visitNext(
-      KafkaConsumer<byte[], byte[]> consumer,
+  /** A deposed leader answers with nothing new, so after such an answer others are asked. */
+  private FetchResponseData.PartitionData fetch(
+      TopicPartition partition, long offset, boolean stalled) {
+    Optional<FetchResponseData.PartitionData> answer =
+        stalled
+            ? Optional.empty()
+            : links.use(
+                link ->
+                    new Fetches(link, () -> {}).settled(partition, offset, FETCH_BYTES));
+    return answer
+        .or(() ->
+            topics.fromLeader(
+                partition, fetches -> fetches.settled(partition, offset, FETCH_BYTES)))
+        .orElseThrow(() ->
+            new PipelineException(
+                "cannot read %s: offset %d has been deleted".formatted(partition, offset)));
+  }
+
+  /** Returns the offset to go on from. */
+  private static long visit(
       TopicPartition partition,
+      FetchResponseData.PartitionData answer,
+      long from,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    var records = Receipts.poll(consumer, partition, POLL);
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (!visitor.test(record)) {
-        return false;
+    boolean isLarge = LargeBuffers.isLarge(FetchResponse.recordsSize(answer));
+    Predicate<Record> each =
+        record -> {
+          boolean goesOn = record.offset() < from || visitor.test(copy(partition, record));
+          if (!isLarge) {
+            LargeBuffers.endTurn();
+          }
+          return goesOn;
+        };
+    var aborted =
+        new ArrayList<>(Optional.ofNullable(answer.abortedTransactions()).orElse(List.of()));
+    long next = from;
+    for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
+      // An aborted transaction lasts from its first offset to its producer's next marker.
+      Predicate<FetchResponseData.AbortedTransaction> includesBatch =
+          one -> one.producerId() == batch.producerId() && one.firstOffset() <= batch.lastOffset();
+      if (batch.isControlBatch()) {
+        aborted.removeIf(includesBatch);
+      } else if (!(batch.isTransactional() && aborted.stream().anyMatch(includesBatch))
+          && !open(partition, batch, each)) {
+        return STOPPED;
       }
+      next = batch.nextOffset();
     }
-    if (!records.isEmpty()) {
-      LargeBuffers.endTurn();
-    }
-    return true;
+    return next;
   }
 
-  @Override
-  public void close() {
-    closeIdle();
+  private static boolean open(TopicPartition partition, RecordBatch batch, Predicate<Record> each) {
+    if (!batch.isValid()) {
+      throw new PipelineException("cannot read " + partition + ": a batch fails its checksum");
+    }
+    return StoredRecords.visit(batch, each);
   }
 
-  private void closeIdle() {
-    for (var consumer = idle.poll(); consumer != null; consumer = idle.poll()) {
-      Clients.close(consumer);
-    }
+  private static ConsumerRecord<byte[], byte[]> copy(TopicPartition partition, Record record) {
+    return new ConsumerRecord<>(
+        partition.topic(),
+        partition.partition(),
+        record.offset(),
+        ConsumerRecord.NO_TIMESTAMP,
+        TimestampType.NO_TIMESTAMP_TYPE,
+        record.keySize(),
+        record.valueSize(),
+        Utils.toNullableArray(record.key()),
+        Utils.toNullableArray(record.value()),
+        new RecordHeaders(record.headers()),
+        Optional.empty());
   }
 }

@@ -47,7 +47,7 @@ final class JournalReader implements AutoCloseable {
     this.topics = topics;
     present = topics.id(partition.topic());
     journal = present;
-    consumer = clients.consumer("journal", FETCH_BYTES, 1, Duration.ofMillis(500));
+    consumer = clients.consumer("journal", FETCH_BYTES, Duration.ofMillis(500));
     consumer.assign(List.of(partition));
     consumer.seekToBeginning(List.of(partition));
   }

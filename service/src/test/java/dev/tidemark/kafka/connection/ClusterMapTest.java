@@ -72,7 +72,6 @@ class ClusterMapTest {
     assertThat(lookout.withoutLost("b1:9092")).isEqualTo("b1:9092");
     hear(map, brokers(0, 1), 3);
     assertThat(lookout.withoutLost(BOOTSTRAP)).isEqualTo(BOOTSTRAP);
-    assertThat(lookout.losses()).isEqualTo(1);
   }
 
   private ClusterMap newMap() {

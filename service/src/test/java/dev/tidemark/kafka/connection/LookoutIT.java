@@ -55,7 +55,6 @@ class LookoutIT {
 
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isLessThan(Duration.ofSeconds(15));
-      assertThat(clients.brokersLost()).isPositive();
     } finally {
       brokers.forEach(Broker::close);
     }
