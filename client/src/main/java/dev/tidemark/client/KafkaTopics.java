@@ -43,8 +43,7 @@ final class KafkaTopics implements Topics {
     consuming.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     consuming.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     consuming.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    consumer =
-        new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), ration);
+    consumer = new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), ration);
     try {
       admin = Admin.create(settings);
     } catch (RuntimeException e) {

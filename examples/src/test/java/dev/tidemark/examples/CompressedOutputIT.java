@@ -56,7 +56,8 @@ class CompressedOutputIT {
           List.of(
               List.of(Reader.class.getName(), rig.bootstrap()),
               List.of("dev.tidemark.cli.Main", "verify", "--config", "" + config),
-              List.of("dev.tidemark.cli.Main", "tail", "-n45", "--config", "" + config, "public.t0"))) {
+              List.of(
+                  "dev.tidemark.cli.Main", "tail", "-n45", "--config", "" + config, "public.t0"))) {
         try (JavaProcess reader =
             JavaProcess.start(
                 log, SMALL_HEAP, Map.of(), line.getFirst(), line.subList(1, line.size()))) {

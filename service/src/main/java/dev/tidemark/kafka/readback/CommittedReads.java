@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.readback;
 
-import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Fetches;
@@ -74,8 +73,7 @@ public final class CommittedReads {
         stalled
             ? Optional.empty()
             : links.use(
-                link ->
-                    new Fetches(link, () -> {}).settled(partition, offset, FETCH_BYTES));
+                link -> new Fetches(link, () -> {}).settled(partition, offset, FETCH_BYTES));
     return answer
         .or(() ->
             topics.fromLeader(
