@@ -8,7 +8,6 @@ import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Futures;
-import dev.tidemark.kafka.connection.Receipts;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -71,7 +70,7 @@ final class Authorship {
     if (topics.isEmpty()) {
       return foreign;
     }
-    var consumer = clients.consumer("authorship", FETCH_BYTES, 1, POLL);
+    var consumer = clients.consumer("authorship", FETCH_BYTES, POLL);
     try {
       Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions(topics));
       Map<TopicPartition, Long> ends = consumer.endOffsets(starts.keySet());
@@ -99,7 +98,7 @@ final class Authorship {
     consumer.seek(partition, extent.start());
     long startNanos = System.nanoTime();
     for (int seen = 0; seen < records && consumer.position(partition) < extent.end(); ) {
-      for (var record : Receipts.poll(consumer, partition, POLL)) {
+      for (var record : consumer.poll(POLL)) {
         if (!isTidemarks(record)) {
           return true;
         }
