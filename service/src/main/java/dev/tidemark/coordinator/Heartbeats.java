@@ -3,6 +3,7 @@ package dev.tidemark.coordinator;
 import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session;
+import dev.tidemark.source.Token;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -13,16 +14,28 @@ import java.util.function.LongSupplier;
  */
 public final class Heartbeats implements AutoCloseable {
   public static final long INTERVAL_MILLIS = 100;
+
+  /** Each one reaches every other reader of the log, and some of those pass it on. */
+  private static final long IDLE_INTERVAL_MILLIS = 1000;
+
   private static final long HEADROOM_MILLIS = 1000;
 
   private final Session session;
   private final Bulletin bulletin;
   private final Throttle throttle;
+  private final Activity activity;
   private final LongSupplier nanoClock;
   private long since;
+  private long nextIdleMillis = Long.MIN_VALUE;
   private long nextHeadroomMillis = Long.MIN_VALUE;
 
-  public Heartbeats(Session session, Bulletin bulletin, Throttle throttle, LongSupplier nanoClock) {
+  public Heartbeats(
+      Session session,
+      Bulletin bulletin,
+      Throttle throttle,
+      Activity activity,
+      LongSupplier nanoClock) {
+    this.activity = activity;
     this.session = session;
     this.bulletin = bulletin;
     this.throttle = throttle;
@@ -30,10 +43,16 @@ public final class Heartbeats implements AutoCloseable {
   }
 
   public void step(long nowMillis) {
+    // Taken in any case, as the session ends if it is silent for long.
+    Token token = session.token();
+    if (activity.isIdle(nowMillis) && nowMillis < nextIdleMillis) {
+      return;
+    }
+    nextIdleMillis = nowMillis + IDLE_INTERVAL_MILLIS;
     if (since == 0) {
       session.expireWhenIdle();
     }
-    byte[] mark = new Mark.Heartbeat(session.token(), since).encode();
+    byte[] mark = new Mark.Heartbeat(token, since).encode();
     long startNanos = nanoClock.getAsLong();
     since = session.mark(List.of(mark));
     throttle.markTook((nanoClock.getAsLong() - startNanos) / 1000);

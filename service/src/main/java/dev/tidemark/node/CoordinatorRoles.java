@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.config.Config;
+import dev.tidemark.coordinator.Activity;
 import dev.tidemark.coordinator.Brake;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
@@ -69,8 +70,9 @@ final class CoordinatorRoles {
   }
 
   private Run heartbeats() {
+    Activity activity = new Activity(pipeline.progress(), pipeline.shards());
     Heartbeats heartbeats =
-        new Heartbeats(gate.connect(self), bulletin, throttle, System::nanoTime);
+        new Heartbeats(gate.connect(self), bulletin, throttle, activity, System::nanoTime);
     return new Run(heartbeats::step, heartbeats::close);
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.cluster.Membership;
 import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.Signal;
 import dev.tidemark.cluster.Vitals;
+import dev.tidemark.coordinator.Activity;
 import dev.tidemark.coordinator.Brake;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
@@ -187,7 +188,11 @@ final class SimulatedNode implements Mailbox, TableTopics {
         () -> {
           Heartbeats beats =
               new Heartbeats(
-                  source.connect(self()), bulletin, throttle, () -> world.now() * 1_000_000);
+                  source.connect(self()),
+                  bulletin,
+                  throttle,
+                  new Activity(pipeline, broker.shards.size()),
+                  () -> world.now() * 1_000_000);
           return new Run(beats::step, beats::close);
         });
     employ(

@@ -13,6 +13,7 @@ import dev.tidemark.source.Source;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.log.MarkCipher;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
@@ -149,7 +150,7 @@ class SetUpIT {
       assertThat(session.list()).isEmpty();
     }
 
-    assertThat(real).hasSize(2 * (34 + 36));
+    assertThat(real).hasSize(2 * (34 + 36 + MarkCipher.EXTRA_BYTES));
     assertThat(database.events()).isEmpty();
   }
 
