@@ -21,7 +21,7 @@ class ArchitectureTest {
           .importPackages("dev.tidemark");
 
   private static final String[] VALUES =
-      own("bytes", "table", "row", "chunk", "mark", "journal", "progress");
+      own("failure", "bytes", "table", "row", "chunk", "mark", "journal", "progress");
   private static final String[] ROLES =
       own("merger", "shard", "relay", "planner", "coordinator", "cluster");
 
@@ -69,7 +69,7 @@ class ArchitectureTest {
 
   @Test
   void theStoreSharesOnlyPlainValuesWithTheService() {
-    usesOnly(own("store"), own("store", "bytes", "row", "table"));
+    usesOnly(own("store"), own("store", "failure", "bytes", "row", "table"));
   }
 
   @Test

@@ -1,12 +1,14 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.failure.Retryable;
 import java.security.UnrecoverableKeyException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.KafkaException;
 
 /** Kafka did not do what was asked. The message is one line for an operator. */
-public sealed class PipelineException extends RuntimeException permits RefusedWriteException {
+public sealed class PipelineException extends RuntimeException implements Retryable
+    permits RefusedWriteException {
   private static final long serialVersionUID = 1;
 
   public PipelineException(String message) {

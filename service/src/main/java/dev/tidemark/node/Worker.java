@@ -1,13 +1,7 @@
 package dev.tidemark.node;
 
-import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.LargeBuffers;
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.relay.WrongSourceException;
-import dev.tidemark.shard.JournalLostException;
-import dev.tidemark.source.SourceException;
-import dev.tidemark.source.TableException;
-import java.io.UncheckedIOException;
+import dev.tidemark.failure.Retryable;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -98,7 +92,7 @@ final class Worker {
         LOG.debug("{} ended with a failure", role.name(), e);
         return 0;
       }
-      if (!isPassing(e)) {
+      if (!Retryable.isRetryable(e)) {
         throw e;
       }
       int failures = note(e);
@@ -122,16 +116,6 @@ final class Worker {
         restUntil(nowMillis + role.intervalMillis());
       }
     }
-  }
-
-  private static boolean isPassing(RuntimeException failure) {
-    return failure instanceof SourceException
-        || failure instanceof WrongSourceException
-        || failure instanceof TableException
-        || failure instanceof PipelineException
-        || failure instanceof JournalLostException
-        || failure instanceof DamagedDataException
-        || failure instanceof UncheckedIOException;
   }
 
   private int note(RuntimeException failure) {

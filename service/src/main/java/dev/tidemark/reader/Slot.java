@@ -1,5 +1,6 @@
 package dev.tidemark.reader;
 
+import dev.tidemark.failure.Retryable;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
@@ -202,8 +203,12 @@ public final class Slot implements AutoCloseable {
     }
   }
 
+  /** A cancelled task has its connection closed under it, and may then fail in any way. */
   private void fail(LocalTask current, RuntimeException cause) {
     if (errands.stream().noneMatch(errand -> errand.localTask.cancelled())) {
+      if (!Retryable.isRetryable(cause)) {
+        throw cause;
+      }
       // Resting leaves the tasks to nodes whose disk and connections work.
       restMillis = Math.clamp(2 * restMillis, 100, MAX_REST_MILLIS);
       LOG.warn(

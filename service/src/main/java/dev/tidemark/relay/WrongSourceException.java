@@ -1,7 +1,9 @@
 package dev.tidemark.relay;
 
+import dev.tidemark.failure.Retryable;
+
 /** The pipeline's name is bound to another database. */
-public final class WrongSourceException extends RuntimeException {
+public final class WrongSourceException extends RuntimeException implements Retryable {
   private static final long serialVersionUID = 1;
 
   public WrongSourceException(String bound, String found) {

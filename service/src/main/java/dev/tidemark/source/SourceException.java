@@ -1,9 +1,10 @@
 package dev.tidemark.source;
 
+import dev.tidemark.failure.Retryable;
 import org.jspecify.annotations.Nullable;
 
 /** A passing failure. The connection is spent; try again on a new one. */
-public final class SourceException extends RuntimeException {
+public final class SourceException extends RuntimeException implements Retryable {
   private static final long serialVersionUID = 1;
 
   private final boolean crowded;

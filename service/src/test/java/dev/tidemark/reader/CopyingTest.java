@@ -1,6 +1,7 @@
 package dev.tidemark.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Chunk;
@@ -50,6 +51,14 @@ class CopyingTest {
     crew.failEvery = 20;
     finish(crew);
     assertThat(crew.table.rowsRead).isGreaterThan(ROWS);
+  }
+
+  @Test
+  void aBugInAReadIsNotRetried() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    crew.failEvery = 20;
+    crew.failure = new IndexOutOfBoundsException();
+    assertThatThrownBy(() -> finish(crew)).isSameAs(crew.failure);
   }
 
   @Test

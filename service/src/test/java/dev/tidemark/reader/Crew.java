@@ -48,6 +48,8 @@ final class Crew implements Runs {
   /** If above zero, about one in this many snapshots fails. */
   int failEvery;
 
+  RuntimeException failure = new SourceException("the connection broke");
+
   Runnable eachTick = () -> {};
 
   private final Random random = new Random(7);
@@ -138,7 +140,7 @@ final class Crew implements Runs {
 
   private Snapshot snapshot(Object session) {
     if (failEvery > 0 && random.nextInt(failEvery) == 0) {
-      throw new SourceException("the connection broke");
+      throw failure;
     }
     Snapshot snapshot = table.snapshot();
     takers.put(snapshot.token(), session);

@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.failure.Retryable;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ShardProgress;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 /** The simulated Kafka's state, and the way to it. */
 final class Broker {
   /** A call to Kafka failed. */
-  static final class Unreachable extends RuntimeException {
+  static final class Unreachable extends RuntimeException implements Retryable {
     private static final long serialVersionUID = 1;
 
     Unreachable(String why) {
