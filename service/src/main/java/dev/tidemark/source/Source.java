@@ -1,6 +1,7 @@
 package dev.tidemark.source;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A database. It holds no connection itself and is safe to share between threads. Each session and
@@ -42,8 +43,21 @@ public interface Source {
   /**
    * Something wrong with the source. A fatal problem stops all capture. One that is tolerated is
    * only worth a mention, as the user has accepted it or may have meant it.
+   *
+   * @param scripted whether the {@link #setUpScript} fixes it
+   * @param group how to word it if several tables have it
    */
-  record Problem(String cause, String remedy, boolean fatal, boolean tolerated) {
+  record Problem(
+      String cause,
+      String remedy,
+      boolean fatal,
+      boolean tolerated,
+      boolean scripted,
+      @Nullable Group group) {
+    public Problem(String cause, String remedy, boolean fatal, boolean tolerated) {
+      this(cause, remedy, fatal, tolerated, false, null);
+    }
+
     public Problem(String cause, String remedy, boolean fatal) {
       this(cause, remedy, fatal, false);
     }
@@ -51,5 +65,17 @@ public interface Source {
     public static Problem note(String cause, String remedy) {
       return new Problem(cause, remedy, false, true);
     }
+
+    public Problem fixedByScript() {
+      return new Problem(cause, remedy, fatal, tolerated, true, group);
+    }
+
+    /** {@code cause} follows a number, as in "3 tables are unlogged". */
+    public Problem grouped(Object member, String cause, String remedy) {
+      Group joined = new Group(cause, remedy, member.toString());
+      return new Problem(this.cause, this.remedy, fatal, tolerated, scripted, joined);
+    }
+
+    public record Group(String cause, String remedy, String member) {}
   }
 }

@@ -56,6 +56,7 @@ final class PostgresSession implements Session {
   /** The slot is left to the tail, because making one waits for open transactions. */
   @Override
   public void setUp() {
+    installation.protectWrites(idle());
     new ServerChecks(idle(), names, options, installation.role()).enforce();
     installation.ensure(idle());
   }

@@ -70,8 +70,8 @@ public final class PostgresSource implements Source {
           && !database.test("SELECT current_setting('is_superuser')::boolean")) {
         problems.add(
             new Problem(
-                "Tidemark's event triggers or publication are missing",
-                "have a superuser run the script that `tidemark check --sql` prints",
+                installation.lack(database),
+                "have an administrator run the script that `tidemark check --sql` prints",
                 true));
       }
       if (new ReplicationSlot(database, names).position().isEmpty()

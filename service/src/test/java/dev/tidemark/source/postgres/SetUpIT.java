@@ -104,7 +104,7 @@ class SetUpIT {
     String untouched = inventory(database);
     database.capture("t");
     List<String> listed = database.source().destroy(false);
-    assertThat(listed).hasSize(7);
+    assertThat(listed).hasSize(8);
 
     assertThat(database.source().destroy(true)).isEqualTo(listed);
 
@@ -177,7 +177,9 @@ class SetUpIT {
     for (List<String> step :
         List.of(
             List.of("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "BYPASSRLS"),
-            List.of("REVOKE SELECT ON t FROM reader", "GRANT SELECT"))) {
+            List.of(
+                "ALTER TABLE t DISABLE ROW LEVEL SECURITY; REVOKE SELECT ON t FROM reader",
+                "GRANT SELECT"))) {
       database.execute(step.getFirst());
       assertThatThrownBy(() -> ready.snapshot(shape))
           .isInstanceOf(TableException.class)

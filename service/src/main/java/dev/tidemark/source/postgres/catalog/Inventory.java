@@ -5,19 +5,22 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.table.TableName;
-import java.util.ArrayList;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The included tables as they stand, for {@code check}, which must work before set-up. */
-public record Inventory(List<Table> tables, SourceOptions options, String role) {
+public record Inventory(List<InventoriedTable> tables, SourceOptions options, String role) {
   /** The user's tables, as {@code c} with schema {@code n}. */
   public static final String TABLES =
       """
        FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema')
-        AND NOT (c.relname = 'tidemark_state' AND starts_with(n.nspname, 'tidemark_'))
+        AND NOT (c.relname IN ('tidemark_state', 'tidemark_scratch') AND n.nspname ^@ 'tidemark_')
       """;
 
   public static final String READABLE =
@@ -28,114 +31,154 @@ public record Inventory(List<Table> tables, SourceOptions options, String role) 
       "EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication b ON b.oid = prpubid"
           + " WHERE prrelid = c.oid AND pubname = ?)";
 
-  /** {@code restoreIdentity} is the clause that gives the table its present replica identity. */
-  public record Table(
-      TableName name,
-      boolean ordinary,
-      boolean logged,
-      boolean fullIdentity,
-      String restoreIdentity,
-      boolean readable,
-      boolean rowSecurity,
-      List<String> columns,
-      List<String> virtualColumns,
-      List<String> unloggedColumns,
-      boolean published,
-      Optional<Problem> doubt) {
+  /** The columns of {@code c} that print other objects' names. */
+  public static final String NAMING_COLUMNS = columnsOfType("reg[a-z]+|aclitem");
 
-    /** One that is being captured goes on, as a guess must not end its output. */
-    public boolean isHeldBack() {
-      return doubt.isPresent() && !published;
-    }
-  }
+  /**
+   * The owner of {@code c} and that of the schema that a parameter names, if the second may not act
+   * for the first.
+   */
+  public static final String OTHER_OWNER =
+      """
+      (SELECT ARRAY[pg_get_userbyid(c.relowner), pg_get_userbyid(nspowner)]::text[] FROM pg_namespace
+       WHERE nspname = ? AND NOT pg_has_role(nspowner, c.relowner, 'USAGE'))\
+      """;
 
   public static Inventory take(Database database, SourceOptions options, String role) {
-    String columns =
-        "ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0"
-            + " AND NOT attisdropped";
     String sql =
-        """
-        SELECT n.nspname, c.relname, c.relkind = 'r', c.relpersistence = 'p', c.relreplident,
-          (SELECT x.relname FROM pg_index JOIN pg_class x ON x.oid = indexrelid
-           WHERE indrelid = c.oid AND indisreplident),
-          %s, row_security_active(c.oid), %s), %2$s AND attgenerated = 'v'),
-          %2$s AND attgenerated = 's' AND current_setting('server_version_num')::int < 180000),
-          %4$s, %5$s
-        %3$s AND c.relkind IN ('r', 'm', 'f') ORDER BY 1, 2
-        """
-            .formatted(READABLE, columns, TABLES, Doubter.PARENTS, PUBLISHED);
+        String.join(
+            ", ",
+            "SELECT n.nspname, c.relname, c.relkind, c.relpersistence = 'p' AS logged",
+            "c.relreplident",
+            """
+            (SELECT x.relname FROM pg_index JOIN pg_class x ON x.oid = indexrelid
+             WHERE indrelid = c.oid AND indisreplident) AS identity_index\
+            """,
+            "has_any_column_privilege(c.oid, 'SELECT') AS granted",
+            READABLE + " AS readable",
+            "row_security_active(c.oid)",
+            columns("true") + " AS columns",
+            columns("attgenerated = 'v'") + " AS virtual",
+            columns("attgenerated = 's' AND current_setting('server_version_num')::int < 180000")
+                + " AS unlogged",
+            NAMING_COLUMNS + " AS naming",
+            (misprintsMoney(database, options) ? columnsOfType("money") : columns("false"))
+                + " AS money",
+            PUBLISHED + " AS published",
+            OTHER_OWNER + " AS owners",
+            Clash.sql(database) + " AS clash",
+            "ARRAY(SELECT relid::oid::text FROM pg_partition_ancestors(c.oid)) AS line, c.oid",
+            Doubter.PARENTS
+                + " AS parents"
+                + TABLES
+                + " AND c.relkind IN ('r', 'p', 'm', 'f') ORDER BY 1, 2");
+    record Found(InventoriedTable table, String relation, List<String> line) {}
     Doubter doubter = new Doubter(database, options);
-    List<Table> all =
+    String object = Names.of(options.pipeline()).object();
+    List<Found> all =
         database.query(
             sql,
-            row ->
-                new Table(
-                    new TableName(row.getString(1), row.getString(2)),
-                    row.getBoolean(3),
-                    row.getBoolean(4),
-                    row.getString(5).equals("f"),
-                    identityClause(row.getString(5), row.getString(6)),
-                    row.getBoolean(7),
-                    row.getBoolean(8),
-                    List.of((String[]) row.getArray(9).getArray()),
-                    List.of((String[]) row.getArray(10).getArray()),
-                    List.of((String[]) row.getArray(11).getArray()),
-                    row.getBoolean(13),
-                    doubter.about(row, 12)),
-            Names.of(options.pipeline()).object());
+            row -> new Found(read(row, doubter), row.getString("oid"), texts(row, "line")),
+            object,
+            object);
+    // A new partition is captured if the role may read its parent, so parents are prepared too.
+    Set<String> wanted = new HashSet<>();
+    for (Found found : all) {
+      if (options.included().test(found.table.name())) {
+        wanted.add(found.relation);
+        if (found.table.doubt().isEmpty()) {
+          wanted.addAll(found.line);
+        }
+      }
+    }
     return new Inventory(
-        all.stream().filter(table -> options.included().test(table.name())).toList(),
+        all.stream().filter(found -> wanted.contains(found.relation)).map(Found::table).toList(),
         options,
         role);
   }
 
-  public List<Problem> problems() {
-    List<Problem> problems = new ArrayList<>();
-    for (Table table : tables) {
-      TableName name = table.name();
-      if (table.isHeldBack()) {
-        problems.add(table.doubt().orElseThrow());
-        continue;
-      }
-      table
-          .doubt()
-          .map(
-              doubt -> new Problem(doubt.cause() + "; it is being captured", doubt.remedy(), false))
-          .ifPresent(problems::add);
-      if (!table.ordinary()) {
-        problems.add(
-            new Problem(
-                name + " is a materialized view or foreign table, which the log does not cover",
-                "exclude it",
-                false));
-        continue;
-      }
-      Obstacles.inTable(
-              name,
-              table.logged(),
-              table.fullIdentity(),
-              table.virtualColumns(),
-              table.columns(),
-              options.excludedColumns().apply(name))
-          .ifPresent(problems::add);
-      Obstacles.forRole(name, role, table.readable(), table.rowSecurity()).ifPresent(problems::add);
-      for (String column : table.unloggedColumns()) {
-        if (!options.excludedColumns().apply(name).contains(column)) {
-          problems.add(
-              new Problem(
-                  "%s is captured without its generated column %s".formatted(name, column),
-                  "list it in exclude_columns, or use PostgreSQL 18, which logs it",
-                  false));
-        }
-      }
+  /** Money is stored as a count of the smallest coin, and Tidemark prints it with two decimals. */
+  public static boolean misprintsMoney(Database database, SourceOptions options) {
+    return !options.acceptedRisks().contains(Obstacles.MONEY_SCALE)
+        && database.test(
+            """
+            SELECT scale(length(left(set_config(name, reset_val, true), 0))::money::numeric) <> 2
+            FROM pg_settings WHERE name = 'lc_monetary'
+            """);
+  }
+
+  /** For a row with {@link #OTHER_OWNER} as "owners" and a {@link Clash} as "clash". */
+  public static Optional<Problem> outsider(TableName name, ResultSet row) throws SQLException {
+    Optional<Problem> clash = Clash.parse(row.getString("clash")).map(found -> found.problem(name));
+    if (clash.isPresent() || row.getArray("owners") == null) {
+      return clash;
     }
-    return problems;
+    List<String> owners = texts(row, "owners");
+    return Optional.of(Obstacles.otherOwner(name, owners.getFirst(), owners.getLast()));
+  }
+
+  public List<Problem> problems() {
+    return tables.stream().flatMap(table -> table.problems(options, role).stream()).toList();
+  }
+
+  /** The tables that need only the set-up script in order to be captured. */
+  public List<InventoriedTable> unprepared() {
+    return tables.stream()
+        .filter(table -> table.obstacles(options, role).isEmpty() && !table.steps(role).isEmpty())
+        .toList();
+  }
+
+  private static InventoriedTable read(ResultSet row, Doubter doubter) throws SQLException {
+    TableName name = new TableName(row.getString("nspname"), row.getString("relname"));
+    return new InventoriedTable(
+        name,
+        row.getString("relkind"),
+        row.getBoolean("logged"),
+        identityClause(row.getString("relreplident"), row.getString("identity_index")),
+        row.getBoolean("granted"),
+        row.getBoolean("readable"),
+        row.getBoolean("row_security_active"),
+        texts(row, "columns"),
+        texts(row, "virtual"),
+        texts(row, "unlogged"),
+        texts(row, "naming"),
+        texts(row, "money"),
+        row.getBoolean("published"),
+        outsider(name, row),
+        doubter.about(row, row.findColumn("parents")));
+  }
+
+  private static List<String> texts(ResultSet row, String column) throws SQLException {
+    return List.of((String[]) row.getArray(column).getArray());
+  }
+
+  private static String columns(String condition) {
+    return "ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0"
+        + " AND NOT attisdropped AND %s ORDER BY attnum)".formatted(condition);
+  }
+
+  /** Arrays of such a built-in type count too, and so do domains over either. */
+  private static String columnsOfType(String pattern) {
+    return columns(
+        """
+        atttypid IN (
+                WITH RECURSIVE types (oid) AS (
+                  SELECT oid FROM pg_type
+                  WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^_?(%s)$'
+                  UNION ALL SELECT t.oid FROM types JOIN pg_type t ON typbasetype = types.oid)
+                TABLE types)\
+        """
+            .formatted(pattern));
   }
 
   private static String identityClause(String identity, @Nullable String index) {
     if (index != null) {
       return "USING INDEX " + Names.quote(index);
     }
-    return identity.equals("d") ? "DEFAULT" : "NOTHING";
+    return switch (identity) {
+      case "f" -> "FULL";
+      case "d" -> "DEFAULT";
+      default -> "NOTHING";
+    };
   }
 }

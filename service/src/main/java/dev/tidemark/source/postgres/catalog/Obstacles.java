@@ -23,23 +23,61 @@ public final class Obstacles {
       List<String> virtualColumns,
       List<String> columns,
       Set<String> excluded) {
+    return unloggable(name, logged, virtualColumns)
+        .or(() -> fullIdentity ? Optional.empty() : Optional.of(partialIdentity(name)))
+        .or(() -> lostExclusion(name, columns, excluded));
+  }
+
+  static Optional<Problem> unloggable(TableName name, boolean logged, List<String> virtualColumns) {
     if (!logged) {
       return Optional.of(
           problem(
-              name + " is unlogged",
-              "exclude it, or run ALTER TABLE " + Names.quote(name) + " SET LOGGED"));
+                  name + " is unlogged",
+                  "exclude it, or run ALTER TABLE " + Names.quote(name) + " SET LOGGED")
+              .grouped(name, "tables are unlogged", "exclude each, or make it LOGGED"));
     }
-    if (!virtualColumns.isEmpty()) {
-      return Optional.of(
-          problem(
-              "%s has the virtual generated column %s, so publishing it would break its updates"
-                  .formatted(name, virtualColumns.getFirst()),
-              "exclude the table, or replace the column with a STORED one"));
-    }
-    if (!fullIdentity) {
-      return Optional.of(partialIdentity(name));
-    }
-    return lostExclusion(name, columns, excluded);
+    return virtualColumns.stream()
+        .findFirst()
+        .map(column ->
+            problem(
+                    "%s has the virtual generated column %s, so publishing it would break its updates"
+                        .formatted(name, column),
+                    "exclude the table, or replace the column with a STORED one")
+                .grouped(
+                    name + "." + column,
+                    "virtual generated columns would break the updates of a published table",
+                    "exclude each table, or replace the column with a STORED one"));
+  }
+
+  static Problem noTable(TableName name) {
+    return problem(
+            name + " is a materialized view or foreign table, which the log does not cover",
+            "add it to source.exclude")
+        .grouped(
+            name,
+            "materialized views or foreign tables are not covered by the log",
+            "add them to source.exclude");
+  }
+
+  static Problem unloggedColumn(TableName name, String column) {
+    return problem(
+            "%s is captured without its generated column %s".formatted(name, column),
+            "list it in exclude_columns, or use PostgreSQL 18, which logs it")
+        .grouped(
+            name + "." + column,
+            "generated columns are left out of their tables' output",
+            "list each in exclude_columns, or use PostgreSQL 18, which logs them");
+  }
+
+  /** {@code installer} ran the set-up script, and Tidemark's functions act with its rights. */
+  public static Problem otherOwner(TableName name, String owner, String installer) {
+    String cause =
+        "to %s, for whom %s, who set Tidemark up, may not act".formatted(owner, installer);
+    String grant =
+        "run GRANT %s TO %s and then the set-up script"
+            .formatted(Names.quote(owner), Names.quote(installer));
+    return problem(name + " belongs " + cause, "exclude it, or " + grant)
+        .grouped(name, "tables belong " + cause, "exclude them, or " + grant);
   }
 
   public static Optional<Problem> lostExclusion(
@@ -57,27 +95,36 @@ public final class Obstacles {
 
   public static Optional<Problem> forRole(
       TableName name, String role, boolean readable, boolean rowSecurity) {
-    String quoted = Names.quote(role);
     if (!readable) {
-      return Optional.of(problem(role + " may not read " + name, "run " + grant(name, role)));
+      return Optional.of(unreadable(name, role));
     }
-    return rowSecurity
-        ? Optional.of(
-            problem(
-                "row-level security could hide rows of " + name + " from " + role,
-                "exclude the table, or run ALTER ROLE " + quoted + " BYPASSRLS"))
-        : Optional.empty();
+    return rowSecurity ? Optional.of(rowSecurity(name, role)) : Optional.empty();
   }
 
-  public static String grant(TableName name, String role) {
-    return "GRANT USAGE ON SCHEMA %s TO %s; GRANT SELECT ON %s TO %2$s"
-        .formatted(Names.quote(name.schema()), Names.quote(role), Names.quote(name));
+  static Problem unreadable(TableName name, String role) {
+    return problem(
+            role + " may not read " + name,
+            "run GRANT USAGE ON SCHEMA %s TO %s; GRANT SELECT ON %s TO %2$s"
+                .formatted(Names.quote(name.schema()), Names.quote(role), Names.quote(name)))
+        .grouped(name, "tables may not be read by " + role, "grant it SELECT on each");
+  }
+
+  static Problem rowSecurity(TableName name, String role) {
+    String bypass = "or run ALTER ROLE " + Names.quote(role) + " BYPASSRLS";
+    return problem(
+            "row-level security could hide rows of " + name + " from " + role,
+            "exclude the table, " + bypass)
+        .grouped(
+            name,
+            "tables have row-level security that could hide rows from " + role,
+            "exclude them, " + bypass);
   }
 
   public static Problem partialIdentity(TableName name) {
     return problem(
-        "the log lacks the old rows of " + name,
-        "run ALTER TABLE " + Names.quote(name) + " REPLICA IDENTITY FULL");
+            "the log lacks the old rows of " + name,
+            "run ALTER TABLE " + Names.quote(name) + " REPLICA IDENTITY FULL")
+        .grouped(name, "tables lack REPLICA IDENTITY FULL", "set it on each");
   }
 
   static Problem objectNames(TableName name, String column) {

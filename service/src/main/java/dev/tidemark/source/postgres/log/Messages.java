@@ -10,7 +10,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
 /**
- * Reads the logical messages that {@code emit} in install.sql signs, and passes over all others.
+ * Reads the logical messages that {@code emit} in state.sql signs, and passes over all others.
  *
  * <pre>
  * content   = signature: 32 bytes | body
@@ -33,16 +33,16 @@ public final class Messages {
   private static final int HEADER_BYTES = SIGNATURE_BYTES + 2;
 
   private final String prefix;
-  private final byte[] secret;
+  private final Secrets secrets;
   private final String guard;
   private final MarkCipher cipher;
   private final MessageDigest sha256;
 
-  Messages(Names names, byte[] secret, String guard) {
+  Messages(Names names, Secrets secrets, String guard) {
     this.prefix = names.object();
-    this.secret = secret;
+    this.secrets = secrets;
     this.guard = guard;
-    cipher = new MarkCipher(secret);
+    cipher = new MarkCipher(secrets.present());
     try {
       sha256 = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
@@ -64,7 +64,8 @@ public final class Messages {
     ByteReader content = new ByteReader(wire.read(length));
     byte[] signature = content.read(SIGNATURE_BYTES).toArray();
     Slice signed = content.rest();
-    if (!MessageDigest.isEqual(signature, sign(txid, signed))) {
+    if (!secrets.anyMatch(
+        txid, secret -> MessageDigest.isEqual(signature, sign(secret, txid, signed)))) {
       return;
     }
     ByteReader body = new ByteReader(signed);
@@ -90,7 +91,7 @@ public final class Messages {
     }
   }
 
-  private byte[] sign(long txid, Slice body) {
+  private byte[] sign(byte[] secret, long txid, Slice body) {
     sha256.update(body.array(), body.offset(), body.length());
     byte[] bodyHash = sha256.digest();
     sha256.update(secret);

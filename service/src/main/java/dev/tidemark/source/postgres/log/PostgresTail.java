@@ -16,7 +16,6 @@ import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,13 +58,7 @@ public final class PostgresTail implements LogTail {
     timeline = Timelines.read(database);
     boot = database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
-    Messages messages =
-        new Messages(
-            names,
-            HexFormat.of()
-                .parseHex(
-                    database.text(names.sql("SELECT encode(" + Messages.SECRET + ", 'hex')"))),
-            guard);
+    Messages messages = new Messages(names, Secrets.read(database, names), guard);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     // A large transaction is sent ahead in pieces of this size, and each holds up the rest.
     database.execute(
@@ -163,8 +156,7 @@ public final class PostgresTail implements LogTail {
   private long takeSlot(String guard) {
     ReplicationSlot slot = new ReplicationSlot(database, names);
     slot.evict();
-    boolean guarded =
-        database.test(names.sql("SELECT guard = ? FROM @name@.tidemark_state"), guard);
+    boolean guarded = database.test(names.sql("SELECT @name@.accepted_guard() = ?"), guard);
     OptionalLong position = slot.position();
     if (position.isPresent() && guarded) {
       return position.getAsLong();

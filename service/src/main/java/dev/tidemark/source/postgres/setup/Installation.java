@@ -1,15 +1,9 @@
 package dev.tidemark.source.postgres.setup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,48 +11,30 @@ import java.util.Optional;
 public record Installation(Names names, String role) {
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
-  private static final List<String> PARTS =
-      List.of("state.sql", "describe.sql", "triggers.sql", "publication.sql", "grants.sql");
-
-  private static final String FRAME =
-      """
-      BEGIN;
-      SET LOCAL search_path = pg_catalog, pg_temp;
-      SELECT pg_advisory_xact_lock(hashtext('@name@'));
-
-      @parts@
-      COMMIT;
-
-      -- A running relay may hold an older secret.
-      SELECT pg_catalog.pg_terminate_backend(active_pid) FROM pg_catalog.pg_replication_slots
-      WHERE slot_name = '@name@' AND database = pg_catalog.current_database();
-      """;
-
-  String script() {
-    String parts = String.join("\n", PARTS.stream().map(Installation::resource).toList());
-    return names.sql(FRAME.replace("@parts@", parts)).replace("@role@", Names.quote(role));
-  }
-
-  private static String resource(String name) {
-    try (InputStream file = requireNonNull(Installation.class.getResourceAsStream(name))) {
-      return new String(file.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   /** A value that changes whenever a trigger or the publication does; empty if one is missing. */
   public Optional<String> guard(Database database) {
-    // Only a superuser can make an event trigger, so one vouches for the schema's functions.
-    boolean trusted =
-        database.test(
-            """
-            SELECT has_schema_privilege(n.oid, 'USAGE') FROM pg_event_trigger e
-            JOIN pg_proc p ON p.oid = e.evtfoid JOIN pg_namespace n ON n.oid = p.pronamespace
-            WHERE n.nspname = ?
-            """,
-            names.object());
-    return trusted ? database.find(names.sql("SELECT @name@.guard()")) : Optional.empty();
+    return isCurrent(database)
+        ? database.find(names.sql("SELECT @name@.guard()"))
+        : Optional.empty();
+  }
+
+  /** Why the script must be run, for a role that cannot run it itself. */
+  public String lack(Database database) {
+    return version(database) == 1
+        ? "Tidemark's objects in the database are those of an earlier release"
+        : "Tidemark's event triggers or publication are missing";
+  }
+
+  /**
+   * Undoes what would make the application's updates fail after an upgrade of PostgreSQL. That
+   * cannot wait for the server's settings, which an upgrade also loses, so it comes before any
+   * check.
+   */
+  public void protectWrites(Database database) {
+    if (isCurrent(database)) {
+      database.execute(names.sql("SELECT @name@.publish_generated_columns()"));
+      database.execute(names.sql("SELECT @name@.protect_writes()"));
+    }
   }
 
   /** Makes what is missing, and returns the {@link #guard}. */
@@ -77,7 +53,7 @@ public record Installation(Names names, String role) {
                 UNION ALL SELECT 'publication ' || pubname FROM pg_publication
                 WHERE pubname = '@name@'
                 UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger
-                WHERE evtname IN ('@name@_start', '@name@_rewrite', '@name@_drop', '@name@_end')
+                JOIN pg_proc p ON p.oid = evtfoid WHERE pronamespace = to_regnamespace('@name@')
                 UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = '@name@'
                 """),
             row -> row.getString(1));
@@ -100,20 +76,47 @@ public record Installation(Names names, String role) {
         names.sql("DROP PUBLICATION IF EXISTS @name@;"));
   }
 
+  private boolean isCurrent(Database database) {
+    long version = version(database);
+    if (version > InstallationScript.VERSION) {
+      throw new SourceException("a newer release set the source up; upgrade Tidemark here");
+    }
+    return version == InstallationScript.VERSION;
+  }
+
+  /** Zero if there is no installation that this role may use. */
+  private long version(Database database) {
+    // Only an administrator can make an event trigger, so one vouches for the schema's functions.
+    boolean trusted =
+        database.test(
+            """
+            SELECT has_schema_privilege(n.oid, 'USAGE') FROM pg_event_trigger e
+            JOIN pg_proc p ON p.oid = e.evtfoid JOIN pg_namespace n ON n.oid = p.pronamespace
+            WHERE n.nspname = ?
+            """,
+            names.object());
+    if (!trusted) {
+      return 0;
+    }
+    return database.test(names.sql("SELECT to_regprocedure('@name@.version()') IS NOT NULL"))
+        ? database.number(names.sql("SELECT @name@.version()"))
+        : 1;
+  }
+
   private String install(Database database) {
+    String lack = lack(database);
     // Nodes start together. The one that waits here must not end the winner's tail.
     database.execute(names.sql("SELECT pg_advisory_lock(hashtext('@name@'))"));
     try {
       if (guard(database).isEmpty()) {
-        database.execute(script());
+        database.execute(InstallationScript.write(names, role));
       }
     } catch (SourceException e) {
       database.close();
       throw needsSuperuser(
           e,
-          "Tidemark's event triggers or publication are missing, and %s may not create them;"
-                  .formatted(role)
-              + " have a superuser run the script that `tidemark check --sql` prints");
+          "%s, and %s may not create them;".formatted(lack, role)
+              + " have an administrator run the script that `tidemark check --sql` prints");
     }
     database.execute(names.sql("SELECT pg_advisory_unlock(hashtext('@name@'))"));
     return guard(database)

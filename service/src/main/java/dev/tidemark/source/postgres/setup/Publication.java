@@ -9,6 +9,9 @@ import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.table.TableName;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,8 +25,8 @@ public record Publication(Database database, Installation installation, SourceOp
    */
   private static final int BATCH_TABLES = 50;
 
-  /** How many locked tables one call waits for, a quarter of a second each. */
-  private static final int PATIENT_TABLES = 8;
+  /** For how long one call goes on to wait for locked tables, one after another. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** A table that is published already is in no doubt. */
   private record Found(TableName name, long relation, Optional<Problem> doubt) {}
@@ -43,22 +46,18 @@ public record Publication(Database database, Installation installation, SourceOp
 
   private List<Description> publishAndDescribe(List<Long> relations) {
     publish(relations, true);
-    boolean moneyIsWrong = !options.acceptedRisks().contains(Obstacles.MONEY_SCALE) && !hasCents();
+    boolean moneyIsWrong = Inventory.misprintsMoney(database, options);
     String sql =
         """
-        SELECT definition, %s, row_security_active(c.oid)
+        SELECT definition, %s, row_security_active(c.oid), %s AS owners, @name@.clash(c.oid)
         FROM unnest(?::bigint[]) WITH ORDINALITY wanted (oid, place)
         JOIN pg_class c ON c.oid = wanted.oid::oid, @name@.describe(c.oid) definition
         WHERE definition IS NOT NULL ORDER BY place
         """;
     return database.query(
-        installation.names().sql(sql).formatted(Inventory.READABLE),
-        row ->
-            describe(
-                Definition.parse(row.getString(1)),
-                row.getBoolean(2),
-                row.getBoolean(3),
-                moneyIsWrong),
+        installation.names().sql(sql).formatted(Inventory.READABLE, Inventory.OTHER_OWNER),
+        row -> describe(row, moneyIsWrong),
+        installation.names().object(),
         array(relations));
   }
 
@@ -66,9 +65,13 @@ public record Publication(Database database, Installation installation, SourceOp
     publish(find(tables).stream().map(Found::relation).toList(), false);
   }
 
-  private Description describe(
-      Definition table, boolean readable, boolean rowSecurity, boolean moneyIsWrong) {
-    return Obstacles.forRole(table.name(), installation.role(), readable, rowSecurity)
+  private Description describe(ResultSet row, boolean moneyIsWrong) throws SQLException {
+    Definition table = Definition.parse(row.getString(1));
+    Optional<Problem> forRole =
+        Obstacles.forRole(table.name(), installation.role(), row.getBoolean(2), row.getBoolean(3));
+    return Inventory.outsider(table.name(), row)
+        .filter(_ -> !table.published())
+        .or(() -> forRole)
         .or(() ->
             table
                 .moneyColumn(options)
@@ -76,15 +79,6 @@ public record Publication(Database database, Installation installation, SourceOp
                 .map(column -> Obstacles.moneyScale(table.name(), column)))
         .<Description>map(found -> new Description.Refused(table.name(), Obstacles.reason(found)))
         .orElseGet(() -> table.describe(options));
-  }
-
-  /** Money is stored as a count of the smallest coin, and Tidemark prints it with two decimals. */
-  private boolean hasCents() {
-    return database.test(
-        """
-        SELECT scale(length(left(set_config(name, reset_val, true), 0))::money::numeric) = 2
-        FROM pg_settings WHERE name = 'lc_monetary'
-        """);
   }
 
   private List<Found> find(List<TableName> tables) {
@@ -116,8 +110,9 @@ public record Publication(Database database, Installation installation, SourceOp
     }
     // In a random order, so that tables which stay locked cannot starve the others.
     Collections.shuffle(locked);
-    for (long relation : locked.subList(0, Math.min(locked.size(), PATIENT_TABLES))) {
-      attempt(List.of(relation), wanted, true);
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (!locked.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      attempt(List.of(locked.removeLast()), wanted, true);
     }
   }
 

@@ -1,10 +1,11 @@
 package dev.tidemark.source.postgres.setup;
 
+import dev.tidemark.source.postgres.catalog.InventoriedTable;
 import dev.tidemark.source.postgres.catalog.Inventory;
-import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Writes the DBA's script. Its undo is commented out, so the whole can be piped to psql. */
 public final class SetUpScript {
@@ -24,8 +25,8 @@ public final class SetUpScript {
                     + " WHERE slot_name = '@name@' AND database = current_database();"));
     script.undo.addAll(installation.undo());
     script.server(server);
-    script.steps.add(installation.script());
-    script.tables(inventory);
+    script.steps.add(InstallationScript.write(installation.names(), installation.role()));
+    script.tables(installation.names(), inventory);
     script.steps.add("\n-- To undo it, stop Tidemark and run these lines without their dashes.");
     script.undo.forEach(line -> script.steps.add("-- " + line));
     return String.join("\n", script.steps) + "\n";
@@ -58,22 +59,30 @@ public final class SetUpScript {
     }
   }
 
-  private void tables(Inventory inventory) {
-    steps.add("-- ALTER TABLE needs a moment of exclusive lock. If one times out, run it again.");
+  private void tables(Names names, Inventory inventory) {
+    steps.add(
+        """
+        -- Each call grants SELECT and sets REPLICA IDENTITY FULL, if the table can still be captured.
+        -- That needs a moment of exclusive lock. If one times out, run the script again.\
+        """);
     add("SET lock_timeout = '500ms';", "SET lock_timeout = '500ms';");
-    for (Inventory.Table table : inventory.tables()) {
-      if (table.isHeldBack()) {
-        continue;
-      }
+    for (InventoriedTable table : inventory.unprepared()) {
       String name = Names.quote(table.name());
-      if (table.ordinary() && !table.readable()) {
-        add(
-            Obstacles.grant(table.name(), inventory.role()) + ";",
-            "REVOKE SELECT ON %s FROM %s;".formatted(name, Names.quote(inventory.role())));
+      List<String> arguments =
+          new ArrayList<>(
+              List.of(Names.literal(table.name().schema()), Names.literal(table.name().table())));
+      if (!table.namingColumns().isEmpty()) {
+        arguments.add(
+            table.namingColumns().stream()
+                .map(Names::literal)
+                .collect(Collectors.joining(", ", "ARRAY[", "]")));
       }
-      if (table.ordinary() && table.logged() && !table.fullIdentity()) {
-        String alter = "ALTER TABLE ONLY " + name + " REPLICA IDENTITY ";
-        add(alter + "FULL;", alter + table.restoreIdentity() + ";");
+      steps.add(names.sql("CALL @name@.prepare(") + String.join(", ", arguments) + ");");
+      if (!table.granted()) {
+        undo.add("REVOKE SELECT ON %s FROM %s;".formatted(name, Names.quote(inventory.role())));
+      }
+      if (table.isOrdinary() && !table.fullIdentity()) {
+        undo.add("ALTER TABLE ONLY %s REPLICA IDENTITY %s;".formatted(name, table.identity()));
       }
     }
   }

@@ -1,4 +1,4 @@
-REVOKE ALL ON ALL FUNCTIONS IN SCHEMA @name@ FROM PUBLIC;
+REVOKE ALL ON ALL ROUTINES IN SCHEMA @name@ FROM PUBLIC;
 -- Default privileges may have opened the new schema to others.
 DO $$
 DECLARE
@@ -6,12 +6,17 @@ DECLARE
 BEGIN
   FOR other IN
     SELECT CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
-    FROM pg_namespace, aclexplode(nspacl) WHERE nspname = '@name@' AND grantee <> nspowner
+    FROM pg_namespace, aclexplode(nspacl || (
+      SELECT relacl FROM pg_class WHERE oid = '@name@.tidemark_state'::regclass))
+    WHERE nspname = '@name@' AND grantee <> nspowner
   LOOP
+    EXECUTE format('REVOKE ALL ON @name@.tidemark_state FROM %s', other);
     EXECUTE format('REVOKE ALL ON SCHEMA @name@ FROM %s', other);
   END LOOP;
 END $$;
 GRANT USAGE ON SCHEMA @name@ TO @role@;
 GRANT SELECT ON @name@.tidemark_state TO @role@;
-GRANT EXECUTE ON FUNCTION @name@.guard, @name@.accept_guard, @name@.mark, @name@.describe,
-  @name@.published, @name@.bytewise, @name@.publish, @name@.log_restart_point TO @role@;
+GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name@.accepted_guard,
+  @name@.accept_guard, @name@.mark, @name@.log_restart_point, @name@.describe, @name@.bytewise,
+  @name@.published, @name@.publish, @name@.clash, @name@.publish_generated_columns,
+  @name@.protect_writes TO @role@;

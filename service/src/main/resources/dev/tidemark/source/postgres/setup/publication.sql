@@ -1,5 +1,6 @@
--- Whether the table may be given REPLICA IDENTITY FULL and be published.
-CREATE OR REPLACE FUNCTION @name@.capturable(relation oid) RETURNS boolean
+-- Whether the log can carry the table's whole rows. On 18, no published table with a virtual
+-- generated column can be updated under REPLICA IDENTITY FULL.
+CREATE OR REPLACE FUNCTION @name@.loggable(relation oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p')
@@ -12,7 +13,7 @@ CREATE OR REPLACE FUNCTION @name@.publishable(relation oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM pg_class WHERE oid = relation AND relreplident = 'f')
-    AND @name@.capturable(relation);
+    AND @name@.loggable(relation);
 END $$;
 
 -- True if the table is published whole, false if it has a filter, null if it is not published.
@@ -32,14 +33,21 @@ EXCEPTION WHEN undefined_object THEN
 END $$;
 
 -- Puts a table in the publication or takes it out, under a lock that blocks no writer. False if
--- the lock was not to be had. Autovacuum gives way to a patient call after deadlock_timeout.
+-- the lock was not to be had. Autovacuum gives way to a patient call after deadlock_timeout, which
+-- only a superuser may shorten.
 CREATE OR REPLACE FUNCTION @name@.publish(relation oid, wanted boolean, patient boolean)
 RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-SET lock_timeout = '250ms' SET deadlock_timeout = '50ms' AS $$
+SET lock_timeout = '250ms' AS $$
 DECLARE
   qualified text := relation::regclass::text;
 BEGIN
-  wanted := wanted AND coalesce(has_table_privilege(session_user, relation, 'SELECT'), false);
+  IF patient THEN
+    PERFORM set_config('deadlock_timeout', '50ms', true)
+    FROM pg_roles WHERE rolname = current_user AND rolsuper;
+    PERFORM set_config('lock_timeout', (least(setting::int, 2000) + 200)::text, true)
+    FROM pg_settings WHERE name = 'deadlock_timeout';
+  END IF;
+  wanted := wanted AND coalesce(has_any_column_privilege(session_user, relation, 'SELECT'), false);
   IF @name@.published(relation)
      IS NOT DISTINCT FROM nullif(wanted AND @name@.publishable(relation), false) THEN
     RETURN true;
@@ -61,6 +69,9 @@ BEGIN
 EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_table OR invalid_schema_name
             OR syntax_error THEN
   RETURN false;
+WHEN insufficient_privilege THEN
+  -- The table has an owner for whom this function's owner cannot act. Waiting would not help.
+  RETURN true;
 END $$;
 
 DO $$

@@ -10,13 +10,67 @@ BEGIN
 END $$;
 CREATE SCHEMA IF NOT EXISTS @name@;
 
--- "secret" signs Tidemark's messages. "guard" is what guard() gave when the slot was made.
-CREATE TABLE IF NOT EXISTS @name@.tidemark_state (
-  single boolean PRIMARY KEY DEFAULT true CHECK (single),
-  secret bytea NOT NULL,
-  guard text NOT NULL DEFAULT '');
-INSERT INTO @name@.tidemark_state (secret)
-VALUES (uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid())) ON CONFLICT DO NOTHING;
+-- Whether the log so far can be trusted is asked first, as this script may replace an event
+-- trigger. It does that in one transaction, so no DDL goes unseen, and its end accepts the new guard.
+DO $$
+DECLARE
+  kind text := (SELECT relkind FROM pg_class WHERE oid = to_regclass('@name@.tidemark_state'));
+  accepted text;
+BEGIN
+  IF to_regprocedure('@name@.version()') IS NOT NULL THEN
+    IF @name@.version() > @version@ THEN
+      RAISE 'a newer release of Tidemark set this database up; print the script with that release';
+    END IF;
+  END IF;
+  IF kind = 'r' THEN
+    -- Up to 0.3.0 the state was a table. Other publications may have carried its secret away, so
+    -- that secret is good only for the transactions that have used it.
+    LOCK @name@.tidemark_state;
+    SELECT guard, set_config('@name@.former', encode(secret, 'hex'), true) INTO accepted
+    FROM @name@.tidemark_state;
+    DROP TABLE @name@.tidemark_state;
+  ELSIF kind = 'm' THEN
+    accepted := @name@.accepted_guard();
+  END IF;
+  PERFORM set_config('@name@.guarded', '', true);
+  IF accepted IS NOT NULL AND to_regprocedure('@name@.guard()') IS NOT NULL THEN
+    PERFORM set_config('@name@.guarded', 'yes', true) WHERE accepted = @name@.guard();
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.version() RETURNS int LANGUAGE sql AS 'SELECT @version@';
+
+-- The secret signs Tidemark's messages. A publication FOR ALL TABLES takes in every logged table,
+-- but no materialized view. The view reads itself, so that a job which refreshes all of a
+-- database's views leaves the secret as it is.
+CREATE OR REPLACE FUNCTION @name@.kept_state()
+RETURNS TABLE (secret bytea, former_secret bytea, former_until bigint)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY TABLE @name@.tidemark_state;
+  IF NOT FOUND THEN
+    secret := uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid());
+    former_secret := decode(coalesce(current_setting('@name@.former', true), ''), 'hex');
+    former_until := CASE WHEN former_secret = '' THEN 0
+                         ELSE pg_snapshot_xmax(pg_current_snapshot())::text::bigint END;
+    RETURN NEXT;
+  END IF;
+END $$;
+CREATE MATERIALIZED VIEW IF NOT EXISTS @name@.tidemark_state
+AS SELECT * FROM @name@.kept_state() WITH NO DATA;
+
+CREATE OR REPLACE FUNCTION @name@.has_secret() RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_class
+                 WHERE oid = to_regclass('@name@.tidemark_state') AND relispopulated) $$;
+
+DO $$
+BEGIN
+  IF NOT @name@.has_secret() THEN
+    REFRESH MATERIALIZED VIEW @name@.tidemark_state;
+    -- What was signed with a secret that is lost can no longer be read.
+    COMMENT ON MATERIALIZED VIEW @name@.tidemark_state IS NULL;
+  END IF;
+END $$;
 
 -- Any user may log a message. The signature covers the transaction id, so none can be replayed.
 CREATE OR REPLACE FUNCTION @name@.emit(kind text, payload bytea) RETURNS pg_lsn
@@ -39,12 +93,23 @@ BEGIN
     UNION ALL
     SELECT oid, xmin FROM pg_publication p
     WHERE pubname = '@name@' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
-      AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's') parts HAVING count(*) = 5);
+      AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's') parts
+    HAVING count(*) = 5 AND @name@.has_secret());
+END $$;
+
+-- What guard() gave when the slot was made. It is no secret, so a comment can hold it.
+CREATE OR REPLACE FUNCTION @name@.accepted_guard() RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN coalesce((SELECT description FROM pg_description WHERE classoid = 'pg_class'::regclass
+                   AND objoid = to_regclass('@name@.tidemark_state') AND objsubid = 0), '');
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.accept_guard(seen text) RETURNS void
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-AS $$ UPDATE @name@.tidemark_state SET guard = seen $$;
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format('COMMENT ON MATERIALIZED VIEW @name@.tidemark_state IS %L', seen);
+END $$;
 
 -- A new relay makes the server decode again from such a point. It logs one itself every 15 s.
 CREATE OR REPLACE FUNCTION @name@.log_restart_point() RETURNS void
@@ -58,7 +123,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.mark(marks bytea[]) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  accepted text := (SELECT guard FROM @name@.tidemark_state);
+  accepted text := @name@.accepted_guard();
   reached pg_lsn := pg_current_wal_insert_lsn();
   one bytea;
 BEGIN

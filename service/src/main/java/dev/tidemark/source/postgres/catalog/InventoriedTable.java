@@ -1,0 +1,106 @@
+package dev.tidemark.source.postgres.catalog;
+
+import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.table.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * One relation of an {@link Inventory}, and what stands between it and its capture.
+ *
+ * @param kind as in {@code pg_class.relkind}
+ * @param identity the clause that gives it its present replica identity
+ * @param granted whether the role may select any of its columns
+ * @param namingColumns those that print other objects' names
+ * @param unloggedColumns those that are generated, before version 18
+ * @param outsider why the role that set Tidemark up, or another publication, rules it out
+ */
+public record InventoriedTable(
+    TableName name,
+    String kind,
+    boolean logged,
+    String identity,
+    boolean granted,
+    boolean readable,
+    boolean rowSecurity,
+    List<String> columns,
+    List<String> virtualColumns,
+    List<String> unloggedColumns,
+    List<String> namingColumns,
+    List<String> misprintedMoneyColumns,
+    boolean published,
+    Optional<Problem> outsider,
+    Optional<Problem> doubt) {
+
+  public boolean isOrdinary() {
+    return kind.equals("r");
+  }
+
+  boolean isPartitioned() {
+    return kind.equals("p");
+  }
+
+  public boolean fullIdentity() {
+    return identity.equals("FULL");
+  }
+
+  /** What only a person can settle. The set-up script leaves such a table alone. */
+  List<Problem> obstacles(SourceOptions options, String role) {
+    // One that is being captured goes on, as a guess must not end its output.
+    if (doubt.isPresent() && !published) {
+      return List.of(doubt.get());
+    }
+    if (!isOrdinary() && !isPartitioned()) {
+      return List.of(Obstacles.noTable(name));
+    }
+    Set<String> excluded = options.excludedColumns().apply(name);
+    List<Problem> found = new ArrayList<>();
+    Obstacles.unloggable(name, logged, virtualColumns).or(() -> outsider).ifPresent(found::add);
+    Obstacles.lostExclusion(name, columns, excluded).ifPresent(found::add);
+    if (rowSecurity) {
+      found.add(Obstacles.rowSecurity(name, role));
+    }
+    if (!options.acceptedRisks().contains(Obstacles.OBJECT_NAMES)) {
+      except(namingColumns, excluded).forEach(each -> found.add(Obstacles.objectNames(name, each)));
+    }
+    except(misprintedMoneyColumns, excluded)
+        .forEach(each -> found.add(Obstacles.moneyScale(name, each)));
+    return found;
+  }
+
+  /** What the set-up script would do to it. */
+  List<Problem> steps(String role) {
+    List<Problem> steps = new ArrayList<>();
+    if (isOrdinary() && !fullIdentity()) {
+      steps.add(Obstacles.partialIdentity(name).fixedByScript());
+    }
+    if (!readable) {
+      steps.add(Obstacles.unreadable(name, role).fixedByScript());
+    }
+    return steps;
+  }
+
+  List<Problem> problems(SourceOptions options, String role) {
+    List<Problem> obstacles = obstacles(options, role);
+    if (!obstacles.isEmpty()) {
+      return isPartitioned() ? List.of() : obstacles;
+    }
+    List<Problem> problems = new ArrayList<>();
+    doubt.ifPresent(found ->
+        problems.add(new Problem(found.cause() + "; it is being captured", found.remedy(), false)));
+    problems.addAll(steps(role));
+    if (isOrdinary()) {
+      except(unloggedColumns, options.excludedColumns().apply(name))
+          .forEach(column -> problems.add(Obstacles.unloggedColumn(name, column)));
+    }
+    return problems;
+  }
+
+  private static Stream<String> except(List<String> columns, Set<String> excluded) {
+    return columns.stream().filter(column -> !excluded.contains(column));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tidemark.source.postgres.setup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.source.postgres.catalog.Clash;
+import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.connection.Names;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The SQL that makes a pipeline's objects, or brings those of an earlier release up to date. */
+final class InstallationScript {
+  /**
+   * Rises whenever nodes need something that earlier scripts did not make. Up to 0.3.0 it was 1.
+   */
+  static final int VERSION = 2;
+
+  private static final List<String> PARTS =
+      List.of(
+          "state.sql",
+          "describe.sql",
+          "triggers.sql",
+          "publication.sql",
+          "identity.sql",
+          "protection.sql",
+          "grants.sql");
+
+  /** The application's DDL may queue behind this transaction, so it waits for no lock for long. */
+  private static final String FRAME =
+      """
+      BEGIN ISOLATION LEVEL READ COMMITTED;
+      SET LOCAL search_path = pg_catalog, pg_temp;
+      SELECT pg_advisory_xact_lock(hashtext('@name@'));
+      SET LOCAL lock_timeout = '500ms';
+
+      @parts@
+      SELECT @name@.accept_guard(@name@.guard()) WHERE current_setting('@name@.guarded') = 'yes';
+      COMMIT;
+
+      -- A running relay may hold an older secret.
+      SELECT pg_catalog.pg_terminate_backend(active_pid) FROM pg_catalog.pg_replication_slots
+      WHERE slot_name = '@name@' AND database = pg_catalog.current_database();
+      SELECT @name@.protect_writes();
+      """;
+
+  private InstallationScript() {}
+
+  static String write(Names names, String role) {
+    String parts = String.join("\n", PARTS.stream().map(InstallationScript::resource).toList());
+    String script =
+        FRAME
+            .replace("@parts@", parts)
+            .replace("@version@", Integer.toString(VERSION))
+            .replace("@clash@", Clash.SQL)
+            .replace("@first_clash_version@", Integer.toString(Clash.FIRST_VERSION))
+            .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
+    return names.sql(script).replace("@role@", Names.quote(role));
+  }
+
+  private static String resource(String name) {
+    try (InputStream file = requireNonNull(InstallationScript.class.getResourceAsStream(name))) {
+      return new String(file.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+-- The role that Tidemark logs in as: the one that may use this schema.
+CREATE OR REPLACE FUNCTION @name@.capture_role() RETURNS oid LANGUAGE sql STABLE AS $$
+  SELECT grantee FROM pg_namespace, aclexplode(nspacl) WHERE nspname = '@name@'
+  ORDER BY grantee = nspowner LIMIT 1 $$;
+
+-- The other publication, if any, that refuses a table's updates under REPLICA IDENTITY FULL.
+CREATE OR REPLACE FUNCTION @name@.clash(relation oid) RETURNS json
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp
+SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+  IF current_setting('server_version_num')::int < @first_clash_version@ THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT @clash@ FROM pg_class c WHERE c.oid = relation);
+END $$;
+
+-- Whether the table may be given REPLICA IDENTITY FULL and be published.
+CREATE OR REPLACE FUNCTION @name@.capturable(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN @name@.loggable(relation) AND @name@.clash(relation) IS NULL
+    AND (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = relation);
+END $$;
+
+-- Lets Tidemark read a table and makes the log carry its old rows, unless it cannot be captured.
+-- Time has passed since the script was printed, so that is asked again, at last under the lock.
+-- "tolerated" are the columns that may print other objects' names.
+CREATE OR REPLACE PROCEDURE @name@.prepare(
+  schema_name name, table_name name, tolerated name[] DEFAULT '{}')
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  qualified CONSTANT text := format('%I.%I', schema_name, table_name);
+  reader CONSTANT regrole := @name@.capture_role();
+  target pg_class;
+BEGIN
+  FOR locked IN 0..1 LOOP
+    SELECT c.* INTO target FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+    WHERE nspname = schema_name AND relname = table_name
+      AND (@name@.capturable(c.oid) OR relkind = 'p' AND pg_has_role(relowner, 'USAGE'))
+      AND (NOT relrowsecurity OR NOT relforcerowsecurity AND pg_has_role(reader, relowner, 'USAGE')
+           OR (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE oid = reader))
+      AND @naming_columns@ <@ tolerated::text[];
+    IF NOT FOUND THEN
+      RAISE WARNING '% cannot be captured, and is left as it is', qualified
+      USING HINT = 'tidemark check says why, and what to do.';
+      RETURN;
+    END IF;
+    EXIT WHEN target.relreplident = 'f' OR target.relkind = 'p';
+    EXECUTE format(CASE locked WHEN 0 THEN 'LOCK TABLE ONLY %s'
+                               ELSE 'ALTER TABLE ONLY %s REPLICA IDENTITY FULL' END, qualified);
+  END LOOP;
+  IF NOT has_schema_privilege(reader, target.relnamespace, 'USAGE') THEN
+    EXECUTE format('GRANT USAGE ON SCHEMA %I TO %s', schema_name, reader);
+  END IF;
+  -- Whoever has granted single columns means to keep the others back.
+  IF NOT has_any_column_privilege(reader, target.oid, 'SELECT') THEN
+    EXECUTE format('GRANT SELECT ON %s TO %s', qualified, reader);
+  END IF;
+END $$;

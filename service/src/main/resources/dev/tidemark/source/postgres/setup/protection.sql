@@ -1,0 +1,94 @@
+-- Takes REPLICA IDENTITY FULL back from each table that another publication now clashes with, and
+-- gives it a key as its identity. The application's writes matter more than the table's capture.
+-- A table with no key is left: PostgreSQL refuses its updates under any identity.
+CREATE OR REPLACE FUNCTION @name@.give_way(relations oid[]) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '500ms' SET jit = off AS $$
+DECLARE
+  reader CONSTANT oid := (SELECT oid FROM pg_roles WHERE oid = @name@.capture_role() AND NOT rolsuper);
+  relation regclass;
+  publication text;
+  identity text;
+BEGIN
+  IF current_setting('server_version_num')::int < @first_clash_version@ THEN
+    RETURN;
+  END IF;
+  FOR relation, publication IN
+    SELECT oid, @clash@ ->> 'publication' FROM pg_class c
+    WHERE oid = ANY (relations) AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'f'
+      AND pg_has_role(relowner, 'USAGE')
+  LOOP
+    CONTINUE WHEN publication IS NULL OR @name@.published(relation) IS NULL
+      AND has_any_column_privilege(reader, relation, 'SELECT') IS NOT TRUE;
+    -- The best key is one that every column list includes, and that has no generated column.
+    SELECT CASE WHEN indisprimary THEN 'DEFAULT' ELSE format('USING INDEX %I', relname) END
+    INTO identity FROM pg_index JOIN pg_class ON oid = indexrelid, LATERAL (
+      SELECT array_agg(attname) AS names, count(*) FILTER (WHERE attnotnull) AS required,
+        bool_or(attgenerated <> '') AS generated
+      FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1])) key
+    WHERE indrelid = relation AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL
+      AND required = indnkeyatts
+    ORDER BY generated OR EXISTS (
+      SELECT FROM pg_publication_rel WHERE prattrs IS NOT NULL
+        AND prrelid IN (SELECT relation UNION SELECT relid FROM pg_partition_ancestors(relation))
+        AND NOT names <@ ARRAY(
+          SELECT attname FROM pg_attribute WHERE attrelid = prrelid AND attnum = ANY (prattrs))),
+      indisprimary DESC, indexrelid LIMIT 1;
+    CONTINUE WHEN NOT FOUND;
+    EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity);
+    -- The event triggers do this too, but may be off.
+    PERFORM @name@.unpublish(relation);
+    RAISE WARNING 'Tidemark no longer captures %, and has set its replica identity to %', relation, identity
+    USING DETAIL = format('With REPLICA IDENTITY FULL, the publication %s would make its updates fail.', publication),
+          HINT = 'tidemark check says what to do.';
+  END LOOP;
+EXCEPTION WHEN lock_not_available THEN
+  RAISE lock_not_available USING HINT = 'Try again.', MESSAGE = format(
+    'Tidemark must take REPLICA IDENTITY FULL back from %s, or the publication %s would make its updates fail, but the table is in use',
+    relation, publication);
+END $$;
+
+-- pg_upgrade to 18 restores the publication without its generated columns, and PostgreSQL then
+-- refuses updates of the tables that have one. It runs none of our code, so a node calls this first.
+CREATE OR REPLACE FUNCTION @name@.publish_generated_columns() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_publication p
+             WHERE pubname = '@name@' AND to_jsonb(p) ->> 'pubgencols' <> 's') THEN
+    ALTER PUBLICATION @name@ SET (publish_generated_columns = stored);
+  END IF;
+END $$;
+
+-- For clashes that no DDL has brought: those from an upgrade of PostgreSQL, or from before 0.4.0.
+CREATE OR REPLACE FUNCTION @name@.protect_writes() RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+AS $$ SELECT @name@.give_way(ARRAY(SELECT oid FROM pg_class WHERE relreplident = 'f')) $$;
+
+-- A clash comes with a publication, a generated column, or a table's move under a publication.
+CREATE OR REPLACE FUNCTION @name@.on_clash() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  PERFORM @name@.publish_generated_columns();
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> '@name@') THEN
+    RETURN;
+  END IF;
+  IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
+             WHERE object_type IN ('publication', 'publication namespace')) THEN
+    PERFORM @name@.protect_writes();
+  ELSE
+    PERFORM @name@.give_way(ARRAY(
+      WITH RECURSIVE family (oid) AS (
+        SELECT coalesce(prrelid, objid) FROM pg_event_trigger_ddl_commands()
+        LEFT JOIN pg_publication_rel r ON object_type = 'publication relation' AND r.oid = objid
+        WHERE classid = 'pg_class'::regclass OR prrelid IS NOT NULL
+        UNION
+        SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = family.oid)
+      TABLE family));
+  END IF;
+END $$;
+
+-- Event triggers fire in the order of their names. This one must see the table still published.
+DROP EVENT TRIGGER IF EXISTS @name@_clash;
+CREATE EVENT TRIGGER @name@_clash ON ddl_command_end
+WHEN TAG IN ('CREATE PUBLICATION', 'ALTER PUBLICATION', 'ALTER TABLE')
+EXECUTE FUNCTION @name@.on_clash();
+ALTER EVENT TRIGGER @name@_clash ENABLE ALWAYS;

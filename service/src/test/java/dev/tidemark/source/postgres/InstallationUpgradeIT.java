@@ -1,0 +1,160 @@
+package dev.tidemark.source.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.LogRecorder.Changed;
+import dev.tidemark.source.LogRecorder.Marked;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.testing.PostgresServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The objects that 0.3.0 made in a database are brought up to date, and its log stays readable. */
+class InstallationUpgradeIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final Administrator administrator = new Administrator(database);
+  private final Names names = Names.of(database.name);
+
+  @Test
+  void theScriptKeepsTheSlotAndWhatTheLogHolds() throws IOException {
+    long start = installEarlierRelease(administrator.role());
+    Source source = administrator.source();
+    assertThat(source.check().toString()).contains("earlier release", "check --sql");
+    assertThatThrownBy(() -> source.tail("relay")).hasMessageContaining("earlier release");
+
+    administrator.setUp();
+    administrator.setUp();
+
+    assertThat(source.check()).isEmpty();
+    assertFollowsFrom(source, start);
+  }
+
+  @Test
+  void aSuperuserUpgradesItsOwnObjects() throws IOException {
+    assertFollowsFrom(database.source(), installEarlierRelease("postgres"));
+  }
+
+  @Test
+  void aLogThatWasUnguardedBeforeIsStillPassedOver() throws IOException {
+    long start = installEarlierRelease("postgres");
+    run("ALTER EVENT TRIGGER @name@_end DISABLE", "ALTER EVENT TRIGGER @name@_end ENABLE ALWAYS");
+
+    assertThat(database.log().tail().start()).isGreaterThan(start);
+  }
+
+  @Test
+  void theSecretThatOtherPublicationsCarriedSignsNothingNew() throws IOException {
+    installEarlierRelease("postgres");
+    String secret = run("SELECT encode(secret, 'hex') FROM @name@.tidemark_state");
+    database.events();
+
+    run(
+        """
+        SELECT pg_logical_emit_message(true, '@name@', sha256(decode('%s', 'hex')
+          || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body)
+        FROM (SELECT '\\x014d0107'::bytea) t (body)
+        """
+            .formatted(secret));
+
+    assertThat(database.events()).isEmpty();
+  }
+
+  @Test
+  void theScriptMendsTheWritesThatTheEarlierOneBroke() throws IOException {
+    assumeTrue(SERVER.majorVersion() >= 15);
+    installEarlierRelease(administrator.role());
+    database.execute("CREATE PUBLICATION theirs FOR TABLE t (id)");
+
+    assertThat(administrator.setUp()).contains("no longer captures public.t");
+
+    database.execute("UPDATE t SET id = 2");
+  }
+
+  @Test
+  void theSecretOutlastsARefreshOfEveryViewAndACrash() {
+    database.events();
+    long start = database.log().tail().start();
+    database.session().mark(List.of(new byte[] {7}));
+
+    run("REFRESH MATERIALIZED VIEW @name@.tidemark_state");
+    database.disconnect();
+    SERVER.crash();
+    SERVER.resume();
+
+    assertThat(database.log().tail().start()).isEqualTo(start);
+    assertThat(database.events()).contains(new Marked(Slice.of(new byte[] {7})));
+  }
+
+  @Test
+  void aLogWhoseSecretIsLostIsPassedOver() {
+    long start = database.log().tail().start();
+    database.disconnect();
+
+    run("REFRESH MATERIALIZED VIEW @name@.tidemark_state WITH NO DATA");
+
+    assertThat(database.log().tail().start()).isGreaterThan(start);
+    assertThat(database.events()).isEmpty();
+  }
+
+  @Test
+  void refusesTheObjectsOfALaterRelease() {
+    String script = database.source().setUpScript();
+    database.session();
+    run("CREATE OR REPLACE FUNCTION @name@.version() RETURNS int LANGUAGE sql AS 'SELECT 999'");
+
+    assertThatThrownBy(database::log).hasMessageContaining("newer release");
+    assertThatThrownBy(() -> administrator.run(script)).hasMessageContaining("newer release");
+  }
+
+  private void assertFollowsFrom(Source source, long start) {
+    try (LogRecorder log = new LogRecorder(source.tail("relay"));
+        Session session = source.connect("node")) {
+      assertThat(log.tail().start()).isEqualTo(start);
+      List<LogRecorder.Event> events = log.events(session);
+      assertThat(events).hasExactlyElementsOfTypes(Changed.class, Altered.class, Marked.class);
+      assertThat(events.getLast()).isEqualTo(new Marked(Slice.of(new byte[] {1, 7})));
+    }
+    assertThat(run("SELECT count(*) FROM pg_tables WHERE tablename = 'tidemark_state'"))
+        .isEqualTo("0");
+  }
+
+  /** Does what the script and the nodes of 0.3.0 did, and returns the slot's position. */
+  private long installEarlierRelease(String role) throws IOException {
+    try (InputStream saved = getClass().getResourceAsStream("install-0.3.0.sql")) {
+      run(new String(saved.readAllBytes(), UTF_8).replace("@role@", role));
+    }
+    String start =
+        run(
+            "CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY FULL",
+            "GRANT SELECT ON t TO " + role,
+            "SELECT @name@.publish('t'::regclass, true, true), @name@.accept_guard(@name@.guard())",
+            "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('@name@', 'pgoutput')");
+    run(
+        "INSERT INTO t VALUES (1)",
+        "ALTER TABLE t ADD c int",
+        "SELECT @name@.mark(ARRAY['\\x0107'::bytea])");
+    return Long.parseLong(start);
+  }
+
+  /** Returns the first value of the last statement. */
+  private String run(String... statements) {
+    String value = null;
+    for (String sql : statements) {
+      value = database.query(names.sql(sql));
+    }
+    return value;
+  }
+}
