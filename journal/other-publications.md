@@ -1,0 +1,61 @@
+# Living beside other publications
+
+## `REPLICA IDENTITY FULL` under someone else's publication
+PostgreSQL refuses an update if a publication of the table leaves out part of its replica identity. Under
+`FULL` that is any column list, even one with every column, and from 18 any generated column that is not
+published. The script of 0.3.0 set `FULL` regardless. `OtherPublicationsIT` has twelve ways to such a clash,
+and on 0.3.0 each made the application's `UPDATE` or `DELETE` fail. A row filter never clashes.
+
+Before the script runs, the answer is plain: leave the table alone. The script calls a procedure for each
+table instead of holding `ALTER TABLE` statements, because a printed script may be run days later. The
+procedure asks once without a lock, so that a refused table is never locked, and once more under the lock.
+
+A clash can also come after capture has begun, as when Debezium makes its publication on its first start.
+
+- **Refuse that DDL.** No write breaks and capture goes on, but a migration fails that works without
+  Tidemark. Not built.
+- **Alter the other publication.** Its subscribers would get columns that they lack, and halt. Not built.
+- **Only take the table out of our publication,** as 0.3.0 did for a virtual column. The writes still fail,
+  because it is the identity that breaks them.
+- **Give the table a key as its identity again, in the DDL's transaction (chosen).** The table fails in
+  Tidemark, with the reason. This needs an exclusive lock that `CREATE PUBLICATION` would not have taken,
+  so it waits half a second at most, and after that the DDL fails rather than the writes.
+
+The table's former identity is not recorded, as 0.3.0 did not record it either. The key that fits the column
+lists is taken, and the primary key if several fit.
+
+## `pg_upgrade` to 18
+Versions before 18 have no `publish_generated_columns`, so the upgrade restores Tidemark's publication without
+it. Its event triggers are restored last, and fire for none of that.
+
+- **Refuse tables with generated columns before 18.** It would end the capture of tables that work today.
+- **Make `pg_upgrade --check` fail,** with a `regproc` column in our schema. It would also stop the
+  upgrades that a managed service runs by itself, and those to versions that have no such problem.
+- **Run code during the restore,** from an index expression that is falsely marked immutable. It is the only
+  way that we found to act before the first client. It would run DDL as whoever restores any dump of the
+  database, which no administrator expects. Not built.
+- **Mend it when a node connects, or at the first `ALTER TABLE` (chosen).** That comes before the checks
+  of the server, since a new cluster usually fails those. It needs no administrator.
+
+So one window is left: from the new server's start until a node has connected. Two statements close it, and
+the manual lists them among the steps of an upgrade.
+
+## Where the secret lives
+A publication `FOR ALL TABLES` takes every logged table. The state must survive a crash, a promotion and
+`pg_upgrade`, and other roles must not be able to read it.
+
+| Place | Why not |
+|---|---|
+| An unlogged table | A crash or a promotion empties it. |
+| A function's body, a comment or a setting of the database | Everyone can read those. |
+| Sequences | Eight bytes each, and they ignore a rollback. |
+| A large object | It does not go with the schema, `vacuumlo` deletes it, and it breaks `pg_dump` for other roles. |
+| A materialized view (chosen) | |
+
+Jobs that refresh every materialized view are common, and a new secret would make the unread log's messages
+look forged. So the view's query returns the view's own row if there is one. The accepted guard changes and is no
+secret, so it is the view's comment.
+
+Debezium may have copied the old table to Kafka, and marks are now encrypted with the secret, so the upgrade
+makes a new one. The old one stays valid for transaction ids below the upgrade's, which keeps the unread log
+readable, and saves every table a repair.
