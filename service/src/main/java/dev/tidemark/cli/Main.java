@@ -9,6 +9,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.util.HashSet;
+import java.util.ServiceLoader;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -37,13 +38,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ResumeCommand.class,
       PurgeCommand.class,
       DestroyCommand.class,
-      StoreCommand.class,
-      DemoCommand.class,
-      LoadCommand.class,
-      AuditCommand.class,
-      BenchCommand.class,
-      TrialCommand.class,
-      MeterCommand.class,
       BrokerCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class,
@@ -62,14 +56,16 @@ public final class Main {
 
   /** Runs one command, and returns its exit code. */
   public static int run(PrintWriter out, PrintWriter err, String... arguments) {
-    CommandLine line =
-        new CommandLine(new Main())
-            .setOut(out)
-            .setErr(err)
-            .setExpandAtFiles(false)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setParameterExceptionHandler((problem, _) -> badUsage(problem))
-            .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command));
+    CommandLine line = new CommandLine(new Main());
+    for (ExtraCommands extra : ServiceLoader.load(ExtraCommands.class)) {
+      extra.commands().forEach(line::addSubcommand);
+    }
+    line.setOut(out)
+        .setErr(err)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((problem, _) -> badUsage(problem))
+        .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command));
     if (arguments.length == 0) {
       line.usage(err);
       return ExitCode.USAGE;
@@ -78,7 +74,7 @@ public final class Main {
   }
 
   @SuppressWarnings("SystemConsoleNull") // From Java 25 it is null again without a terminal.
-  static boolean onTerminal() {
+  public static boolean onTerminal() {
     Console console = System.console();
     return console != null && console.isTerminal();
   }
@@ -120,7 +116,7 @@ public final class Main {
     private static final long serialVersionUID = 1;
   }
 
-  static String oneLine(Throwable failure) {
+  public static String oneLine(Throwable failure) {
     String message = failure.getMessage();
     return (message == null ? failure.toString() : message).strip().replaceAll("\\s*\\R\\s*", " ");
   }

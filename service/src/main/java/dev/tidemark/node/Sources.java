@@ -5,8 +5,8 @@ import dev.tidemark.config.ConfigException;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.postgres.PostgresSource;
-import dev.tidemark.source.store.StoreSource;
+import dev.tidemark.source.SourceProvider;
+import java.util.ServiceLoader;
 
 /** Picks the source by its URL. */
 public final class Sources {
@@ -25,13 +25,16 @@ public final class Sources {
   }
 
   private static Source open(SourceOptions options) {
-    if (options.url().startsWith("store://")) {
-      return new StoreSource(options);
+    for (SourceProvider provider : ServiceLoader.load(SourceProvider.class)) {
+      try {
+        if (provider.accepts(options.url())) {
+          return provider.open(options);
+        }
+      } catch (IllegalArgumentException e) {
+        throw new ConfigException("source.url: " + e.getMessage());
+      }
     }
-    try {
-      return new PostgresSource(options);
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException("source.url: " + e.getMessage());
-    }
+    throw new ConfigException(
+        "source.url: this installation lacks the jars for that kind of source");
   }
 }
