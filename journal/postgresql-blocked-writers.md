@@ -5,16 +5,44 @@ A read holds `ACCESS SHARE`. A migration queues behind it, and every writer queu
 migration. A frozen reader cannot give way, and its backend ignores a cancel while it is blocked
 writing to the socket.
 
-## Options
-- **Timeouts on the reader's connection.** To keep a wait under 1 s they would have to be under 1 s,
-  and would then end healthy reads at every pause for garbage collection, a spill or the rate cap.
+A read also holds a snapshot. `CREATE INDEX CONCURRENTLY` on any table waits for that, a migration
+of that table queues behind the index build, and writers queue behind the migration.
+
+## Who ends the read
+- **Timeouts on the reader's connection** (`idle_in_transaction_session_timeout`, `tcp_user_timeout`).
+  To keep a wait under 1 s they would have to be under 1 s, and would then end a scan of hours at any
+  pause for garbage collection, a spill or the rate cap, with nobody waiting.
 - **End stalled readers from `ddl_command_start`.** That trigger does not know the table, and does
   not fire for `TRUNCATE`, `LOCK` or `VACUUM FULL`.
 - **The coordinator looks every 200 ms.** Built first (19df7cc). But the coordinator reads too. If it
   is the frozen node, writers wait for a failover, and with one node they wait for ever.
-- **The coordinator starts a loop that runs in the server (chosen, 71d19ee).** It looks every 200 ms
-  whatever becomes of its client, commits each round so that it holds no old snapshot, and reports
-  in notices. It needs no further connection. `WorkloadIT` freezes every node inside a read and
-  then runs a migration.
+- **The coordinator starts a loop that runs in the server** (71d19ee). It survived a frozen
+  coordinator, but not a dead one, and without Kafka no successor is elected. A writer then waited as
+  long as the scan lasted. It also stopped whenever the coordinator needed the connection.
+- **A loop with no client, which every read makes sure of (chosen).** The server notices a lost client
+  only when it reads or writes the socket. So the loop does neither, and whoever starts it hangs up at
+  once, which makes the path after a crash the only path. It needs no coordinator, so it serves a
+  command just as well.
 
-The price is a `DO` statement that a DBA sees running for as long as a copy does.
+The old loop also reported the writers' load in notices. The first write to a dead client's socket can
+fail, and that ends the backend, so the sampling became a query of its own. The coordinator's guard
+and heartbeats now share a connection, which leaves the readers as many as before.
+
+An administrator can still end the loop. The coordinator and each reader, before its next statement,
+start it again. Only a single statement that is under way while no coordinator runs goes unprotected.
+
+## When to end it
+The loop follows the waits outward from each reader, and ends the reader if the chain reaches anything
+but maintenance. An index build that waits for a scan holds up nobody, so it is left to wait.
+
+- A request for `ACCESS EXCLUSIVE` further down the chain counts as maintenance. Another role's query
+  text is hidden, so a `TRUNCATE` there cannot be told from an `ALTER TABLE`.
+- The same request on the table that is being read ends the read at once. It shuts the table to
+  everyone, and most such statements would make the scan worthless anyway.
+- `pg_blocking_pids` locks the whole lock table. Asking it about every waiter would cost most when the
+  application is already contending for rows, so it is asked only about those who want an object that a
+  member of the chain holds or wants.
+- An index build waits for one snapshot at a time. At one look every 100 ms, a scan on eleven
+  connections would take over a second to end, so the loop looks every 2 ms just after it has ended one.
+
+The price is a `DO` statement that a DBA sees running for as long as the pipeline is connected.

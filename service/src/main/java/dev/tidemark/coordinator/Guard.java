@@ -5,16 +5,16 @@ import dev.tidemark.source.Session;
 import java.util.OptionalLong;
 
 /**
- * Protects the source from Tidemark: ends the connections of dead nodes, and the reads that writers
- * are waiting for. Its connection writes nothing, so nothing can hold it up. Close it once a step
- * has thrown.
+ * Protects the source from Tidemark: ends the connections of dead nodes, and watches how the
+ * writers fare. The {@link Heartbeats} use its connection too, once there is room for the
+ * coordinator's work. Close it once a step has thrown.
  */
 public final class Guard implements AutoCloseable {
   public static final long INTERVAL_MILLIS = 50;
   private static final long YIELD_MILLIS = 200;
 
-  /** The coordinator's other two, and the spare. */
-  private static final int NEEDED_PLACES = 3;
+  /** The coordinator's other connection, and the spare. */
+  private static final int NEEDED_PLACES = 2;
 
   /** A predecessor that is alive closes its connections well within this. */
   private static final long SETTLE_MILLIS = 500;
@@ -23,10 +23,15 @@ public final class Guard implements AutoCloseable {
   private final Bulletin bulletin;
   private final Throttle throttle;
   private final Brake brake;
+  private final Heartbeats heartbeats;
+  private boolean beating;
+  private long nextBeatMillis = Long.MIN_VALUE;
   private long nextYieldMillis = Long.MIN_VALUE;
   private OptionalLong firstMillis = OptionalLong.empty();
 
-  public Guard(Session session, Bulletin bulletin, Throttle throttle, Brake brake) {
+  public Guard(
+      Session session, Bulletin bulletin, Throttle throttle, Brake brake, Heartbeats heartbeats) {
+    this.heartbeats = heartbeats;
     this.brake = brake;
     this.session = session;
     this.bulletin = bulletin;
@@ -49,7 +54,12 @@ public final class Guard implements AutoCloseable {
     if (nowMillis >= nextYieldMillis) {
       nextYieldMillis = nowMillis + YIELD_MILLIS;
       throttle.busyWriters(session.yieldToWriters(), nowMillis);
-      brake.add(session.writing(), nowMillis);
+    }
+    brake.add(session.writing(), nowMillis);
+    beating |= bulletin.cleared() && bulletin.prepared();
+    if (beating && nowMillis >= nextBeatMillis) {
+      nextBeatMillis = nowMillis + Heartbeats.INTERVAL_MILLIS;
+      heartbeats.step(nowMillis);
     }
   }
 

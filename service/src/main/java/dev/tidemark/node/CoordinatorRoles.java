@@ -16,7 +16,7 @@ import dev.tidemark.relay.WrongSourceException;
 import dev.tidemark.source.Session;
 import java.util.List;
 
-/** The coordinator's three duties in one term, as roles for workers. */
+/** The coordinator's duties in one term, as roles for workers. */
 final class CoordinatorRoles {
   private final String self;
   private final Config config;
@@ -46,16 +46,10 @@ final class CoordinatorRoles {
     return opened;
   }
 
-  /** The guard goes first, so that a dead predecessor's connections make room for the others. */
+  /** The guard goes first, so that a dead predecessor's connections make room for the tables'. */
   List<Role> duties() {
     return List.of(
         new Role("guard", Guard.INTERVAL_MILLIS, gate::hasRoom, this::guard, gate::abort),
-        new Role(
-            "heartbeats",
-            Heartbeats.INTERVAL_MILLIS,
-            () -> gate.hasRoom() && bulletin.cleared() && bulletin.prepared(),
-            this::heartbeats,
-            () -> {}),
         new Role(
             "tables",
             TableKeeper.INTERVAL_MILLIS,
@@ -65,15 +59,11 @@ final class CoordinatorRoles {
   }
 
   private Run guard() {
-    Guard guard = new Guard(gate.connect(self), bulletin, throttle, brake);
-    return new Run(guard::step, guard::close);
-  }
-
-  private Run heartbeats() {
+    Session session = gate.connect(self);
     Activity activity = new Activity(pipeline.progress(), pipeline.shards());
-    Heartbeats heartbeats =
-        new Heartbeats(gate.connect(self), bulletin, throttle, activity, System::nanoTime);
-    return new Run(heartbeats::step, heartbeats::close);
+    Heartbeats heartbeats = new Heartbeats(session, bulletin, throttle, activity, System::nanoTime);
+    Guard guard = new Guard(session, bulletin, throttle, brake, heartbeats);
+    return new Run(guard::step, guard::close);
   }
 
   private Run tables() {

@@ -7,7 +7,7 @@ import dev.tidemark.source.Source;
 
 /** Holds a node's connections to the source to what the decree grants. For the control thread. */
 final class Gates {
-  private static final int COORDINATOR_CONNECTIONS = 3;
+  private static final int COORDINATOR_CONNECTIONS = 2;
   private static final long QUIET_READ_MILLIS = 5000;
 
   final SourceHealth health;

@@ -80,12 +80,12 @@ public interface Session extends AutoCloseable {
   }
 
   /**
-   * Ends each of Tidemark's reads, on any node, that others are waiting for. Returns the number of
-   * the application's connections that are at work, as a sign of strain.
+   * Sees to it that the source ends whatever of Tidemark's, on any node, writers are waiting for.
+   * Returns the number of the application's connections that are at work, as a sign of strain.
    */
   int yieldToWriters();
 
-  /** What {@link #yieldToWriters} has seen of the application's writes since the last call. */
+  /** A sample of the application's writes, which stands for the time since the last call. */
   default Writing writing() {
     return Writing.NONE;
   }

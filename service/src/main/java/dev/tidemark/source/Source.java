@@ -11,7 +11,7 @@ public interface Source {
   /** The owner of each connection that a command opens. */
   String COMMAND = "command";
 
-  /** The relay's, the coordinator's three, and a spare that nobody keeps for long. */
+  /** The relay's, the coordinator's two, the watchdog's, and a spare that nobody keeps for long. */
   int RESERVED_CONNECTIONS = 5;
 
   /** How many of the cluster's connections are for readers, and for commands that borrow one. */

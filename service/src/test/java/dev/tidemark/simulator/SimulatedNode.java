@@ -170,6 +170,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
       return;
     }
     world.count("term");
+    bulletin.setPrepared(true);
     BooleanSupplier leads = () -> membership.bulletin().equals(Optional.of(bulletin));
     Throttle throttle = new Throttle(bulletin.readerSlots(), bulletin);
     employ(
@@ -177,23 +178,16 @@ final class SimulatedNode implements Mailbox, TableTopics {
         2 * Guard.INTERVAL_MILLIS,
         leads,
         () -> {
-          Guard guard =
-              new Guard(source.connect(self()), bulletin, throttle, new Brake(0, bulletin));
-          return new Run(guard::step, guard::close);
-        });
-    employ(
-        List.of(bulletin, "heartbeats"),
-        Heartbeats.INTERVAL_MILLIS,
-        leads,
-        () -> {
+          Session session = source.connect(self());
           Heartbeats beats =
               new Heartbeats(
-                  source.connect(self()),
+                  session,
                   bulletin,
                   throttle,
                   new Activity(pipeline, broker.shards.size()),
                   () -> world.now() * 1_000_000);
-          return new Run(beats::step, beats::close);
+          Guard guard = new Guard(session, bulletin, throttle, new Brake(0, bulletin), beats);
+          return new Run(guard::step, guard::close);
         });
     employ(
         List.of(bulletin, "tables"),

@@ -9,10 +9,11 @@ import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Backends;
-import dev.tidemark.source.postgres.connection.BlockingReads;
 import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.LoadSampler;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
+import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.read.Copier;
 import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.setup.Installation;
@@ -36,15 +37,19 @@ final class PostgresSession implements Session {
   private final Names names;
   private final SourceOptions options;
   private final String identity;
+  private final Watchdog watchdog;
+  private final LoadSampler load;
   private @Nullable MarkWriter markWriter;
   private @Nullable Copier copier;
-  private @Nullable BlockingReads blockingReads;
 
-  PostgresSession(Database database, Installation installation, SourceOptions options) {
+  PostgresSession(
+      Database database, Watchdog watchdog, Installation installation, SourceOptions options) {
+    this.watchdog = watchdog;
     this.database = database;
     this.installation = installation;
     this.options = options;
     names = installation.names();
+    load = new LoadSampler(database, names);
     identity = database.identity();
   }
 
@@ -56,9 +61,9 @@ final class PostgresSession implements Session {
   /** The slot is left to the tail, because making one waits for open transactions. */
   @Override
   public void setUp() {
-    installation.protectWrites(idle());
-    new ServerChecks(idle(), names, options, installation.role()).enforce();
-    installation.ensure(idle());
+    installation.protectWrites(database);
+    new ServerChecks(database, names, options, installation.role()).enforce();
+    installation.ensure(database);
   }
 
   /** Uses statistics only: asking for a table's real size would wait behind DDL. */
@@ -75,50 +80,48 @@ final class PostgresSession implements Session {
         """
             .formatted(Inventory.TABLES);
     List<Listing> tables =
-        idle()
-            .query(
-                sql,
-                row -> {
-                  long measuredBytes = row.getLong(4) * 8192;
-                  long measuredRows = row.getLong(5);
-                  long rows = Math.max(0, Math.max(measuredRows, row.getLong(6)));
-                  long rowBytes = measuredRows > 0 ? measuredBytes / measuredRows : 100;
-                  TableName name = new TableName(row.getString(1), row.getString(2));
-                  long bytes = Math.max(measuredBytes, rows * rowBytes);
-                  return new Listing(
-                      name, row.getLong(3), bytes, rows, row.getLong(7), row.getBoolean(8));
-                });
+        database.query(
+            sql,
+            row -> {
+              long measuredBytes = row.getLong(4) * 8192;
+              long measuredRows = row.getLong(5);
+              long rows = Math.max(0, Math.max(measuredRows, row.getLong(6)));
+              long rowBytes = measuredRows > 0 ? measuredBytes / measuredRows : 100;
+              TableName name = new TableName(row.getString(1), row.getString(2));
+              long bytes = Math.max(measuredBytes, rows * rowBytes);
+              return new Listing(
+                  name, row.getLong(3), bytes, rows, row.getLong(7), row.getBoolean(8));
+            });
     tables.sort(Comparator.comparing(Listing::name));
     return tables;
   }
 
   @Override
   public List<Description> capture(List<TableName> tables) {
-    return new Publication(idle(), installation, options).capture(tables);
+    return new Publication(database, installation, options).capture(tables);
   }
 
   @Override
   public void release(List<TableName> tables) {
-    new Publication(idle(), installation, options).release(tables);
+    new Publication(database, installation, options).release(tables);
   }
 
   @Override
   public List<Fingerprint> fingerprints(List<Long> relations) {
     return relations.isEmpty()
         ? List.of()
-        : new Fingerprints(idle(), names, options).take(relations);
+        : new Fingerprints(database, names, options).take(relations);
   }
 
   @Override
   public Token token() {
-    return Snapshots.parseToken(idle().text("SELECT pg_current_snapshot()::text"));
+    return Snapshots.parseToken(database.text("SELECT pg_current_snapshot()::text"));
   }
 
   @Override
   public long mark(List<byte[]> marks) {
-    Database idle = idle();
     if (markWriter == null) {
-      markWriter = new MarkWriter(idle, names);
+      markWriter = new MarkWriter(database, names);
     }
     return markWriter.write(marks);
   }
@@ -144,17 +147,22 @@ final class PostgresSession implements Session {
 
   @Override
   public OptionalLong headroomBytes() {
-    ReplicationSlot slot = new ReplicationSlot(idle(), names);
+    ReplicationSlot slot = new ReplicationSlot(database, names);
     slot.logRestartPoint();
     return slot.headroomBytes();
   }
 
   @Override
   public int yieldToWriters() {
-    if (blockingReads == null) {
-      blockingReads = new BlockingReads(database, names);
+    try {
+      watchdog.ensure();
+    } catch (SourceException e) {
+      // No read begins without it, and this connection may be needed to make room for it.
+      if (!e.isCrowded()) {
+        throw e;
+      }
     }
-    return blockingReads.watch();
+    return load.working();
   }
 
   @Override
@@ -164,7 +172,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Writing writing() {
-    return blockingReads == null ? Writing.NONE : blockingReads.takeWriting();
+    return load.writing();
   }
 
   @Override
@@ -174,7 +182,7 @@ final class PostgresSession implements Session {
 
   @Override
   public void expireWhenIdle() {
-    idle().expireWhenIdle();
+    database.expireWhenIdle();
   }
 
   @Override
@@ -182,25 +190,18 @@ final class PostgresSession implements Session {
     database.close();
   }
 
-  /** The connection, ready for a statement. */
-  private Database idle() {
-    if (blockingReads != null) {
-      blockingReads.pause();
-    }
-    return database;
-  }
-
   private Backends backends() {
-    return new Backends(idle(), names, options.maxConnections());
+    return new Backends(database, names, options.maxConnections());
   }
 
   private Snapshots snapshots() {
-    return new Snapshots(idle(), copier(), names, options);
+    watchdog.ensure();
+    return new Snapshots(database, copier(), names, options);
   }
 
   private Copier copier() {
     if (copier == null) {
-      copier = new Copier(database);
+      copier = new Copier(database, watchdog);
     }
     return copier;
   }

@@ -11,6 +11,7 @@ import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.connection.ServerErrors;
+import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.log.PostgresTail;
 import dev.tidemark.source.postgres.log.Rollbacks;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
@@ -46,7 +47,8 @@ public final class PostgresSource implements Source {
   @Override
   public Session connect(String owner) {
     Database database = owner.equals(COMMAND) ? connector.openCommand() : connector.open(owner);
-    return database.orClose(() -> new PostgresSession(database, installation, options));
+    Watchdog watchdog = new Watchdog(database, names, () -> connector.open(owner));
+    return database.orClose(() -> new PostgresSession(database, watchdog, installation, options));
   }
 
   @Override

@@ -46,11 +46,7 @@ class HarmlessIT {
             () -> frozen.read(List.of(), Range.ALL, _ -> thaw.join()), THREADS);
     database.await("count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'");
     CompletableFuture<Client> migration = inBackground("ALTER TABLE t ADD c int");
-    database.await("count(*) = 1 FROM pg_locks WHERE NOT granted");
     CompletableFuture<Client> write = inBackground("INSERT INTO t VALUES ('y')");
-    database.await("count(*) = 2 FROM pg_locks WHERE NOT granted");
-
-    assertThat(database.session().yieldToWriters()).isEqualTo(2);
 
     migration.join();
     write.join();
@@ -98,9 +94,13 @@ class HarmlessIT {
     Client holder = database.client().execute("BEGIN", "SELECT FROM t");
     CompletableFuture<Client> migration = inBackground("ALTER TABLE t ADD c int");
     database.await("count(*) = 1 FROM pg_locks WHERE NOT granted");
-    database.session().yieldToWriters();
+    CompletableFuture<Client> write = inBackground("INSERT INTO t VALUES (1)");
+    database.await("count(*) = 2 FROM pg_locks WHERE NOT granted");
+    assertThat(database.session().yieldToWriters()).isEqualTo(2);
+    database.execute("SELECT pg_sleep(0.5)");
     holder.execute("COMMIT");
     migration.join();
+    write.join();
     assertThat(database.query("SELECT count(c) FROM t")).isEqualTo("0");
   }
 

@@ -78,7 +78,7 @@ class SetUpIT {
         }
         secured.execute("INSERT INTO " + quoted + " SELECT generate_series(1, 200000)");
         assertThat(log.events(session).size()).isEqualTo(200_000);
-        assertThat(secured.query("SELECT count(*) FROM pg_stat_ssl WHERE ssl")).isEqualTo("2");
+        assertThat(secured.query("SELECT count(*) FROM pg_stat_ssl WHERE ssl")).isEqualTo("3");
         assertThat(session.yieldToWriters()).isZero();
         secured.execute("DROP TABLE " + quoted);
         assertThat(log.events(session)).isNotEmpty();

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestPostgres;
@@ -56,6 +57,39 @@ class WorkloadIT {
         System.out.println("The longest write took " + writer.longestWait());
         assertThat(writer.longestWait()).isLessThan(Duration.ofSeconds(1));
       }
+      rig.assertExact();
+    }
+  }
+
+  @Test
+  void noWriterWaitsBehindAScanThatHasLostKafkaAndItsCoordinator() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(2).set("source.max_read_mb_s", 8).build()) {
+      PostgresServer server = server(rig);
+      create(rig, "AS SELECT n AS id, repeat('x', 500) FROM generate_series(1, 100000) n");
+      rig.startNodes();
+      TestNode coordinator = rig.watch().nodeWith("coordinator");
+      TestNode reader = rig.nodes().get(1 - rig.nodes().indexOf(coordinator));
+      String reading =
+          "SELECT 1 FROM pg_locks WHERE relation = 't'::regclass AND pid IN (SELECT pid"
+              + OURS
+              + " AND application_name = '%s')"
+                  .formatted(Names.of(Rig.NAME).application(rig.watch().idOf(reader)));
+      rig.watch().await("the other node is reading", () -> server.query(reading) != null);
+      reader.freeze();
+      rig.brokers().forEach(broker -> Programs.signal(broker.process().pid(), "STOP"));
+      coordinator.kill();
+      server.execute("SELECT pg_sleep(1)");
+      assertThat(server.query(reading)).as("the read is still open").isNotNull();
+
+      try (Writer writer = new Writer(server, step -> "INSERT INTO t VALUES (" + step + ")")) {
+        server.execute("SET lock_timeout = '5s'", "ALTER TABLE t ADD c int");
+        writer.awaitMore(10);
+        assertThat(writer.longestWait()).isLessThan(Duration.ofSeconds(1));
+      }
+      rig.brokers().forEach(broker -> Programs.signal(broker.process().pid(), "CONT"));
+      reader.wake();
+      rig.set("source.max_read_mb_s", 100);
+      rig.startNodes();
       rig.assertExact();
     }
   }

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  */
 public record Backends(Database database, Names names, int maxConnections) {
   /** Other users can choose any {@code application_name}, so the role must match too. */
-  static final String OUR_ROLE = "usename = session_user AND datname = current_database()";
+  private static final String OUR_ROLE = "usename = session_user AND datname = current_database()";
 
   private static final Duration EXIT = Duration.ofMillis(500);
   private static final Duration TAKEOVER = Duration.ofSeconds(5);
@@ -92,11 +92,16 @@ public record Backends(Database database, Names names, int maxConnections) {
   }
 
   private String expand(String sql) {
+    return expand(sql, names);
+  }
+
+  /** {@code @ours@} tests a row of pg_stat_activity for being one of the pipeline's connections. */
+  static String expand(String sql, Names names) {
     return names.sql(
         sql.replace("@ours@", "starts_with(application_name, '@name@ ') AND " + OUR_ROLE));
   }
 
-  private static boolean await(Duration patience, BooleanSupplier done) {
+  static boolean await(Duration patience, BooleanSupplier done) {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     while (!done.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {

@@ -7,6 +7,7 @@ import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.ServerErrors;
+import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.table.TableName;
 import java.util.function.Consumer;
@@ -23,15 +24,18 @@ public final class Copier {
 
   private final Database database;
   private final Wire wire;
+  private final Watchdog watchdog;
   private long copiedBytes;
 
-  public Copier(Database database) {
+  public Copier(Database database, Watchdog watchdog) {
+    this.watchdog = watchdog;
     this.database = database;
     wire = database.wire();
     wire.pauseBy(() -> copiedBytes > STREAM_BYTES ? PAUSE_MICROS : 0);
   }
 
   void copy(String query, TableName table, int columns, Consumer<Slice> images) {
+    watchdog.ensure();
     CopyText text = new CopyText(columns);
     wire.sendQuery("COPY (" + query + ") TO STDOUT");
     try {

@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param wanted the same, wherever a limit could lock out someone else who uses the role
  */
 record RoleLimit(String role, int present, int wanted) {
-  /** The coordinator's three, a reader, and the spare. */
+  /** The coordinator's two, the watchdog, a reader, and the spare. */
   private static final int LEAST = 5;
 
   static RoleLimit find(Database database, Names names, String role, int maxConnections) {

@@ -1,0 +1,97 @@
+package dev.tidemark.source.postgres.connection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.source.SourceException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/**
+ * Keeps watchdog.sql running in the server: a loop that ends each of Tidemark's reads that a writer
+ * is waiting for.
+ *
+ * <p>A frozen reader cannot give way, and whichever process might end its read may be frozen or
+ * dead too. So the loop has no client. Whoever finds it missing sends it on a new connection and
+ * hangs up. It never writes to its socket, so it does not notice, and it runs until the pipeline's
+ * last connection to that server has closed. No read begins without it.
+ *
+ * <p>It is recognised by its role and its name. An advisory lock would not do, as any user can take
+ * one.
+ */
+public final class Watchdog {
+  private static final String LOOP = load();
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** The loop outlasts this connection, unless an administrator ends it. */
+  private static final long TRUST_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final Database database;
+  private final Names names;
+  private final Supplier<Database> connect;
+  private long seenNanos = System.nanoTime() - TRUST_NANOS;
+
+  /** Protects the reads of {@code database}. {@code connect} leads to the same server. */
+  public Watchdog(Database database, Names names, Supplier<Database> connect) {
+    this.database = database;
+    this.names = names;
+    this.connect = connect;
+  }
+
+  /** Returns only if the loop is running. May be called inside a transaction. */
+  public void ensure() {
+    if (System.nanoTime() - seenNanos < TRUST_NANOS) {
+      return;
+    }
+    if (!isRunning()) {
+      // Readers begin together, and there is a place for only one more connection. The lock makes
+      // them take turns, but its holder may be frozen, so nobody waits for it for long.
+      String turn = names.sql("SELECT pg_try_advisory_lock(hashtext('@name@'), 1)");
+      var _ = Backends.await(PATIENCE, () -> isRunning() || database.test(turn));
+      try {
+        start();
+      } finally {
+        database.execute(names.sql("SELECT pg_advisory_unlock(hashtext('@name@'), 1)"));
+      }
+    }
+    seenNanos = System.nanoTime();
+  }
+
+  private void start() {
+    if (isRunning()) {
+      return;
+    }
+    try (Database own = connect.get()) {
+      own.execute("SET client_connection_check_interval = 0");
+      own.wire().sendQuery(expand(LOOP));
+      if (!Backends.await(PATIENCE, this::isRunning)) {
+        throw new SourceException("Tidemark's watchdog did not start; see PostgreSQL's log");
+      }
+    }
+  }
+
+  /** A transaction keeps its first view of pg_stat_activity, unless that is cleared. */
+  private boolean isRunning() {
+    return database.test(
+        expand(
+            """
+            SELECT count(*) > 0, pg_stat_clear_snapshot() FROM pg_stat_activity
+            WHERE application_name = '@watchdog@' AND @ours@
+            """));
+  }
+
+  private String expand(String sql) {
+    return Backends.expand(sql.replace("@watchdog@", "@name@ watchdog"), names);
+  }
+
+  private static String load() {
+    try (InputStream file = requireNonNull(Watchdog.class.getResourceAsStream("watchdog.sql"))) {
+      return new String(file.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
