@@ -1,5 +1,8 @@
 package dev.tidemark.control;
 
+import dev.tidemark.node.FixedSettings;
+import java.util.stream.Stream;
+
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Spelling;
 import dev.tidemark.config.TablePatterns;
@@ -78,9 +81,7 @@ public final class Checks {
   public static List<Source.Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
       List<Source.Problem> problems = new ArrayList<>();
-      pipeline
-          .check(included(config))
-          .forEach(found ->
+      Stream.concat(pipeline.check(included(config)).stream(), FixedSettings.conflicts(config, pipeline).stream()).forEach(found ->
               problems.add(new Source.Problem(found.what(), found.fix(), false, found.note())));
       otherSource(config, pipeline).ifPresent(problems::add);
       return problems;

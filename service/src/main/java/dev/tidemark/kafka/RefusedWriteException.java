@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.kafka.topics.TopicNames;
+
 import dev.tidemark.table.Placement;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +20,16 @@ public final class RefusedWriteException extends PipelineException {
     this.table = table;
   }
 
-  /** Whether this table's records cannot be written. */
+  /** Whether failing this table would let others go on, which is not so if they share its topic. */
   public boolean concerns(Placement placement) {
     return table == null
-        ? placement.topic().equals(topic)
+        ? placement.topic().equals(topic) && !placement.shared()
         : placement.table().toString().equals(table);
+  }
+
+  /** Whether it is about a topic that a whole shard needs, whichever of its tables were to fail. */
+  public boolean concernsAll(String pipeline) {
+    return table == null && new TopicNames(pipeline).fixed().contains(topic);
   }
 
   private static String explain(Errors error) {

@@ -1,5 +1,9 @@
 package dev.tidemark.node;
 
+import java.util.Objects;
+import dev.tidemark.kafka.Pipeline;
+import java.util.stream.Stream;
+
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.kafka.PipelineException;
@@ -22,13 +26,15 @@ final class Checkup {
   private final Gates gates;
   private final Reading reading;
   private final DiskHealth diskHealth;
+private final Pipeline pipeline;
 
   private Map<Integer, Integer> shardLoads = Map.of();
   private int relayLoad;
   private long sampledMillis;
   private long rowsRead;
 
-  Checkup(Budgets budgets, Workers workers, Gates gates, Reading reading, DiskHealth diskHealth) {
+  Checkup(Budgets budgets, Workers workers, Gates gates, Reading reading, DiskHealth diskHealth, Pipeline pipeline) {
+this.pipeline = pipeline;
     this.budgets = budgets;
     this.workers = workers;
     this.gates = gates;
@@ -66,7 +72,7 @@ final class Checkup {
         relayLoad,
         diskError != null ? Fitness.STUCK : budgets.fitness(),
         cold,
-        error != null ? error : diskError);
+        Stream.of(error, diskError).filter(Objects::nonNull).findFirst().or(pipeline::trimRefusal).orElse(null));
   }
 
   /** Puts the error of the coordinator's last failing duty, if any, on its bulletin. */

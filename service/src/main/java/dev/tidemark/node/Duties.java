@@ -68,7 +68,7 @@ final class Duties {
     understudy = new Understudy(self, pipeline, budgets, config.node().spillDirectory());
     DiskHealth diskHealth =
         new DiskHealth(config.node().spillDirectory(), Thread::startVirtualThread);
-    checkup = new Checkup(budgets, workers, gates, reading, diskHealth);
+    checkup = new Checkup(budgets, workers, gates, reading, diskHealth, pipeline);
   }
 
   Reading reading() {

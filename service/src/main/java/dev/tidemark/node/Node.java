@@ -76,7 +76,7 @@ public final class Node implements AutoCloseable {
     BooleanSupplier reachedBefore = () -> Preflight.hasReached(pipeline, source);
     Preflight.checkSource(source, reachedBefore);
     pipeline.create();
-    Preflight.checkPartitions(config, pipeline.shards());
+    Preflight.checkFixedSettings(config, pipeline);
     SecureRandom random = new SecureRandom();
     String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
     identity = new Identity(id, hostName(), ProcessHandle.current().pid(), http);

@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import dev.tidemark.kafka.Problem;
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
@@ -62,18 +63,15 @@ final class Preflight {
     }
   }
 
-  static void checkPartitions(Config config, int shards) {
-    new TreeMap<>(config.tables())
-        .forEach((name, table) -> {
-          if (table.partitions() > shards) {
-            throw new ConfigException(
-                "%s has partitions = %d, but each needs a shard and the pipeline has %d"
-                    .formatted(name, table.partitions(), shards));
-          }
-        });
+  static void checkFixedSettings(Config config, Pipeline pipeline) {
+    for (Problem conflict : FixedSettings.conflicts(config, pipeline)) {
+      if (!conflict.note()) {
+        throw new ConfigException(conflict.sentence());
+      }
+    }
   }
 
-  static void checkSpillDirectory(Path directory) {
+static void checkSpillDirectory(Path directory) {
     try {
       Files.createDirectories(directory);
     } catch (IOException e) {

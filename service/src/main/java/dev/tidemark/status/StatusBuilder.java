@@ -110,6 +110,17 @@ final class StatusBuilder {
     return warnings;
   }
 
+  /** Why a shard is behind, if its node's mergers keep failing. Its last report is then out of date. */
+  private Optional<String> stall(int shard) {
+    Long lagMillis = lagMillis(List.of(shards.get(shard)));
+    return cluster.assignment()
+        .filter(_ -> lagMillis == null || lagMillis > PROMISED_LAG_MILLIS)
+        .map(assignment -> assignment.mergers().get(shard))
+        .flatMap(merger -> cluster.nodes().stream().filter(node -> node.id().equals(merger)).findAny())
+        .map(ClusterView.Member::error)
+        .filter(error -> error.startsWith("shard-"));
+  }
+
   /** Empty for a table that is no longer captured. */
   private Optional<Status.Table> table(Placement placement) {
     List<LaneProgress> own = lanes.getOrDefault(placement.table(), List.of());
@@ -135,10 +146,8 @@ final class StatusBuilder {
                   / Math.max(1, map.length());
           case COPYING, PENDING, FAILED, RETIRED -> sum(own, LaneProgress::copiedRows);
         };
-    return Optional.of(
-        new Status.Table(
-            placement.table().toString(),
-            state.name().toLowerCase(Locale.ROOT),
+    Optional<String> stall = placement.shards().stream().flatMap(shard -> stall(shard).stream()).findFirst();
+    return Optional.of(new Status.Table(placement.table().toString(), (stall.isPresent() ? TableState.FAILED : state).name().toLowerCase(Locale.ROOT),
             reports.stream()
                 .mapToLong(report -> report.map(ShardProgress::pos).orElse(0L))
                 .min()
@@ -149,7 +158,7 @@ final class StatusBuilder {
                 .filter(alive::contains)
                 .orElse(null),
             placement.topic(),
-            first(own, LaneProgress::error),
+            Optional.ofNullable(first(own, LaneProgress::error)).or(() -> stall).orElse(null),
             lagMillis(reports),
             rows,
             copiedRows,

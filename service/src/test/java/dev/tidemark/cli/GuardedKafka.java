@@ -42,7 +42,7 @@ final class GuardedKafka implements AutoCloseable {
   final Admin admin;
 
   GuardedKafka(Path directory, int size, Map<String, String> more) {
-    Map<String, String> settings = new HashMap<>(more);
+    Map<String, String> settings = new HashMap<>();
     settings.put("listener.security.protocol.map", "CLIENT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT");
     settings.put("sasl.enabled.mechanisms", "PLAIN");
     settings.put("sasl.mechanism.inter.broker.protocol", "PLAIN");
@@ -55,7 +55,8 @@ final class GuardedKafka implements AutoCloseable {
     settings.put("auto.create.topics.enable", "true");
     settings.put("default.replication.factor", "1");
     settings.put("group.initial.rebalance.delay.ms", "0");
-    brokers = Broker.startCluster(directory, size, settings);
+    settings.putAll(more);
+brokers = Broker.startCluster(directory, size, settings);
     admin = Admin.create(client(ADMIN));
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.kafka.send;
 
+import java.util.Comparator;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.PipelineException;
@@ -107,7 +109,11 @@ public final class Transactions {
           AddPartitionsToTxnRequest.Builder.forClient(id(), own.producerId(), own.epoch(), fresh);
       AbstractResponse response = own.coordinator().ask(request, attempts);
       if (response instanceof AddPartitionsToTxnResponse answer) {
-        answer.errors().values().forEach(errors -> errors.forEach(Appends::refuseIfDenied));
+        // If the internal topics are denied too, no table is to blame.
+        answer.errors().values().stream()
+            .flatMap(errors -> errors.entrySet().stream())
+            .sorted(Comparator.comparing(error -> !error.getKey().topic().contains("._")))
+            .forEach(error -> Appends.refuseIfDenied(error.getKey(), error.getValue()));
       }
       Errors error = Attempts.cause(response);
       if (error == Errors.NONE) {

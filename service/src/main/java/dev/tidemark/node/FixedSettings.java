@@ -1,0 +1,60 @@
+package dev.tidemark.node;
+
+import java.util.ArrayList;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.progress.LaneProgress;
+import java.util.List;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.table.Placement;
+import dev.tidemark.progress.TableState;
+
+import dev.tidemark.kafka.Problem;
+import dev.tidemark.config.Config;
+
+/** Finds where a config asks for another value of something that a pipeline cannot change. */
+public final class FixedSettings {
+  private FixedSettings() {}
+
+  /** A node does not start with any of these but the notes, so the running ones go on unharmed. */
+  public static List<Problem> conflicts(Config config, Pipeline pipeline) {
+    List<Problem> problems = new ArrayList<>();
+    if (pipeline.shards() != config.shards()) {
+      problems.add(
+          new Problem(
+              "the pipeline was created with shards = %d, which cannot change; the config means %d"
+                  .formatted(pipeline.shards(), config.shards()),
+              "set shards = %d, or start a pipeline with a new name".formatted(pipeline.shards())));
+    }
+    if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
+      return problems;
+    }
+    List<Placement> tables =
+        pipeline.catalog().routes().stream()
+            .map(Catalog.Route::placement)
+            .distinct()
+            .filter(table -> config.includes(table.table()))
+            .toList();
+    for (Placement table : tables) {
+      int partitions = config.table(table.table()).partitions();
+      if (partitions != table.lanes() && isCaptured(pipeline.progress().lanes(table))) {
+        problems.add(
+            new Problem(
+                "%s was created with partitions = %d, which cannot change; the config means %d"
+                    .formatted(table.table(), table.lanes(), partitions),
+                "set partitions = %d for it, or start a pipeline with a new name".formatted(table.lanes())));
+      }
+    }
+    if (tables.stream().anyMatch(table -> table.shared() != pipeline.sharedTopics())) {
+      problems.add(
+          new Problem(
+              "output.topics applies only to new tables, and others stay in the topics where they began",
+              "to move them all, start a pipeline with a new name",
+              true));
+    }
+    return problems;
+  }
+
+  private static boolean isCaptured(List<LaneProgress> lanes) {
+    return lanes.stream().anyMatch(lane -> lane.settings() != null && lane.state() != TableState.RETIRED);
+  }
+}
