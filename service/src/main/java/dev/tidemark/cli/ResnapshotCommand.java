@@ -3,7 +3,6 @@ package dev.tidemark.cli;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.Control;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.mark.Mark;
 import dev.tidemark.status.Units;
 import dev.tidemark.table.Placement;
 import java.util.List;
@@ -22,6 +21,9 @@ final class ResnapshotCommand implements Runnable {
   @Option(names = "--all", description = "Every table.")
   private boolean all;
 
+  @Option(names = "--fresh", description = "Emits every row again, whatever the topic still holds.")
+  private boolean fresh;
+
   @Option(
       names = "--restore-catalog",
       description = "Every table, after Kafka has lost the catalog.")
@@ -38,7 +40,7 @@ final class ResnapshotCommand implements Runnable {
     }
     try (Control control = new Control(config.loadRunning())) {
       List<Placement> tables = control.tables(request.tables());
-      control.apply(tables.stream().map(Mark.Resnapshot::new).toList(), request.timeout());
+      control.resnapshot(tables, fresh, request.timeout());
       spec.commandLine()
           .getOut()
           .println("Reading " + Units.count(tables.size(), "table") + " again.");

@@ -40,6 +40,7 @@ final class VerifyCommand implements Callable<Integer> {
               control,
               pipeline.progress(),
               pipeline.topicReader(),
+              pipeline::expires,
               pace,
               config.node().spillDirectory());
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
@@ -57,6 +58,12 @@ final class VerifyCommand implements Callable<Integer> {
         case Finding.Exact table -> {
           exact++;
           rows += table.rows();
+          if (table.byDigest()) {
+            out.println(
+                Units.printable(
+                    table.table()
+                        + " was compared by its digest in progress, as old records have expired"));
+          }
         }
         case Finding.Differs table -> print(table, out);
         case Finding.Unverified table ->

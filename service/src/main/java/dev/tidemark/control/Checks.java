@@ -1,14 +1,12 @@
 package dev.tidemark.control;
 
-import dev.tidemark.node.FixedSettings;
-import java.util.stream.Stream;
-
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Spelling;
 import dev.tidemark.config.TablePatterns;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.node.FixedSettings;
 import dev.tidemark.node.Sources;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
@@ -21,6 +19,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Looks for problems in the source, in Kafka and in how the configuration fits them. */
 public final class Checks {
@@ -81,7 +80,10 @@ public final class Checks {
   public static List<Source.Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
       List<Source.Problem> problems = new ArrayList<>();
-      Stream.concat(pipeline.check(included(config)).stream(), FixedSettings.conflicts(config, pipeline).stream()).forEach(found ->
+      Stream.concat(
+              pipeline.check(included(config)).stream(),
+              FixedSettings.conflicts(config, pipeline).stream())
+          .forEach(found ->
               problems.add(new Source.Problem(found.what(), found.fix(), false, found.note())));
       otherSource(config, pipeline).ifPresent(problems::add);
       return problems;

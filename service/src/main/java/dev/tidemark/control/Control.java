@@ -52,6 +52,30 @@ public final class Control implements AutoCloseable {
     return Units.count(tables.size(), "table");
   }
 
+  /** Throws if a table that only a fresh copy can help is given a repair, and fails again. */
+  public void resnapshot(List<Placement> tables, boolean fresh, Duration timeout) {
+    Predicate<LaneProgress> needsFresh =
+        lane -> lane.error() != null && lane.error().endsWith("--fresh");
+    List<Placement> doubtful =
+        tables.stream().filter(table -> !fresh && anyLane(table, needsFresh)).toList();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    apply(
+        tables.stream()
+            .map(table -> fresh ? new Mark.FreshCopy(table) : new Mark.Resnapshot(table))
+            .toList(),
+        timeout);
+    for (Placement table : doubtful) {
+      while (anyLane(table, lane -> lane.state() != TableState.LIVE)
+          && System.nanoTime() - deadlineNanos < 0) {
+        if (anyLane(table, needsFresh)) {
+          throw new IllegalStateException(
+              table.table() + " cannot be repaired from its topic; add --fresh");
+        }
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+      }
+    }
+  }
+
   private boolean anyLane(Placement table, Predicate<LaneProgress> test) {
     return reader.pipeline().progress().lanes(table).stream().anyMatch(test);
   }

@@ -240,6 +240,11 @@ public final class Pipeline implements AutoCloseable {
         topicReader, () -> new SharedReads(topicReader, spillDirectory, shards()));
   }
 
+  /** Whether an operator has set Kafka to delete old records of the table's topic. */
+  public boolean expires(Placement table) {
+    return new SettingsCheck(clients, topics).expires(table.topic());
+  }
+
   public TableTail tail(Placement placement) {
     return new TableTail(reads, topics, placement);
   }

@@ -1,7 +1,6 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.kafka.topics.TopicNames;
-
 import dev.tidemark.table.Placement;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +19,17 @@ public final class RefusedWriteException extends PipelineException {
     this.table = table;
   }
 
-  /** Whether failing this table would let others go on, which is not so if they share its topic. */
+  /** Whether this table's records cannot be written. */
   public boolean concerns(Placement placement) {
     return table == null
-        ? placement.topic().equals(topic) && !placement.shared()
+        ? placement.topic().equals(topic)
         : placement.table().toString().equals(table);
   }
 
   /** Whether it is about a topic that a whole shard needs, whichever of its tables were to fail. */
   public boolean concernsAll(String pipeline) {
-    return table == null && new TopicNames(pipeline).fixed().contains(topic);
+    TopicNames names = new TopicNames(pipeline);
+    return table == null && (names.fixed().contains(topic) || names.shared().equals(topic));
   }
 
   private static String explain(Errors error) {

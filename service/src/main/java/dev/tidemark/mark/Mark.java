@@ -108,6 +108,9 @@ public sealed interface Mark {
   /** An operator wants the table read again. Also clears a failure. */
   record Resnapshot(Placement placement) implements ForTable {}
 
+  /** As {@link Resnapshot}, but every row is emitted again, whatever the topic holds. */
+  record FreshCopy(Placement placement) implements ForTable {}
+
   /** Pauses or resumes the copying of one table. */
   record Pause(Placement placement, boolean paused) implements ForTable {}
 

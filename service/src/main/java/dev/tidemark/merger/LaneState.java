@@ -54,7 +54,9 @@ final class LaneState {
       Ledger.Saved ledger,
       Copy.@Nullable Saved copy,
       @Nullable Fingerprint fingerprint,
-      @Nullable Watch watch) {
+      @Nullable Watch watch,
+      long refusedMillis,
+      long freshSeq) {
 
     static Saved of(Placement placement) {
       return new Saved(
@@ -75,7 +77,9 @@ final class LaneState {
           Ledger.Saved.NEW,
           null,
           null,
-          null);
+          null,
+          0,
+          0);
     }
   }
 
@@ -93,6 +97,9 @@ final class LaneState {
 
   boolean paused;
 
+  /** When its topic refused a record, if it has emitted none since; else zero. */
+  long refusedMillis;
+
   /** The latest that was logged since the present copy, or the last one, began. */
   @Nullable Fingerprint fingerprint;
 
@@ -105,6 +112,7 @@ final class LaneState {
 
   private TableState state;
   private long generation;
+  private long freshSeq;
   private Damage damage;
   private @Nullable Failure failure;
   private @Nullable Copy copy;
@@ -121,6 +129,8 @@ final class LaneState {
     generation = saved.generation();
     following = new Following(saved);
     watch = saved.watch();
+    refusedMillis = saved.refusedMillis();
+    freshSeq = saved.freshSeq();
     written = saved.written();
     approved = saved.approved();
     paused = saved.paused();
@@ -267,7 +277,9 @@ final class LaneState {
         ledger.save(),
         copy == null ? null : copy.save(),
         fingerprint,
-        watch);
+        watch,
+        refusedMillis,
+        freshSeq);
   }
 
   LaneProgress report() {
@@ -322,7 +334,7 @@ final class LaneState {
 
   /** A copy under way carries on, with its covered part and windows. */
   void setCapture(Capture capture) {
-    lane = new Lane(capture, index);
+    lane = new Lane(capture, index, capture.settings().format().hasTruncate() ? 0 : freshSeq);
     hasher = new RowHasher(capture.shape().key());
     if (copy != null) {
       setCopy(copy.save(), copy.windows);
@@ -384,6 +396,14 @@ final class LaneState {
       ledger.truncate(lane(), false);
       written = false;
     }
+  }
+
+  /** Counts from nothing again, and leaves what was emitted standing. */
+  void abandonOutput() {
+    ledger.emptied();
+    written = false;
+    freshSeq = ledger.save().firstSeq();
+    setCapture(capture());
   }
 
   void dropCopy() {

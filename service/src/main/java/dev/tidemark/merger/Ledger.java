@@ -103,10 +103,10 @@ final class Ledger {
 
   /**
    * Moves both seqs past any that may have been sent and cannot be sent again alike. Nothing that
-   * is left says how far those went, so this is the one place where the merge asks for the time.
+   * is left says how far those went, so it goes by the time, which nothing else in the merge does.
    */
-  void jump() {
-    long byTime = (shard.wallMillis.getAsLong() - JUMP_EPOCH_MILLIS) * SEQS_PER_MILLI;
+  void jump(long wallMillis) {
+    long byTime = (wallMillis - JUMP_EPOCH_MILLIS) * SEQS_PER_MILLI;
     seq = Math.max(seq, byTime);
     earlySeq = Math.max(earlySeq, byTime);
   }

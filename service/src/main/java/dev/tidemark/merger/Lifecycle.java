@@ -55,12 +55,8 @@ final class Lifecycle {
           lane.fail(refuse.reason(), refuse.retry());
         }
       }
-      case Mark.Resnapshot _ -> {
-        if (Transition.RESNAPSHOT.leaves(lane.state())) {
-          lane.move(Transition.RESNAPSHOT);
-          lane.approved = true;
-        }
-      }
+      case Mark.Resnapshot _ -> Restarts.resnapshot(lane, false);
+      case Mark.FreshCopy _ -> Restarts.resnapshot(lane, true);
       case Mark.Pause pause -> {
         lane.paused = pause.paused();
         if (copy != null) {
@@ -76,7 +72,7 @@ final class Lifecycle {
       }
       case Mark.OutputLost lost -> {
         if (copy != null && isCurrent(lane, lost.generation())) {
-          outputLost(lane);
+          Restarts.outputLost(lane);
         }
       }
     }
@@ -138,9 +134,9 @@ final class Lifecycle {
   /** Empties a damaged lane where its format allows; else the next repair settles it. */
   static void heal(LaneState lane) {
     boolean lost = lane.damage() == LaneState.Damage.LOST;
-    if (lane.isKnown()) {
+    if (lane.isKnown() && lane.refusedMillis == 0) {
       if (lost) {
-        lane.ledger.jump();
+        lane.ledger.jump(lane.shard.wallMillis.getAsLong());
       }
       // Even an empty table needs the record, as only a truncate may move seq or pos like this.
       lane.written = true;
@@ -156,6 +152,7 @@ final class Lifecycle {
             && !lane.hasWatched(start.relation(), start.describedAfter()))) {
       return;
     }
+    Restarts.resume(lane);
     Capture next = start.capture();
     // Lanes truncate together, but each deletes only rows of its own.
     boolean hadRows = lane.written;
@@ -182,7 +179,8 @@ final class Lifecycle {
   }
 
   private static void retire(LaneState lane, Mark.Retire retire) {
-    if (!heeds(lane, retire.basis())) {
+    // Leaving a table out ends any failure, but what a failed table has emitted is not taken back.
+    if (retire.dropped() ? !heeds(lane, retire.basis()) : lane.generation() > retire.basis()) {
       return;
     }
     lane.agreeOnWritten(retire.written());
@@ -238,6 +236,7 @@ final class Lifecycle {
 
   /** Returns whether the output is empty now. If not, its rows are being deleted one by one. */
   private static boolean empty(LaneState lane) {
+    Restarts.resume(lane);
     lane.tryToEmpty();
     if (lane.written) {
       Capture old = lane.capture();
@@ -249,19 +248,6 @@ final class Lifecycle {
       lane.beginCopy(Copy.Mode.RETRACT, 0, lane.ledger.save().digest().rows());
     }
     return !lane.written;
-  }
-
-  private static void outputLost(LaneState lane) {
-    if (lane.canTruncate()) {
-      lane.ledger.skipStrays();
-      lane.written = true;
-      lane.tryToEmpty();
-      lane.freeze();
-    } else {
-      lane.fail(
-          "what was emitted cannot be read back from its topic, and the debezium format has no truncate; capture the table under a new name",
-          false);
-    }
   }
 
   private static boolean heeds(LaneState lane, long basis) {

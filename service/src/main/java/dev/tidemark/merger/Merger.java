@@ -12,14 +12,21 @@ import dev.tidemark.progress.TableState;
 import dev.tidemark.source.TableException;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Fingerprint;
+import dev.tidemark.table.Placement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Merges one shard's entries, which a {@link Sequencer} gives it once each and in order. */
 public final class Merger implements Sequencer.Listener, AutoCloseable {
+  /** A topic has refused a record of these tables, which was emitted at or below {@code pos}. */
+  public record Refusal(Predicate<Placement> tables, String reason, long pos) {}
+
+  private final List<Refusal> refusals = new ArrayList<>();
   private final Shard shard;
   private final Lanes lanes;
   private final StagingFloor stagingFloor = new StagingFloor();
@@ -62,6 +69,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     switch (entry) {
       case Entry.Begin begin -> {
         shard.transaction = begin;
+        if (!refusals.isEmpty() && !replaying) {
+          failRefused();
+        }
         if (damaged) {
           heal();
         }
@@ -108,6 +118,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   @Override
   public void restart(int epoch, long pos) {
+    refusals.clear();
     shard.epoch = epoch;
     interrupt(pos, pos, LaneState.Damage.RESTORED);
   }
@@ -124,6 +135,17 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     orphaned = true;
     replayable = false;
     interrupt(Math.max(0, shard.pos() - 1), shard.pos(), LaneState.Damage.LOST);
+  }
+
+  /** Has the tables fail before they emit again what was refused. */
+  public void avoid(Refusal refusal) {
+    refusals.add(refusal);
+  }
+
+  /** This new refusal, and the earlier ones whose effect may not be committed yet. */
+  public List<Refusal> refusals(Predicate<Placement> tables, String reason) {
+    Refusal latest = new Refusal(tables, reason, shard.pos());
+    return Stream.concat(refusals.stream(), Stream.of(latest)).toList();
   }
 
   /** Lets go of the batch that has just been merged, as its transaction goes on. */
@@ -288,6 +310,22 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
   }
 
+  private void failRefused() {
+    for (Refusal refusal : refusals) {
+      if (shard.pos() <= refusal.pos()) {
+        for (LaneState lane : lanes.all()) {
+          if (lane.isKnown() && lane.refusedMillis == 0 && refusal.tables().test(lane.placement)) {
+            touch(lane);
+            Restarts.refuse(lane, refusal.reason());
+            replayable = false;
+            eventful = true;
+            reshaped = true;
+          }
+        }
+      }
+    }
+  }
+
   private void heal() {
     damaged = false;
     hasDamagedNewcomer = false;
@@ -306,7 +344,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void release() {
     for (LaneState lane : touched) {
-      lane.ledger.release(lane.state() == TableState.LIVE ? Ending.EXACT : Ending.LAST);
+      boolean exact = lane.state() == TableState.LIVE && lane.lane().freshSeq() == 0;
+      lane.ledger.release(exact ? Ending.EXACT : Ending.LAST);
       lane.touched = false;
     }
     touched.clear();

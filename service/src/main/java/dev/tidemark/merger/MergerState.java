@@ -72,6 +72,8 @@ public record MergerState(
         new Ledger.Saved(lane.seq(), lane.earlySeq(), lane.firstSeq(), lane.digest()),
         null,
         null,
-        null);
+        null,
+        0,
+        0);
   }
 }

@@ -1,18 +1,17 @@
 package dev.tidemark.node;
 
-import java.util.Objects;
-import dev.tidemark.kafka.Pipeline;
-import java.util.stream.Stream;
-
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.cluster.Vitals.Fitness;
+import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.node.Worker.Trouble;
 import dev.tidemark.reader.Reading;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Tells how a node's roles are doing: their load, and what keeps failing. For the control thread.
@@ -26,15 +25,21 @@ final class Checkup {
   private final Gates gates;
   private final Reading reading;
   private final DiskHealth diskHealth;
-private final Pipeline pipeline;
+  private final Pipeline pipeline;
 
   private Map<Integer, Integer> shardLoads = Map.of();
   private int relayLoad;
   private long sampledMillis;
   private long rowsRead;
 
-  Checkup(Budgets budgets, Workers workers, Gates gates, Reading reading, DiskHealth diskHealth, Pipeline pipeline) {
-this.pipeline = pipeline;
+  Checkup(
+      Budgets budgets,
+      Workers workers,
+      Gates gates,
+      Reading reading,
+      DiskHealth diskHealth,
+      Pipeline pipeline) {
+    this.pipeline = pipeline;
     this.budgets = budgets;
     this.workers = workers;
     this.gates = gates;
@@ -72,7 +77,11 @@ this.pipeline = pipeline;
         relayLoad,
         diskError != null ? Fitness.STUCK : budgets.fitness(),
         cold,
-        Stream.of(error, diskError).filter(Objects::nonNull).findFirst().or(pipeline::trimRefusal).orElse(null));
+        Stream.of(error, diskError)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .or(pipeline::trimRefusal)
+            .orElse(null));
   }
 
   /** Puts the error of the coordinator's last failing duty, if any, on its bulletin. */

@@ -133,7 +133,14 @@ final class Duties {
       roles.addAll(coordinatorRoles.duties());
     }
     for (int shard : Roles.shards(self, roster)) {
-      roles.add(new Role(shardRole(shard), 0, this::leased, () -> merger(shard), () -> {}));
+      Refusals refusals = new Refusals(pipeline.name());
+      roles.add(
+          new Role(
+              shardRole(shard),
+              0,
+              this::leased,
+              () -> refusals.run(() -> merger(shard)),
+              () -> {}));
     }
     return roles;
   }
@@ -158,15 +165,13 @@ final class Duties {
     return new Run(relay::step, relay::close);
   }
 
-  private Run merger(int shard) {
-    ShardRunner runner =
-        new ShardRunner(
-            shard,
-            pipeline.openShard(shard, self),
-            reading.planning(shard),
-            budgets.shardBytes(),
-            config.node().spillDirectory());
-    return new Run(runner::step, runner::close);
+  private ShardRunner merger(int shard) {
+    return new ShardRunner(
+        shard,
+        pipeline.openShard(shard, self),
+        reading.planning(shard),
+        budgets.shardBytes(),
+        config.node().spillDirectory());
   }
 
   Vitals vitals(long nowMillis) {

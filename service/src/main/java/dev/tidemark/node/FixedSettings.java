@@ -1,15 +1,14 @@
 package dev.tidemark.node;
 
-import java.util.ArrayList;
-import dev.tidemark.journal.Catalog;
-import dev.tidemark.progress.LaneProgress;
-import java.util.List;
-import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.table.Placement;
-import dev.tidemark.progress.TableState;
-
-import dev.tidemark.kafka.Problem;
 import dev.tidemark.config.Config;
+import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.Problem;
+import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.TableState;
+import dev.tidemark.table.Placement;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Finds where a config asks for another value of something that a pipeline cannot change. */
 public final class FixedSettings {
@@ -41,7 +40,8 @@ public final class FixedSettings {
             new Problem(
                 "%s was created with partitions = %d, which cannot change; the config means %d"
                     .formatted(table.table(), table.lanes(), partitions),
-                "set partitions = %d for it, or start a pipeline with a new name".formatted(table.lanes())));
+                "set partitions = %d for it, or start a pipeline with a new name"
+                    .formatted(table.lanes())));
       }
     }
     if (tables.stream().anyMatch(table -> table.shared() != pipeline.sharedTopics())) {
@@ -55,6 +55,7 @@ public final class FixedSettings {
   }
 
   private static boolean isCaptured(List<LaneProgress> lanes) {
-    return lanes.stream().anyMatch(lane -> lane.settings() != null && lane.state() != TableState.RETIRED);
+    return lanes.stream()
+        .anyMatch(lane -> lane.settings() != null && lane.state() != TableState.RETIRED);
   }
 }

@@ -1,11 +1,11 @@
 package dev.tidemark.node;
 
-import dev.tidemark.kafka.Problem;
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.Problem;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import java.io.IOException;
@@ -14,7 +14,6 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** What a node checks before it joins, so that a mistake gets one clear line. */
@@ -71,7 +70,7 @@ final class Preflight {
     }
   }
 
-static void checkSpillDirectory(Path directory) {
+  static void checkSpillDirectory(Path directory) {
     try {
       Files.createDirectories(directory);
     } catch (IOException e) {

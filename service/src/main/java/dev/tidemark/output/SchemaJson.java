@@ -30,6 +30,9 @@ public final class SchemaJson {
         .put("seq", seq)
         .put("pos", pos)
         .put("format", lowerCase(capture.settings().format()));
+    if (lane.freshSeq() > 0) {
+      json.put("fresh_seq", lane.freshSeq());
+    }
     ArrayNode described = json.putArray("columns");
     for (Column column : columns) {
       ObjectNode one =

@@ -2,9 +2,12 @@ package dev.tidemark.shard;
 
 import dev.tidemark.merger.Merger;
 import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.table.Placement;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,6 +109,16 @@ public final class ShardRunner implements AutoCloseable {
         nowMillis < dueMillis
             ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS)
             : IDLE_WAIT_MILLIS);
+  }
+
+  /** As {@link Merger#avoid}. */
+  public void avoid(Merger.Refusal refusal) {
+    merger.avoid(refusal);
+  }
+
+  /** As {@link Merger#refusals}, for the next run. */
+  public List<Merger.Refusal> refusals(Predicate<Placement> tables, String reason) {
+    return merger.refusals(tables, reason);
   }
 
   /** Whether the replay is over, and no transaction is half merged. */

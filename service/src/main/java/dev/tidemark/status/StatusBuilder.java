@@ -110,13 +110,17 @@ final class StatusBuilder {
     return warnings;
   }
 
-  /** Why a shard is behind, if its node's mergers keep failing. Its last report is then out of date. */
+  /**
+   * Why a shard is behind, if its node's mergers keep failing. Its last report is then out of date.
+   */
   private Optional<String> stall(int shard) {
     Long lagMillis = lagMillis(List.of(shards.get(shard)));
-    return cluster.assignment()
+    return cluster
+        .assignment()
         .filter(_ -> lagMillis == null || lagMillis > PROMISED_LAG_MILLIS)
         .map(assignment -> assignment.mergers().get(shard))
-        .flatMap(merger -> cluster.nodes().stream().filter(node -> node.id().equals(merger)).findAny())
+        .flatMap(
+            merger -> cluster.nodes().stream().filter(node -> node.id().equals(merger)).findAny())
         .map(ClusterView.Member::error)
         .filter(error -> error.startsWith("shard-"));
   }
@@ -146,8 +150,12 @@ final class StatusBuilder {
                   / Math.max(1, map.length());
           case COPYING, PENDING, FAILED, RETIRED -> sum(own, LaneProgress::copiedRows);
         };
-    Optional<String> stall = placement.shards().stream().flatMap(shard -> stall(shard).stream()).findFirst();
-    return Optional.of(new Status.Table(placement.table().toString(), (stall.isPresent() ? TableState.FAILED : state).name().toLowerCase(Locale.ROOT),
+    Optional<String> stall =
+        placement.shards().stream().flatMap(shard -> stall(shard).stream()).findFirst();
+    return Optional.of(
+        new Status.Table(
+            placement.table().toString(),
+            (stall.isPresent() ? TableState.FAILED : state).name().toLowerCase(Locale.ROOT),
             reports.stream()
                 .mapToLong(report -> report.map(ShardProgress::pos).orElse(0L))
                 .min()

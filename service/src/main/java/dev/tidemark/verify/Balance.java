@@ -68,6 +68,11 @@ final class Balance implements AutoCloseable {
     }
   }
 
+  /** Only for a balance with one bucket, as a sum cannot be shared out. */
+  synchronized void add(Digest output) {
+    buckets[0] = buckets[0].plus(output);
+  }
+
   synchronized Set<Integer> unequalBuckets() {
     Set<Integer> unequal = new HashSet<>();
     for (int bucket = 0; bucket < buckets.length; bucket++) {

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Finding {
   TableName table();
 
-  /** The output equals the source. */
-  record Exact(TableName table, long rows) implements Finding {}
+  /**
+   * The output equals the source. {@code byDigest} if its old records were not there to be read.
+   */
+  record Exact(TableName table, long rows, boolean byDigest) implements Finding {}
 
   /**
    * The output is wrong.

@@ -16,10 +16,14 @@ final class LaneAudit {
   private final LaneReplay replay;
   private @Nullable Token token;
 
-  LaneAudit(Capture capture, LaneProgress start, Balance balance) {
+  /** With {@code byDigest}, only the records after {@code start} are read. */
+  LaneAudit(Capture capture, LaneProgress start, Balance balance, boolean byDigest) {
     this.start = start;
     sum = balance.new Part();
-    replay = new LaneReplay(capture, start.firstSeq(), this::add);
+    replay = new LaneReplay(capture, byDigest ? start.seq() + 1 : start.firstSeq(), this::add);
+    if (byDigest) {
+      balance.add(start.digest());
+    }
   }
 
   LaneProgress start() {

@@ -23,10 +23,10 @@ final class TableAudit implements AutoCloseable {
   private @Nullable Token token;
   private @Nullable String obstacle;
 
-  TableAudit(Capture capture, List<LaneProgress> start, Balance balance) {
+  TableAudit(Capture capture, List<LaneProgress> start, Balance balance, boolean byDigest) {
     this.capture = capture;
     this.balance = balance;
-    lanes = start.stream().map(lane -> new LaneAudit(capture, lane, balance)).toList();
+    lanes = start.stream().map(lane -> new LaneAudit(capture, lane, balance, byDigest)).toList();
   }
 
   Placement placement() {
@@ -106,6 +106,10 @@ final class TableAudit implements AutoCloseable {
 
   boolean sawAllBelow(long txid) {
     return token != null && token.seesAllBelow(txid);
+  }
+
+  boolean lacksRecords() {
+    return lanes.stream().anyMatch(lane -> lane.replay().broken());
   }
 
   boolean isExact() {

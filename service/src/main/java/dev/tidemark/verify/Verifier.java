@@ -48,12 +48,14 @@ public final class Verifier {
   /**
    * All that verifying needs from outside.
    *
+   * @param expires whether Kafka is set to delete old records of a table's topic
    * @param pace is told of the bytes read from the source, and may block
    */
   public record Access(
       Control control,
       ProgressView progress,
       TopicReader topics,
+      Predicate<Placement> expires,
       LongConsumer pace,
       Path spillDirectory) {}
 
@@ -63,6 +65,9 @@ public final class Verifier {
     final Set<Integer> suspects = new HashSet<>();
     int buckets;
     int rounds;
+
+    /** Whether the digest in progress stands in for records that have expired. */
+    boolean byDigest;
 
     Open(Placement placement) {
       this.placement = placement;
@@ -184,10 +189,9 @@ public final class Verifier {
     }
     Capture capture =
         new Capture(shape, table.placement, requireNonNull(lanes.getFirst().settings()), List.of());
-    Balance balance =
-        new Balance(
-            shape, table.buckets, Set.copyOf(table.suspects), shareBytes, access.spillDirectory());
-    return Optional.of(new TableAudit(capture, lanes, balance));
+    Set<Integer> kept = table.byDigest ? Set.of() : Set.copyOf(table.suspects);
+    Balance balance = new Balance(shape, table.buckets, kept, shareBytes, access.spillDirectory());
+    return Optional.of(new TableAudit(capture, lanes, balance, table.byDigest));
   }
 
   private void judge(TableAudit audit, long barrier, boolean waitedInFull) {
@@ -197,10 +201,20 @@ public final class Verifier {
     if (audit.obstacle().isPresent()) {
       retry(table, audit.obstacle().get());
     } else if (audit.isExact()) {
-      conclude(new Finding.Exact(name, audit.sourceRows()));
+      conclude(new Finding.Exact(name, audit.sourceRows(), table.byDigest));
+    } else if (!table.byDigest && audit.lacksRecords() && access.expires().test(table.placement)) {
+      table.byDigest = true;
+      table.buckets = 1;
+      table.suspects.clear();
     } else if (unequal.isEmpty()
         || (audit.sawAllBelow(barrier)
             && (table.suspects.containsAll(unequal) || table.rounds >= MAX_ROUNDS))) {
+      if (table.byDigest && !unequal.isEmpty()) {
+        audit
+            .flaws()
+            .add(
+                "the digest in progress is not the source's; the rows cannot be named, as old records have expired");
+      }
       conclude(audit.balance().differences(audit.flaws()));
     } else if (waitedInFull && !audit.sawAllBelow(barrier)) {
       conclude(

@@ -3,6 +3,8 @@ package dev.tidemark.cli;
 import dev.tidemark.local.Broker;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,9 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -26,6 +31,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Brokers that enforce ACLs, and make a topic with one replica for any client that asks. */
@@ -56,7 +62,7 @@ final class GuardedKafka implements AutoCloseable {
     settings.put("default.replication.factor", "1");
     settings.put("group.initial.rebalance.delay.ms", "0");
     settings.putAll(more);
-brokers = Broker.startCluster(directory, size, settings);
+    brokers = Broker.startCluster(directory, size, settings);
     admin = Admin.create(client(ADMIN));
   }
 
@@ -137,6 +143,30 @@ brokers = Broker.startCluster(directory, size, settings);
     try (var producer = new KafkaProducer<>(client(ADMIN), text, text)) {
       get(producer.send(record));
     }
+  }
+
+  /** Drops every record, as retention would. */
+  void expire(String topic) {
+    get(
+        admin
+            .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+            .all());
+  }
+
+  /** The committed records that it holds. */
+  List<ConsumerRecord<String, String>> read(String topic) {
+    Map<String, Object> settings = client(ADMIN);
+    settings.putAll(Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest"));
+    TopicPartition first = new TopicPartition(topic, 0);
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(first));
+      for (long end = end(topic); consumer.position(first) < end; ) {
+        consumer.poll(Duration.ofMillis(20)).forEach(records::add);
+      }
+    }
+    return records;
   }
 
   Set<String> topics() {

@@ -1,23 +1,22 @@
 package dev.tidemark.cli;
 
-import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.common.acl.AclOperation;
-import org.junit.jupiter.api.BeforeAll;
+import static dev.tidemark.cli.GuardedKafka.NODE;
+import static dev.tidemark.cli.GuardedKafka.get;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.testing.CommandResult;
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import dev.tidemark.testing.Programs;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.tidemark.cli.GuardedKafka.NODE;
-import static dev.tidemark.cli.GuardedKafka.get;
-
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What Kafka refuses, limits or loses stops no more than it must, and shows. */
 class TopicLimitsIT extends OnGuardedKafka {
@@ -77,8 +76,10 @@ class TopicLimitsIT extends OnGuardedKafka {
     String config = kafka.config(name, postgres.url(name), NODE);
     Map<String, String> changes =
         Map.of(
-            config.replace("shards = 2", "shards = 3"), "created with shards = 2",
-            config + "[tables.'public.people']\npartitions = 2", "created with partitions = 1");
+            config.replace("shards = 2", "shards = 3"),
+            "created with shards = 2",
+            config + "[tables.'public.people']\npartitions = 2",
+            "created with partitions = 1");
     for (Map.Entry<String, String> change : changes.entrySet()) {
       operator.configure(change.getKey());
       CommandResult checked = operator.run("check");
@@ -116,7 +117,9 @@ class TopicLimitsIT extends OnGuardedKafka {
     table("later", 10);
     operator.ok("status", "--wait-live=60");
     Programs.await("they are back", () -> kafka.topics().containsAll(control));
-    Programs.await("the node is heard", () -> operator.status().at("/nodes/0/roles").toString().contains("coordinator"));
+    Programs.await(
+        "the node is heard",
+        () -> operator.status().at("/nodes/0/roles").toString().contains("coordinator"));
   }
 
   @Test
@@ -133,7 +136,8 @@ class TopicLimitsIT extends OnGuardedKafka {
     limitWrites(200_000.0);
     try {
       sql("INSERT INTO people SELECT id, md5(id::text) FROM generate_series(11, 200000) id");
-      for (long end = System.nanoTime() + Duration.ofSeconds(12).toNanos(); System.nanoTime() < end; ) {
+      for (long end = System.nanoTime() + Duration.ofSeconds(12).toNanos();
+          System.nanoTime() < end; ) {
         assertThat(operator.ok("status")).doesNotContain("no node is running");
       }
       assertThat(operator.ok("status")).contains("quota");
@@ -145,6 +149,10 @@ class TopicLimitsIT extends OnGuardedKafka {
   private static void limitWrites(Double bytesPerSecond) {
     var user = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, NODE));
     var rate = new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond);
-    get(kafka.admin.alterClientQuotas(List.of(new ClientQuotaAlteration(user, List.of(rate)))).all());
+    get(
+        kafka
+            .admin
+            .alterClientQuotas(List.of(new ClientQuotaAlteration(user, List.of(rate))))
+            .all());
   }
 }

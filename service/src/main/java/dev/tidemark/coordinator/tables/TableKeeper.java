@@ -6,6 +6,7 @@ import dev.tidemark.journal.Catalog;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ProgressView;
+import dev.tidemark.progress.TableState;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
@@ -122,8 +123,9 @@ public final class TableKeeper implements AutoCloseable {
       TableName name = placement.table();
       if (!included.containsKey(name) && !holds.held(name)) {
         List<LaneProgress> lanes = progress.lanes(placement);
-        if (Need.of(null, lanes, config.settings(name)) == Need.RETIRE) {
-          boolean dropped = config.includes(name);
+        boolean dropped = config.includes(name);
+        if (Need.of(null, lanes, config.settings(name)) == Need.RETIRE
+            || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED))) {
           Mark mark = new Mark.Retire(placement, Case.basis(lanes), Case.written(lanes), dropped);
           rulings.add(new Ruling(placement, mark, LIST_MILLIS));
           if (!dropped) {

@@ -59,14 +59,19 @@ public final class Batches {
                 first.sequence(),
                 batch.isTransactional(),
                 RecordBatch.NO_PARTITION_LEADER_EPOCH)) {
-          part.append(first);
+          append(part, first);
           while (part.numRecords() < each && records.hasNext()) {
-            part.append(records.next());
+            append(part, records.next());
           }
           cut.add(part.build());
         }
       }
     }
     return cut;
+  }
+
+  /** The record's own offset is left behind, as each batch counts from zero. */
+  private static void append(MemoryRecordsBuilder part, Record record) {
+    part.append(record.timestamp(), record.key(), record.value(), record.headers());
   }
 }

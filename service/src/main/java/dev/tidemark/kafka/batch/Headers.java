@@ -9,6 +9,7 @@ import dev.tidemark.output.Lane;
 public final class Headers {
   public static final Slice TABLE = Slice.utf8("table");
   static final Slice LANE = Slice.utf8("lane");
+  private static final Slice FRESH_SEQ = Slice.utf8("fresh_seq");
   public static final Slice SEQ = Slice.utf8("seq");
   public static final Slice POS = Slice.utf8("pos");
   static final Fixed NONE = new Fixed(Slice.utf8(""), 0);
@@ -22,11 +23,16 @@ public final class Headers {
     ByteWriter out = new ByteWriter(64);
     writeSized(out, TABLE);
     writeSized(out, Slice.utf8(lane.capture().name().toString()));
-    if (lane.capture().placement().lanes() == 1) {
-      return new Fixed(out.slice(), 1);
+    int count = 1;
+    if (lane.capture().placement().lanes() > 1) {
+      write(out, LANE, lane.index());
+      count++;
     }
-    write(out, LANE, lane.index());
-    return new Fixed(out.slice(), 2);
+    if (lane.freshSeq() > 0) {
+      write(out, FRESH_SEQ, lane.freshSeq());
+      count++;
+    }
+    return new Fixed(out.slice(), count);
   }
 
   static void write(ByteWriter out, Slice name, long number) {

@@ -116,6 +116,10 @@ public final class Link implements AutoCloseable {
 
   /** Why {@link #leaders} left this partition out. */
   public Errors absence(TopicPartition partition) {
+    if (metadata.absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED) {
+      // A denial is not tried again, so it must not be an old one.
+      refresh();
+    }
     return metadata.absence(partition);
   }
 

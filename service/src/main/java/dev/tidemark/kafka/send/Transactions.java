@@ -1,7 +1,5 @@
 package dev.tidemark.kafka.send;
 
-import java.util.Comparator;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.PipelineException;
@@ -12,6 +10,7 @@ import dev.tidemark.kafka.connection.Link;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

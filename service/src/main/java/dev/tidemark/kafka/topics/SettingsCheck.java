@@ -26,7 +26,12 @@ public final class SettingsCheck {
   private static final String TRANSACTION_LOG = "__transaction_state";
   private static final int NAMES_SHOWN = 3;
 
-  private record Flaw(String effect, String setting) {}
+  /** {@code chosen} if it is the price of a bound on storage that an operator has set. */
+  private record Flaw(String effect, String setting, boolean chosen) {
+    Flaw(String effect, String setting) {
+      this(effect, setting, false);
+    }
+  }
 
   private final Clients clients;
   private final Topics topics;
@@ -53,7 +58,11 @@ public final class SettingsCheck {
       }
       List<Flaw> flaws = durabilityFlaws(setting -> value(config, setting), replicas);
       if (!name.equals(TRANSACTION_LOG)) {
-        flaws.addAll(retentionFlaws(setting -> value(config, setting)));
+        boolean isOutput =
+            !topics.names().isFixed(name) || name.equals(topics.names().of(Topic.EARLY));
+        flaws.addAll(
+            retentionFlaws(
+                setting -> value(config, setting), isOutput && TopicSettings.areSet(config)));
       }
       flaws.forEach(flaw -> flawed.computeIfAbsent(flaw, _ -> new ArrayList<>()).add(name));
     }
@@ -68,17 +77,26 @@ public final class SettingsCheck {
     return problems;
   }
 
+  /** Whether the topic has a retention of its own, or is compacted. */
+  public boolean expires(String topic) {
+    return topics.maker().configs(List.of(topic)).values().stream()
+        .anyMatch(config ->
+            TopicSettings.areSet(config)
+                && !retentionFlaws(name -> value(config, name), true).isEmpty());
+  }
+
   private void checkChosen(Map<String, String> chosen, List<Problem> problems) {
     int replicas = topics.replicas();
     Map<String, String> settings = TopicSettings.common(replicas);
     settings.putAll(chosen);
     List<Flaw> flaws = durabilityFlaws(name -> settings.getOrDefault(name, ""), replicas);
-    flaws.addAll(retentionFlaws(name -> settings.getOrDefault(name, "")));
+    flaws.addAll(retentionFlaws(name -> settings.getOrDefault(name, ""), true));
     for (Flaw flaw : flaws) {
       problems.add(
           new Problem(
               "new tables' topics: " + flaw.effect(),
-              "in [kafka.properties], set " + KafkaOptions.TOPIC_PREFIX + flaw.setting()));
+              "in [kafka.properties], set " + KafkaOptions.TOPIC_PREFIX + flaw.setting(),
+              flaw.chosen()));
     }
   }
 
@@ -142,7 +160,7 @@ public final class SettingsCheck {
     return flaws;
   }
 
-  private static List<Flaw> retentionFlaws(Function<String, String> settings) {
+  private static List<Flaw> retentionFlaws(Function<String, String> settings, boolean chosen) {
     List<Flaw> flaws = new ArrayList<>();
     if (settings.apply(TopicConfig.CLEANUP_POLICY_CONFIG).contains("compact")) {
       flaws.add(
@@ -150,12 +168,17 @@ public final class SettingsCheck {
     }
     if (number(settings.apply(TopicConfig.RETENTION_MS_CONFIG), -1) >= 0) {
       flaws.add(
-          new Flaw("records expire by age, and are then lost to late readers", "retention.ms=-1"));
+          new Flaw(
+              "records expire by age, and are then lost to late readers",
+              "retention.ms=-1",
+              chosen));
     }
     if (number(settings.apply(TopicConfig.RETENTION_BYTES_CONFIG), -1) >= 0) {
       flaws.add(
           new Flaw(
-              "records expire by size, and are then lost to late readers", "retention.bytes=-1"));
+              "records expire by size, and are then lost to late readers",
+              "retention.bytes=-1",
+              chosen));
     }
     return flaws;
   }
@@ -164,7 +187,8 @@ public final class SettingsCheck {
     return new Problem(
         listed(affected) + ": " + flaw.effect(),
         "kafka-configs.sh --bootstrap-server BROKER --alter --topic %s --add-config %s"
-            .formatted(affected.size() == 1 ? affected.getFirst() : "TOPIC", flaw.setting()));
+            .formatted(affected.size() == 1 ? affected.getFirst() : "TOPIC", flaw.setting()),
+        flaw.chosen());
   }
 
   static String listed(List<String> names) {

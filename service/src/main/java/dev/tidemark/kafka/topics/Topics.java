@@ -300,7 +300,9 @@ public final class Topics {
     settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(topic.segmentBytes()));
     settings.put(TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
     if (topic == Topic.EARLY) {
+      // It has records of every table, and many of them have no key.
       settings.putAll(options.topicSettings());
+      settings.remove(TopicConfig.CLEANUP_POLICY_CONFIG);
     }
     return topic(names.of(topic), topic == Topic.CATALOG ? 1 : layout.shards(), layout, settings);
   }
