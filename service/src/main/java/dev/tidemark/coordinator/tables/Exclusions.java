@@ -4,6 +4,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,8 +18,13 @@ import java.util.TreeMap;
  *
  * @param all the excluded columns, by section
  * @param stray those of the sections that are misspelt, or whose table has partitions or children
+ * @param tables all that the source has
  */
-record Exclusions(Config config, Map<String, Set<String>> all, Map<String, Set<String>> stray) {
+record Exclusions(
+    Config config,
+    Map<String, Set<String>> all,
+    Map<String, Set<String>> stray,
+    List<Listing> tables) {
 
   static Exclusions among(Config config, List<Listing> tables) {
     Map<String, Set<String>> all = new TreeMap<>();
@@ -30,7 +36,7 @@ record Exclusions(Config config, Map<String, Set<String>> all, Map<String, Set<S
         config.excludingSection(table.name()).ifPresent(stray::remove);
       }
     }
-    return new Exclusions(config, all, stray);
+    return new Exclusions(config, all, stray, tables);
   }
 
   /**
@@ -47,14 +53,38 @@ record Exclusions(Config config, Map<String, Set<String>> all, Map<String, Set<S
    * @param routed whether its relation has been let into the journal, under any name
    */
   Optional<String> objection(Case table, Shape shape, boolean routed) {
-    if (config.tables().containsKey(shape.name().toString())
-        || config.excludingSection(shape.name()).isPresent()) {
+    boolean neverStarted = table.lanes().stream().allMatch(lane -> lane.layout() == 0);
+    // The source publishes a new partition by itself, and has no doubt about a published table.
+    return (neverStarted ? doubt(shape.name()) : Optional.<String>empty())
+        .or(() -> columnObjection(table, shape, routed, neverStarted));
+  }
+
+  /** Whether a table that has just been created is beyond objection. */
+  boolean admits(Shape shape) {
+    return doubt(shape.name()).isEmpty() && (hasSection(shape) || objection(shape, all).isEmpty());
+  }
+
+  private Optional<String> doubt(TableName table) {
+    return config
+        .sourceOptions()
+        .doubts()
+        .about(table, List.of(), () -> tables.stream().map(Listing::name).toList())
+        .map(doubt -> doubt.cause() + "; " + doubt.remedy());
+  }
+
+  private boolean hasSection(Shape shape) {
+    return config.tables().containsKey(shape.name().toString())
+        || config.excludingSection(shape.name()).isPresent();
+  }
+
+  private Optional<String> columnObjection(
+      Case table, Shape shape, boolean routed, boolean neverStarted) {
+    if (hasSection(shape)) {
       return Optional.empty();
     }
     if (!routed && table.lanes().stream().noneMatch(lane -> lane.layout() == shape.layout())) {
       return objection(shape, all);
     }
-    boolean neverStarted = table.lanes().stream().allMatch(lane -> lane.layout() == 0);
     return neverStarted ? objection(shape, stray) : Optional.empty();
   }
 

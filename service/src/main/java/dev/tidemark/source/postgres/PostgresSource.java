@@ -35,7 +35,7 @@ public final class PostgresSource implements Source {
     this.options = options;
     url = new PostgresUrl(options.url());
     names = Names.of(options.pipeline());
-    installation = new Installation(names, url.user());
+    installation = new Installation(names, url.user(), options.patterns());
     connector = new Connector(url, names, options.maxConnections());
   }
 

@@ -44,7 +44,12 @@ public final class PostgresCosts implements LogListener {
 
   public static void main(String[] arguments) throws Exception {
     try (PostgresServer server =
-        PostgresServer.start("full_page_writes = off", "autovacuum = off", "max_wal_size = 4GB")) {
+        PostgresServer.start(
+            "full_page_writes = off",
+            "autovacuum = off",
+            "max_wal_size = 4GB",
+            "max_locks_per_transaction = 2048",
+            "track_functions = pl")) {
       if (List.of(arguments).contains("tls")) {
         TestCertificate.install(server, "hostssl all all 127.0.0.1/32 trust");
       }
@@ -52,6 +57,8 @@ public final class PostgresCosts implements LogListener {
       switch (arguments[0]) {
         case "wal" -> costs.wal();
         case "tables" -> costs.tables();
+        case "partitions" ->
+            PartitionCosts.measure(server, costs.source, Integer.parseInt(arguments[1]));
         case "copy" -> costs.copy();
         case "tail" -> costs.tail();
         case "huge" -> costs.huge();

@@ -104,7 +104,7 @@ class SetUpIT {
     String untouched = inventory(database);
     database.capture("t");
     List<String> listed = database.source().destroy(false);
-    assertThat(listed).hasSize(8);
+    assertThat(listed).hasSize(9);
 
     assertThat(database.source().destroy(true)).isEqualTo(listed);
 

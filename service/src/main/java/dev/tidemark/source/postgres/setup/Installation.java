@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres.setup;
 
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The schema, event triggers and publication of one pipeline. */
-public record Installation(Names names, String role) {
+public record Installation(Names names, String role, SourceOptions.Patterns patterns) {
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
   /** A value that changes whenever a trigger or the publication does; empty if one is missing. */
@@ -39,7 +40,9 @@ public record Installation(Names names, String role) {
 
   /** Makes what is missing, and returns the {@link #guard}. */
   public String ensure(Database database) {
-    return guard(database).orElseGet(() -> install(database));
+    String guard = guard(database).orElseGet(() -> install(database));
+    database.execute(InstallationScript.selection(this));
+    return guard;
   }
 
   /** Lists what exists and, if {@code remove}, removes it. */
@@ -109,7 +112,7 @@ public record Installation(Names names, String role) {
     database.execute(names.sql("SELECT pg_advisory_lock(hashtext('@name@'))"));
     try {
       if (guard(database).isEmpty()) {
-        database.execute(InstallationScript.write(names, role));
+        database.execute(InstallationScript.write(this));
       }
     } catch (SourceException e) {
       database.close();

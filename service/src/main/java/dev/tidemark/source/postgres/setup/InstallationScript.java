@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres.setup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import dev.tidemark.source.postgres.catalog.Clash;
 import dev.tidemark.source.postgres.catalog.Inventory;
@@ -22,10 +23,12 @@ final class InstallationScript {
       List.of(
           "state.sql",
           "describe.sql",
+          "announce.sql",
           "triggers.sql",
           "publication.sql",
           "identity.sql",
           "protection.sql",
+          "partitions.sql",
           "grants.sql");
 
   /** The application's DDL may queue behind this transaction, so it waits for no lock for long. */
@@ -48,7 +51,7 @@ final class InstallationScript {
 
   private InstallationScript() {}
 
-  static String write(Names names, String role) {
+  static String write(Installation installation) {
     String parts = String.join("\n", PARTS.stream().map(InstallationScript::resource).toList());
     String script =
         FRAME
@@ -57,7 +60,20 @@ final class InstallationScript {
             .replace("@clash@", Clash.SQL)
             .replace("@first_clash_version@", Integer.toString(Clash.FIRST_VERSION))
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
-    return names.sql(script).replace("@role@", Names.quote(role));
+    return installation.names().sql(script).replace("@role@", Names.quote(installation.role()))
+        + selection(installation);
+  }
+
+  /** Tells the event triggers which new partitions are wanted. */
+  static String selection(Installation installation) {
+    return installation.names().sql("SELECT @name@.select_tables")
+        + "(%s, %s);\n"
+            .formatted(
+                array(installation.patterns().include()), array(installation.patterns().exclude()));
+  }
+
+  private static String array(List<String> texts) {
+    return texts.stream().map(Names::literal).collect(joining(", ", "ARRAY[", "]::text[]"));
   }
 
   private static String resource(String name) {

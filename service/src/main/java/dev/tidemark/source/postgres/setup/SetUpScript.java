@@ -25,7 +25,7 @@ public final class SetUpScript {
                     + " WHERE slot_name = '@name@' AND database = current_database();"));
     script.undo.addAll(installation.undo());
     script.server(server);
-    script.steps.add(InstallationScript.write(installation.names(), installation.role()));
+    script.steps.add(InstallationScript.write(installation));
     script.tables(installation.names(), inventory);
     script.steps.add("\n-- To undo it, stop Tidemark and run these lines without their dashes.");
     script.undo.forEach(line -> script.steps.add("-- " + line));

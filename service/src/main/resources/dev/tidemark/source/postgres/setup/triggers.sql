@@ -1,103 +1,156 @@
--- Logs the tables' new definitions. pgoutput streams a message under its top transaction's id, so
--- each names its own subtransaction: the youngest whose id this backend has locked.
-CREATE OR REPLACE FUNCTION @name@.announce(relations oid[], cause text) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-  subtransaction bigint;
+-- One command can fire a trigger for each of thousands of partitions. Those only take a note, in a
+-- setting that lasts for the transaction, and the command's last trigger announces all at once.
+-- Appending copies the setting, so the notes are spread over 64 of them.
+CREATE OR REPLACE FUNCTION @name@.note(cause text, part int, relations text) RETURNS text
+LANGUAGE sql AS $$
+  SELECT set_config(concat('@name@.', cause, part),
+    concat(current_setting(concat('@name@.', cause, part), true), relations, ' '), true)
+$$;
+
+-- Empties the notes. Any user can write a setting, so this passes over what is no id.
+CREATE OR REPLACE FUNCTION @name@.take_notes(cause text) RETURNS oid[] LANGUAGE plpgsql AS $$
 BEGIN
-  IF cardinality(relations) > 0 THEN
-    PERFORM pg_logical_emit_message(true, '@name@', ''::text);
-    SELECT transactionid::text::bigint INTO subtransaction FROM pg_locks
-    WHERE locktype = 'transactionid' AND pid = pg_backend_pid() ORDER BY age(transactionid) LIMIT 1;
-    PERFORM @name@.emit('A', convert_to(json_build_object(
-      'subtransaction', subtransaction, 'relation', relation::bigint, 'cause', cause,
-      'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe(relation) END)::text, 'UTF8'))
-    FROM unnest(relations) relation;
-  END IF;
+  RETURN ARRAY(
+    SELECT least(note::bigint, 4294967295)::oid
+    FROM generate_series(0, 63) part, concat('@name@.', cause, part) setting,
+      string_to_table(CASE WHEN current_setting(setting, true) <> ''
+                           THEN current_setting(setting) || set_config(setting, '', true) END, ' ') note
+    WHERE length(note) BETWEEN 1 AND 10 AND ltrim(note, '0123456789') = '');
 END $$;
 
--- Announces each published table that an object is part of: through inheritance, its schema, or
--- the types of its columns at any depth. "changed" says that stored values now read differently.
-CREATE OR REPLACE FUNCTION @name@.spread(catalog_id oid, object_id oid, changed boolean)
+-- Whether this transaction may have changed a table's columns, indexes or, with "or_file", its file.
+CREATE OR REPLACE FUNCTION @name@.touched(relation oid, or_file boolean) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_class WHERE or_file AND oid = relation AND age(xmin) <= 0)
+    OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND age(xmin) <= 0)
+    OR EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND age(xmin) <= 0);
+END $$;
+
+-- Announces each published table that a noted table or one of these objects is part of: through
+-- inheritance, its schema, or the types of its columns at any depth. "changed" says that an
+-- object's stored values now read differently.
+CREATE OR REPLACE FUNCTION @name@.spread(catalogs oid[], objects oid[], changed boolean[])
 RETURNS void LANGUAGE plpgsql
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
 DECLARE
   classes CONSTANT oid := 'pg_class'::regclass;
   types CONSTANT oid := 'pg_type'::regclass;
-  reread oid[];
-  kept oid[];
+  found record;
 BEGIN
-  WITH RECURSIVE reached (classid, objid, differs, direct) AS (
-    SELECT catalog_id, object_id, changed, true
-    UNION
-    SELECT step.* FROM reached r, LATERAL (
-      SELECT classes, inhrelid, r.differs, r.direct FROM pg_inherits
-      WHERE r.classid = classes AND inhparent = r.objid
-        AND (EXISTS (SELECT FROM pg_attribute WHERE attrelid = inhrelid AND age(xmin) <= 0)
-          OR EXISTS (SELECT FROM pg_index WHERE indrelid = inhrelid AND age(xmin) <= 0))
+  FOR found IN
+    WITH RECURSIVE named (classid, objid, differs, touched) AS (
+      SELECT *, classid = classes AND @name@.touched(objid, false)
+      FROM unnest(catalogs, objects, changed) given (classid, objid, differs)
+      UNION
+      SELECT classes, inhrelid, differs, touched FROM named JOIN pg_inherits ON inhparent = objid
+      WHERE classid = classes AND (touched
+        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = inhrelid AND attnum > 0 AND age(xmin) <= 0)
+        OR EXISTS (SELECT FROM pg_index WHERE indrelid = inhrelid AND age(xmin) <= 0))),
+    roots (classid, objid, differs, undefaulted) AS (
+      SELECT classid, objid, bool_or(differs), bool_or(undefaulted) FROM (
+        SELECT classid, objid, differs, false, true FROM named
+        UNION ALL SELECT classes, unnest(@name@.take_notes('values')), true, false, false
+        UNION ALL SELECT classes, unnest(@name@.take_notes('default')), false, true, false
+      ) given (classid, objid, differs, undefaulted, is_named)
+      GROUP BY classid, objid
+      -- A forged note must not have somebody else's table read again.
+      HAVING bool_or(is_named) OR @name@.touched(objid, true)),
+    users (classid, objid, differs) AS (
+      SELECT classid, objid, differs FROM roots WHERE classid <> classes
       UNION ALL
-      SELECT types, reltype, r.differs OR r.direct, false FROM pg_class
-      WHERE r.classid = classes AND oid = r.objid AND reltype <> 0
-      UNION ALL
-      SELECT d.classid, d.objid, r.differs, false FROM pg_depend d
-      WHERE r.classid <> classes AND d.refclassid = r.classid AND d.refobjid = r.objid
-        AND d.classid IN (classes, types)) step),
-  -- Above READ COMMITTED, this transaction may not see that a table has been published.
-  tables AS (
-    SELECT objid, bool_or(differs) AS differs FROM reached JOIN pg_class c ON c.oid = objid
-    WHERE classid = classes AND relkind = 'r' AND relpersistence = 'p'
-      AND (current_setting('transaction_isolation') <> 'read committed'
-           OR @name@.published(objid) IS NOT NULL)
-    GROUP BY objid)
-  SELECT array_agg(objid) FILTER (WHERE differs), array_agg(objid) FILTER (WHERE NOT differs)
-  INTO reread, kept FROM tables;
-  PERFORM @name@.announce(reread, 'VALUES'), @name@.announce(kept, 'DEFINITION');
-  PERFORM @name@.unpublish(relation) FROM unnest(reread || kept) relation
-  WHERE NOT @name@.publishable(relation);
+      SELECT d.classid, d.objid, true FROM pg_depend d
+      WHERE d.refclassid = types AND d.classid IN (classes, types) AND d.refobjid = ANY (ARRAY(
+        SELECT reltype FROM pg_class
+        WHERE oid = ANY (ARRAY(SELECT objid FROM roots WHERE classid = classes))))
+      UNION
+      SELECT step.*, differs FROM users u, LATERAL (
+        SELECT types, reltype FROM pg_class WHERE u.classid = classes AND oid = u.objid AND reltype <> 0
+        UNION ALL
+        SELECT d.classid, d.objid FROM pg_depend d
+        WHERE u.classid <> classes AND d.refclassid = u.classid AND d.refobjid = u.objid
+          AND d.classid IN (classes, types)) step),
+    causes (relation, cause) AS (
+      SELECT objid, CASE WHEN bool_or(differs) THEN 'VALUES'
+                         WHEN bool_or(undefaulted) THEN 'DEFAULT_DROPPED' ELSE 'DEFINITION' END
+      FROM (SELECT * FROM roots UNION ALL SELECT *, false FROM users) reached
+      WHERE classid = classes GROUP BY objid)
+    SELECT cause, @name@.alike(array_agg(relation)) AS tables FROM causes
+    -- Above READ COMMITTED, this transaction may not see that a table has been published.
+    WHERE CASE WHEN current_setting('transaction_isolation') = 'read committed'
+      THEN EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = relation
+                   AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = '@name@'))
+      ELSE EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p')
+      END
+    GROUP BY cause
+  LOOP
+    PERFORM @name@.announce_alike(found.tables, found.cause);
+    IF NOT @name@.publishable(found.tables[1]) THEN
+      PERFORM @name@.unpublish_all(found.tables);
+    END IF;
+  END LOOP;
 END $$;
 
--- Runs inside the application's DDL. It writes no row, so it waits for nobody.
-CREATE OR REPLACE FUNCTION @name@.on_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- One command takes all out, unless one of them turns out not to be in the publication.
+CREATE OR REPLACE FUNCTION @name@.unpublish_all(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE 'ALTER PUBLICATION @name@ DROP TABLE ONLY '
+    || array_to_string(relations::regclass[], ', ONLY ');
+EXCEPTION WHEN undefined_object THEN
+  PERFORM @name@.unpublish(relation) FROM unnest(relations) relation;
+END $$;
+
+-- Announces the tables that left the publication, alone or because they were dropped, and notes
+-- those that lost a column or a default. True if it noted any.
+CREATE OR REPLACE FUNCTION @name@.follow_drops() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  departed oid[];
+  shortened oid[];
+  undefaulted oid[];
+BEGIN
+  SELECT array_agg(relation) FILTER (WHERE unpublished),
+    array_agg(relation) FILTER (WHERE lost_column),
+    array_agg(relation) FILTER (WHERE lost_default AND NOT gone)
+  INTO departed, shortened, undefaulted FROM (
+    SELECT bool_or(object_type = 'publication relation') AS unpublished,
+      bool_or(object_type = 'table') AS gone, bool_or(objsubid > 0) AS lost_column,
+      bool_or(object_type = 'default value') AS lost_default,
+      coalesce(max(objid) FILTER (WHERE classid = 'pg_class'::regclass),
+               to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid) AS relation
+    FROM pg_event_trigger_dropped_objects()
+    WHERE NOT is_temporary AND (objsubid > 0 OR object_type IN ('table', 'default value')
+      OR object_type = 'publication relation' AND address_args = '{@name@}')
+    GROUP BY address_names[1], address_names[2]) tables
+  WHERE relation IS NOT NULL;
+  PERFORM @name@.announce(departed, 'VALUES'),
+    @name@.note('values', 0, array_to_string(shortened, ' ')),
+    @name@.note('default', 0, array_to_string(undefaulted, ' '));
+  RETURN coalesce(shortened, undefaulted) IS NOT NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.follow(event text, tag text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   labels jsonb;
 BEGIN
-  CASE TG_EVENT
+  CASE event
   WHEN 'ddl_command_start' THEN
     PERFORM set_config('@name@.labels',
       (SELECT coalesce(jsonb_object_agg(oid::text, enumlabel), '{}')::text FROM pg_enum), true);
-  WHEN 'table_rewrite' THEN
-    PERFORM @name@.announce(ARRAY[oid], 'VALUES') FROM pg_class
-    WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence = 'p'
-      AND (current_setting('transaction_isolation') <> 'read committed'
-           OR @name@.published(oid) IS NOT NULL);
   WHEN 'sql_drop' THEN
-    -- A table that left the publication, alone or because it was dropped.
-    PERFORM @name@.announce(ARRAY(
-      SELECT coalesce(gone.objid,
-        to_regclass(format('%I.%I', link.address_names[1], link.address_names[2]))::oid)
-      FROM pg_event_trigger_dropped_objects() link
-      LEFT JOIN pg_event_trigger_dropped_objects() gone
-        ON gone.object_type = 'table' AND gone.address_names = link.address_names
-      WHERE link.object_type = 'publication relation' AND link.address_args = '{@name@}'), 'VALUES');
-    PERFORM @name@.spread(classid, objid, true) FROM (
-      SELECT DISTINCT classid, objid FROM pg_event_trigger_dropped_objects()
-      WHERE classid = 'pg_class'::regclass AND objsubid > 0 AND NOT is_temporary) columns;
-    PERFORM @name@.announce(ARRAY(
-      SELECT DISTINCT relation FROM pg_event_trigger_dropped_objects(),
-        to_regclass(CASE WHEN object_type = 'default value' AND NOT is_temporary
-                         THEN format('%I.%I', address_names[1], address_names[2]) END) relation
-      WHERE @name@.published(relation))::oid[], 'DEFAULT_DROPPED');
+    -- ALTER TABLE fires one more trigger, which takes the notes.
+    IF @name@.follow_drops() AND tag <> 'ALTER TABLE' THEN
+      PERFORM @name@.spread(NULL, NULL, NULL::boolean[]);
+    END IF;
   ELSE
-    IF TG_TAG = 'ALTER TYPE' THEN
+    IF tag = 'ALTER TYPE' THEN
       labels := current_setting('@name@.labels');
     END IF;
-    PERFORM @name@.spread(classid, objid, EXISTS (
-      SELECT FROM pg_enum WHERE enumtypid = objid AND enumlabel <> labels ->> oid::text))
-    FROM (SELECT DISTINCT classid, objid FROM pg_event_trigger_ddl_commands()
-          WHERE classid IN ('pg_class'::regclass, 'pg_type'::regclass, 'pg_namespace'::regclass,
-                            'pg_extension'::regclass)) objects;
+    PERFORM @name@.spread(array_agg(classid), array_agg(objid), array_agg(EXISTS (
+      SELECT FROM pg_enum WHERE enumtypid = objid AND enumlabel <> labels ->> oid::text)))
+    FROM pg_event_trigger_ddl_commands()
+    WHERE classid IN ('pg_class'::regclass, 'pg_type'::regclass, 'pg_namespace'::regclass,
+                      'pg_extension'::regclass);
   END CASE;
 EXCEPTION WHEN OTHERS THEN
   -- The DDL must go through. Not knowing what it did, have every table read again.
@@ -110,6 +163,26 @@ EXCEPTION WHEN OTHERS THEN
     RAISE WARNING 'Tidemark could not say so either (%); run tidemark resnapshot --all', SQLERRM;
   END;
 END $$;
+
+-- Runs inside the application's DDL. It touches no row that another can see, so it waits for nobody.
+-- Taking a note cannot fail, and must not pay for catching errors: once a transaction has altered
+-- many tables, ending a subtransaction walks through all of them.
+CREATE OR REPLACE FUNCTION @name@.on_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  relation oid;
+  notes text;
+BEGIN
+  IF TG_EVENT = 'table_rewrite' THEN
+    relation := pg_event_trigger_table_rewrite_oid();
+    notes := @name@.note('values', relation::int & 63, relation::text);
+  ELSE
+    PERFORM @name@.follow(TG_EVENT, TG_TAG);
+  END IF;
+END $$;
+
+-- Only now, as dropping fires the trigger, and that of 0.3.0 calls this function.
+DROP FUNCTION IF EXISTS @name@.spread(oid, oid, boolean);
 
 -- What is in order is left untouched, so that running this script again costs no new copy.
 DO $$

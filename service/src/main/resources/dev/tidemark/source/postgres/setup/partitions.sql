@@ -1,0 +1,139 @@
+-- The patterns of source.include and source.exclude, for the trigger below, which must work while
+-- no node runs. They are kept in a comment, as that survives a crash and is in no publication.
+CREATE OR REPLACE FUNCTION @name@.select_tables(include text[], exclude text[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  selection CONSTANT text := json_build_object('include', include, 'exclude', exclude);
+BEGIN
+  IF obj_description('@name@.listed'::regproc, 'pg_proc') IS DISTINCT FROM selection THEN
+    EXECUTE format('COMMENT ON FUNCTION @name@.listed IS %L', selection);
+  END IF;
+END $$;
+
+-- Whether the table matches a pattern of "include" or of "exclude".
+CREATE OR REPLACE FUNCTION @name@.listed(relation oid, list text) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
+      json_array_elements_text(obj_description('@name@.listed'::regproc, 'pg_proc')::json -> list) pattern
+    WHERE c.oid = relation AND n.nspname || '.' || c.relname
+      LIKE replace(regexp_replace(pattern, E'[%_\\\\]', E'\\\\\\&', 'g'), '*', '%'));
+END $$;
+
+-- The table whose grant a new partition may copy: one above it, through which Tidemark's role could
+-- read the partition anyway, or else a captured partition of the same table. Null if there is none.
+CREATE OR REPLACE FUNCTION @name@.precedent(relation oid) RETURNS oid
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off
+SET enable_bitmapscan = off AS $$
+DECLARE
+  above CONSTANT oid[] :=
+    ARRAY(SELECT relid FROM pg_partition_ancestors(relation) WHERE relid <> relation);
+  reader CONSTANT oid := @name@.capture_role();
+BEGIN
+  RETURN (
+    WITH RECURSIVE family (member) AS (
+      SELECT above[cardinality(above)]
+      UNION ALL
+      SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = member)
+    SELECT member FROM (
+      SELECT unnest(above)
+      WHERE NOT EXISTS (SELECT FROM unnest(above) parent WHERE @name@.listed(parent, 'exclude'))
+      UNION ALL
+      SELECT member FROM family WHERE EXISTS (
+        SELECT FROM pg_publication_rel WHERE prrelid = member
+          AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = '@name@'))) found (member)
+    WHERE has_any_column_privilege(reader, member, 'SELECT') LIMIT 1);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.grant_like(relation regclass, precedent oid) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  namespace CONSTANT regnamespace := (SELECT relnamespace FROM pg_class WHERE oid = relation);
+  reader CONSTANT regrole := @name@.capture_role();
+BEGIN
+  IF NOT has_any_column_privilege(reader, relation, 'SELECT') THEN
+    EXECUTE format('GRANT SELECT %s ON %s TO %s', (
+      SELECT '(' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute
+      WHERE NOT has_table_privilege(reader, precedent, 'SELECT')
+        AND attrelid = precedent AND attnum > 0 AND NOT attisdropped
+        AND has_column_privilege(reader, precedent, attnum, 'SELECT')), relation, reader);
+  END IF;
+  IF NOT has_schema_privilege(reader, namespace, 'USAGE') THEN
+    EXECUTE format('GRANT USAGE ON SCHEMA %s TO %s', namespace, reader);
+  END IF;
+END $$;
+
+-- Logs a new partition's changes from here on. One that has never had a row has lost none.
+-- PostgreSQL lets one transaction at a time add to a publication. Writers may be queued behind this
+-- one, so it waits only briefly; failing that, the coordinator adds the table and announces a gap.
+CREATE OR REPLACE FUNCTION @name@.publish_partition(relation regclass) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
+BEGIN
+  EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', relation);
+  PERFORM @name@.announce_alike(ARRAY[relation::oid], CASE
+    WHEN pg_relation_size(relation) = 0 AND pg_relation_filenode(relation) = relation::oid
+    THEN 'CREATED' ELSE 'ATTACHED' END);
+EXCEPTION WHEN lock_not_available THEN
+  -- The transaction's other partitions need not wait in turn.
+  PERFORM set_config('@name@.publication_busy', 'yes', true);
+END $$;
+
+-- Does for a new partition what the set-up script would. The command that made it holds its
+-- exclusive lock, so this adds none.
+CREATE OR REPLACE FUNCTION @name@.adopt(relation regclass) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
+DECLARE
+  precedent oid;
+BEGIN
+  IF @name@.listed(relation, 'include') AND NOT @name@.listed(relation, 'exclude')
+     AND @name@.capturable(relation) THEN
+    precedent := @name@.precedent(relation);
+  END IF;
+  IF precedent IS NOT NULL THEN
+    -- Another transaction's partition can pass for a new one, and must not be waited for.
+    EXECUTE format('LOCK TABLE ONLY %s NOWAIT', relation);
+    PERFORM @name@.grant_like(relation, precedent);
+    EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', relation);
+    PERFORM @name@.publish_partition(relation)
+    WHERE current_setting('@name@.publication_busy', true) IS DISTINCT FROM 'yes';
+  END IF;
+EXCEPTION WHEN OTHERS THEN
+  RAISE WARNING 'Tidemark could not capture the partition % (%); run tidemark check', relation, SQLERRM;
+END $$;
+
+-- Finds the partitions that a command has created or attached, with those below them. It reads the
+-- catalog and no more, so it takes no lock and cannot fail. ATTACH reports only the parent.
+CREATE OR REPLACE FUNCTION @name@.on_partition() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
+SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
+DECLARE
+  relation oid;
+BEGIN
+  FOR relation IN
+    WITH RECURSIVE commands AS (
+      SELECT DISTINCT objid, command_tag FROM pg_event_trigger_ddl_commands()
+      WHERE object_type = 'table'),
+    added (member) AS (
+      SELECT objid FROM commands WHERE command_tag = 'CREATE TABLE'
+      UNION
+      SELECT inhrelid FROM commands JOIN pg_inherits i ON inhparent = objid WHERE age(i.xmin) <= 0
+      UNION
+      SELECT inhrelid FROM added JOIN pg_inherits ON inhparent = member)
+    SELECT member FROM added JOIN pg_class c ON c.oid = member
+    WHERE relispartition AND relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (
+      SELECT FROM pg_publication_rel WHERE prrelid = member
+        AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = '@name@'))
+    ORDER BY member
+  LOOP
+    PERFORM @name@.adopt(relation);
+  END LOOP;
+END $$;
+
+-- Without this trigger a partition starts late, as any other table does. So guard() leaves it out.
+DROP EVENT TRIGGER IF EXISTS @name@_partition;
+CREATE EVENT TRIGGER @name@_partition ON ddl_command_end
+WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA') EXECUTE FUNCTION @name@.on_partition();
+ALTER EVENT TRIGGER @name@_partition ENABLE ALWAYS;

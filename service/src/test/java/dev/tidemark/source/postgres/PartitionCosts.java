@@ -1,0 +1,57 @@
+package dev.tidemark.source.postgres;
+
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.testing.PostgresServer;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Prints the time that the event triggers add to migrations of a table with many partitions. */
+final class PartitionCosts {
+  private static final List<String> MIGRATIONS =
+      List.of(
+          "CREATE TABLE fresh PARTITION OF whole FOR VALUES IN (0)",
+          "ALTER TABLE whole DETACH PARTITION p1",
+          "ALTER TABLE whole ADD z int",
+          "ALTER TABLE whole DROP i",
+          "ALTER TABLE whole ALTER c TYPE bigint",
+          "DROP TABLE whole");
+
+  /** The server's own count, as a migration's time varies by more than the triggers take. */
+  private static final String IN_TRIGGERS =
+      "SELECT round(sum(self_time)) FROM pg_stat_xact_user_functions";
+
+  private PartitionCosts() {}
+
+  static void measure(PostgresServer server, Source source, int partitions) throws SQLException {
+    server.execute(
+        """
+        CREATE TABLE whole (id bigint, day int, a text, b varchar(9), c int, d int, e int, f int,
+          g int, h int, i int DEFAULT 3, j int, PRIMARY KEY (day, id)) PARTITION BY LIST (day)
+        """,
+        """
+        DO $$ BEGIN FOR day IN 1..%d LOOP
+          EXECUTE format('CREATE TABLE p%%s PARTITION OF whole FOR VALUES IN (%%1$s);'
+                         'ALTER TABLE p%%1$s REPLICA IDENTITY FULL', day);
+          COMMIT;
+        END LOOP; END $$
+        """
+            .formatted(partitions),
+        "CREATE TABLE theirs (id int PRIMARY KEY); CREATE PUBLICATION theirs FOR TABLE theirs, whole");
+    try (Session session = source.connect("costs")) {
+      session.setUp();
+      session.capture(session.list().stream().map(Session.Listing::name).toList());
+    }
+    for (String migration : MIGRATIONS) {
+      server.execute("VACUUM pg_class, pg_attribute, pg_depend, pg_index, pg_type");
+      try (TestDatabase.Client client = new TestDatabase.Client(server.connect())) {
+        long startNanos = System.nanoTime();
+        client.execute("BEGIN", migration);
+        long millis = (System.nanoTime() - startNanos) / 1_000_000;
+        System.out.printf(
+            "%s: %d ms, of which %s in the triggers%n",
+            migration, millis, client.query(IN_TRIGGERS));
+      }
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.LogRecorder.Changed;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
+import dev.tidemark.testing.PostgresServer;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the event triggers do about partitions. */
+class PartitionsIT {
+  @AutoClose
+  private static final PostgresServer SERVER = PostgresServer.start("track_functions = all");
+
+  private static final String WHOLE =
+      "CREATE TABLE whole (id int, n int DEFAULT 1, note text) PARTITION BY LIST (id)";
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, ADD c int",
+    "true, ADD c int DEFAULT 5",
+    "true, DROP n",
+    "true, ALTER n TYPE int USING n + 1",
+  })
+  void describesEachKindOfPartitionOnceAndAnnouncesEachAsItIs(boolean changed, String change) {
+    database.execute(WHOLE, "CREATE SCHEMA other");
+    IntStream.range(0, 40).forEach(id -> database.execute(partition("p" + id, id)));
+    database.execute(
+        "ALTER TABLE p1 ADD PRIMARY KEY (id)",
+        "CREATE INDEX ON p2 (id)",
+        "ALTER TABLE p3 ALTER note SET NOT NULL",
+        "ALTER TABLE p4 SET SCHEMA other",
+        "CREATE TABLE odd (note text, n int, id int)",
+        "ALTER TABLE whole ATTACH PARTITION odd FOR VALUES IN (99)");
+    List<TableName> names = database.session().list().stream().map(Session.Listing::name).toList();
+    names.forEach(
+        name -> database.execute("ALTER TABLE " + Names.quote(name) + " REPLICA IDENTITY FULL"));
+    database.session().capture(names);
+    database.events();
+
+    TestDatabase.Client migration = database.client();
+    migration.execute("BEGIN", "ALTER TABLE whole " + change);
+    String described =
+        migration.query(
+            "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'describe'");
+    migration.execute("COMMIT");
+
+    assertThat(described).isEqualTo("6");
+    List<Altered> announced = database.events().stream().map(Altered.class::cast).toList();
+    assertThat(announced).allMatch(each -> each.imagesChanged() == changed);
+    assertThat(announced)
+        .extracting(Altered::now)
+        .containsExactlyInAnyOrderElementsOf(database.session().capture(names));
+  }
+
+  @Test
+  void announcesEveryPartitionOfADroppedTable() {
+    database.execute(WHOLE, partition("one", 1), partition("two", 2));
+    Shape one = database.capture("one");
+    Shape two = database.capture("two");
+
+    database.execute("DROP TABLE whole");
+
+    assertThat(database.events())
+        .containsExactlyInAnyOrder(
+            new Altered(one.relation(), new Description.Dropped(), true),
+            new Altered(two.relation(), new Description.Dropped(), true));
+  }
+
+  @Test
+  void notesThatAUserHasWrittenCostNoCopy() {
+    database.execute("CREATE TABLE t (id int)");
+    Shape shape = database.capture("t");
+    String set = Names.of(database.name).sql("SET @name@.values0 = 'x 99999999999 %d '");
+
+    database
+        .client()
+        .execute(
+            set.formatted(shape.relation()), "CREATE TEMP TABLE u ()", "ALTER TABLE u ADD c int");
+
+    assertThat(database.events()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE fresh PARTITION OF whole FOR VALUES IN (2)
+          CREATE TABLE fresh PARTITION OF whole DEFAULT
+          CREATE TABLE fresh (LIKE whole); ALTER TABLE whole ATTACH PARTITION fresh DEFAULT
+          CREATE TABLE mid PARTITION OF whole DEFAULT PARTITION BY HASH (n); CREATE TABLE fresh PARTITION OF mid FOR VALUES WITH (MODULUS 1, REMAINDER 0)
+          CREATE TABLE mid (LIKE whole) PARTITION BY LIST (n); CREATE TABLE fresh PARTITION OF mid DEFAULT; ALTER TABLE whole ATTACH PARTITION mid DEFAULT
+          CREATE SCHEMA other CREATE TABLE fresh PARTITION OF public.whole DEFAULT
+          SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; CREATE TABLE fresh PARTITION OF whole DEFAULT
+          DO $$ BEGIN CREATE TABLE fresh PARTITION OF whole DEFAULT; EXCEPTION WHEN duplicate_table THEN END $$
+          """)
+  void logsANewPartitionFromItsFirstRowForAnOrdinaryRole(String ddl) {
+    String owner = database.name + "_owner";
+    String role = database.name + "_capture";
+    database.execute(
+        "CREATE ROLE " + role + " LOGIN REPLICATION; CREATE ROLE " + owner,
+        "GRANT CREATE ON DATABASE %s TO %s; GRANT CREATE ON SCHEMA public TO %2$s"
+            .formatted(database.name, owner));
+    TestDatabase.Client application = database.client();
+    application.execute("SET ROLE " + owner, WHOLE, partition("one", 1));
+    Source source =
+        database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+    database.execute(source.setUpScript());
+    Session session = database.closeLater(source.connect("test"));
+    LogRecorder log = database.closeLater(new LogRecorder(source.tail("relay")));
+    session.capture(List.of(new TableName("public", "one")));
+    log.events(session);
+
+    application.execute(
+        "BEGIN", ddl, "INSERT INTO whole VALUES (2)", "UPDATE whole SET n = 2", "COMMIT");
+
+    assertThat(log.events(session)).filteredOn(Changed.class::isInstance).hasSize(2);
+    TableName fresh = new TableName(ddl.contains("other") ? "other" : "public", "fresh");
+    assertThat(session.capture(List.of(fresh)).getFirst()).isInstanceOf(Description.Usable.class);
+  }
+
+  @Test
+  void grantsNothingOnAPartitionOfATableThatTheRoleMayNotRead() {
+    String role = database.name + "_capture";
+    database.execute("CREATE ROLE " + role + " LOGIN REPLICATION");
+    database.execute(
+        database
+            .source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name)
+            .setUpScript());
+
+    database.execute(WHOLE, partition("secret", 1));
+
+    assertThat(identityAndGrants("secret")).isEqualTo("d");
+  }
+
+  @Test
+  void leavesAloneAPartitionThatCannotBeCaptured() {
+    database.session();
+    database.execute(WHOLE, "CREATE UNLOGGED TABLE scratch PARTITION OF whole FOR VALUES IN (1)");
+    assertThat(identityAndGrants("scratch")).isEqualTo("d");
+
+    if (SERVER.majorVersion() >= 15) {
+      database.execute(
+          "ALTER TABLE whole ADD PRIMARY KEY (id)",
+          "CREATE PUBLICATION theirs FOR TABLE whole (id, n) WITH (publish_via_partition_root)",
+          partition("two", 2),
+          "INSERT INTO whole VALUES (2)",
+          "UPDATE whole SET n = 2 WHERE id = 2");
+      assertThat(identityAndGrants("two")).isEqualTo("d");
+    }
+  }
+
+  @Test
+  void aPartitionThatFindsThePublicationBusyIsLeftReadyForTheCoordinator() {
+    database.session();
+    database.execute(WHOLE, WHOLE.replace("whole", "second"));
+    String begin = "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL lock_timeout = '5s'";
+    TestDatabase.Client one = database.client().execute(begin, partition("one", 1));
+    TestDatabase.Client two =
+        database.client().execute(begin, partition("two", 1).replace("whole", "second"));
+
+    one.execute("ALTER TABLE whole DROP n", "COMMIT");
+    two.execute("ALTER TABLE second DROP n", "COMMIT");
+
+    assertThat(database.describe("two")).isInstanceOf(Description.Usable.class);
+  }
+
+  @Test
+  void aPartitionIsCreatedEvenIfCapturingItFails() throws SQLException {
+    database.session();
+    database.execute(WHOLE, Names.of(database.name).sql("DROP PUBLICATION @name@"));
+
+    try (Statement statement = database.client().connection().createStatement()) {
+      statement.execute(partition("one", 1));
+      assertThat((Throwable) statement.getWarnings()).hasMessageContaining("public.one");
+    }
+
+    assertThat(identityAndGrants("one")).isEqualTo("d");
+  }
+
+  private String identityAndGrants(String table) {
+    return database.query(
+        "SELECT concat(relreplident, relacl) FROM pg_class WHERE relname = '" + table + "'");
+  }
+
+  private static String partition(String name, int id) {
+    return "CREATE TABLE %s PARTITION OF whole FOR VALUES IN (%d)".formatted(name, id);
+  }
+}
