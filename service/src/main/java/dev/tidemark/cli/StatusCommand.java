@@ -38,7 +38,8 @@ final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--wait-live",
       paramLabel = "SECONDS",
-      description = "Exits 0 once every table is live and has caught up, or 1 after this long.")
+      description =
+          "Exits 0 once every table is live and has caught up, or 1 if one fails or time is up.")
   private @Nullable Integer waitSeconds;
 
   @Override
@@ -66,7 +67,7 @@ final class StatusCommand implements Callable<Integer> {
           Optional<String> obstacle = outcome.get(1, TimeUnit.SECONDS);
           print(text, wait.reader().read());
           if (obstacle.isPresent()) {
-            throw new IllegalStateException("after " + waitSeconds + " s, " + obstacle.get());
+            throw new IllegalStateException(obstacle.get());
           }
           return 0;
         } catch (TimeoutException stillWaiting) {

@@ -18,6 +18,7 @@ public final class Bulletin {
   private volatile int readerSlots;
   private volatile int readerSessions;
   private volatile @Nullable Long headroomBytes;
+  private volatile @Nullable String failover;
 
   public Bulletin(int readerSlots, boolean prepared) {
     this.readerSlots = readerSlots;
@@ -98,6 +99,15 @@ public final class Bulletin {
 
   public void setReaderSessions(int readerSessions) {
     this.readerSessions = readerSessions;
+  }
+
+  /** What a failover of the source would do to the events, as a sentence. */
+  @Nullable String failover() {
+    return failover;
+  }
+
+  public void setFailover(@Nullable String failover) {
+    this.failover = failover;
   }
 
   public @Nullable Long headroomBytes() {

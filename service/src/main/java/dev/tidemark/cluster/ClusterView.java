@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param nodes those that are alive, by id
  * @param assignment empty while no coordinator speaks
  * @param headroomBytes how much more log the source will keep; empty if unlimited or unknown
+ * @param failover what a failover of the source would do to the events; empty with no standby
  * @param error why the coordinator cannot do its work, if it cannot
  */
 public record ClusterView(
     List<Member> nodes,
     Optional<Assignment> assignment,
     OptionalLong headroomBytes,
+    Optional<String> failover,
     Optional<String> error) {
   /**
    * One live node.
@@ -49,6 +51,7 @@ public record ClusterView(
         List.copyOf(nodes),
         assignment,
         decree.map(Decree::headroomBytes).map(OptionalLong::of).orElse(OptionalLong.empty()),
+        decree.map(Decree::failover),
         decree.map(Decree::error));
   }
 }

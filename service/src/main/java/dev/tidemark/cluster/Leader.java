@@ -154,6 +154,7 @@ final class Leader {
             prober,
             announcedReady,
             bulletin.headroomBytes(),
+            bulletin.failover(),
             bulletin.error()));
     if (heir != null) {
       resigned = true;

@@ -54,6 +54,7 @@ public sealed interface Signal {
       @Nullable String prober,
       boolean prepared,
       @Nullable Long headroomBytes,
+      @Nullable String failover,
       @Nullable String error)
       implements Signal {}
 

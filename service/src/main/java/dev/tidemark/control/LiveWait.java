@@ -10,25 +10,37 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.status.Units;
 import dev.tidemark.table.Placement;
+import dev.tidemark.table.Shape;
+import dev.tidemark.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 
 /**
  * Waits until every included table is live.
  *
  * <p>Progress alone cannot tell: it does not know of a table that has yet to be started, and it
  * outlives the nodes. So the tables are listed in the source itself, and they count as live only
- * once the output has passed a mark written after that list was made.
+ * once the output has passed a mark written after that list was made. Nodes that were restarted
+ * with other excluded columns take a moment to start such a table again, so its columns are
+ * compared too.
  */
 public final class LiveWait implements AutoCloseable {
   private static final Duration LIST_INTERVAL = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** The coordinator tries a table that the source refuses again at least every 30 s. */
+  private static final Duration RETRY_PATIENCE = Duration.ofSeconds(40);
+
+  /** A {@code lasting} one will not go away by waiting. */
+  private record Obstacle(String text, boolean lasting) {}
+
+  private final Map<TableName, Long> failedNanos = new HashMap<>();
   private final Config config;
   private final Control control;
 
@@ -41,24 +53,27 @@ public final class LiveWait implements AutoCloseable {
     return control.reader();
   }
 
-  /** Empty once all are live; else what stood in the way when the time ran out. */
+  /** Empty once all are live; else what stood in the way when it gave up. */
   public Optional<String> await(Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
-      Optional<String> obstacle;
+      Optional<Obstacle> obstacle;
       try {
         obstacle = attempt(deadlineNanos);
       } catch (SourceException | PipelineException | IllegalStateException e) {
-        obstacle = Optional.of(String.valueOf(e.getMessage()));
+        obstacle = Optional.of(new Obstacle(String.valueOf(e.getMessage()), false));
         LockSupport.parkNanos(POLL_INTERVAL.multipliedBy(5).toNanos());
       }
-      if (obstacle.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
-        return obstacle;
+      if (obstacle.isEmpty() || obstacle.get().lasting()) {
+        return obstacle.map(Obstacle::text);
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return Optional.of("after " + timeout.toSeconds() + " s, " + obstacle.get().text());
       }
     }
   }
 
-  private Optional<String> attempt(long deadlineNanos) {
+  private Optional<Obstacle> attempt(long deadlineNanos) {
     List<Session.Listing> tables;
     long pos;
     try (Session session = control.connect()) {
@@ -69,54 +84,88 @@ public final class LiveWait implements AutoCloseable {
     // Even with no time left, a healthy cluster gets the moment it needs to show itself.
     long patienceNanos = System.nanoTime() + Duration.ofSeconds(2).toNanos();
     if (!control.awaitPosition(pos, Math.max(patienceNanos, deadlineNanos))) {
-      return Optional.of(
+      String text =
           reader().read().warnings().stream()
               .findFirst()
-              .orElse("the output has not caught up with the source"));
+              .orElse("the output has not caught up with the source");
+      return Optional.of(new Obstacle(text, false));
     }
+    Optional<Map<Long, Integer>> layouts = Optional.empty();
     while (true) {
-      Optional<String> obstacle = obstacle(tables);
-      if (obstacle.isEmpty() || System.nanoTime() - Math.min(relistNanos, deadlineNanos) > 0) {
+      Optional<Obstacle> obstacle = obstacle(tables, layouts);
+      // Describing thousands of tables is work for the source, so it is left until last.
+      if (obstacle.isEmpty() && layouts.isEmpty()) {
+        layouts = Optional.of(layouts(tables));
+        obstacle = obstacle(tables, layouts);
+      }
+      if (obstacle.map(Obstacle::lasting).orElse(true)
+          || System.nanoTime() - Math.min(relistNanos, deadlineNanos) > 0) {
         return obstacle;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
 
-  private Optional<String> obstacle(List<Session.Listing> tables) {
+  /** The layout that this config, with its excluded columns, gives each relation. */
+  private Map<Long, Integer> layouts(List<Session.Listing> tables) {
+    try (Session session = control.connect()) {
+      return session.shapes(tables.stream().map(Session.Listing::relation).toList()).stream()
+          .collect(Collectors.toMap(Shape::relation, Shape::layout));
+    }
+  }
+
+  private Optional<Obstacle> obstacle(
+      List<Session.Listing> tables, Optional<Map<Long, Integer>> layouts) {
     Map<String, Placement> placements = reader().placements();
     ProgressView progress = reader().pipeline().progress();
     List<String> behind = new ArrayList<>();
     for (Session.Listing table : tables) {
       Placement placement = placements.get(table.name().toString());
       List<LaneProgress> lanes = placement == null ? List.of() : progress.lanes(placement);
-      if (placement == null
+      Optional<LaneProgress> failed =
+          lanes.stream().filter(lane -> lane.error() != null).findFirst();
+      if (failed.isEmpty()) {
+        failedNanos.remove(table.name());
+      }
+      if (failed.isPresent()) {
+        String text = table.name() + " (" + failed.get().error() + ")";
+        if (staysFailed(table.name(), failed.get())) {
+          return Optional.of(new Obstacle(text + " has failed", true));
+        }
+        behind.addFirst(text);
+      } else if (placement == null
           || lanes.size() < placement.lanes()
-          || !lanes.stream().allMatch(lane -> follows(lane, table))) {
-        lanes.stream()
-            .map(LaneProgress::error)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .ifPresentOrElse(
-                error -> behind.addFirst(table.name() + " (" + error + ")"),
-                () -> behind.add(table.name().toString()));
+          || !lanes.stream().allMatch(lane -> isLive(lane, table))) {
+        behind.add(table.name().toString());
+      } else if (layouts.isPresent()
+          && !lanes.stream().allMatch(lane -> hasLayout(lane, layouts.get()))) {
+        behind.add(table.name() + " (it still has other columns than the config selects)");
       }
     }
-    return behind.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            behind.getFirst()
-                + (behind.size() > 1
-                    ? " and " + Units.count(behind.size() - 1) + " more are"
-                    : " is")
-                + " not live");
+    if (behind.isEmpty()) {
+      return Optional.empty();
+    }
+    String more =
+        behind.size() > 1 ? " and " + Units.count(behind.size() - 1) + " more are" : " is";
+    return Optional.of(new Obstacle(behind.getFirst() + more + " not live", false));
+  }
+
+  /** Whether only an operator can help, or the nodes have had time to try the table again. */
+  private boolean staysFailed(TableName table, LaneProgress lane) {
+    long sinceNanos = failedNanos.computeIfAbsent(table, _ -> System.nanoTime());
+    return lane.state() == TableState.FAILED
+        && (!lane.retry() || System.nanoTime() - sinceNanos > RETRY_PATIENCE.toNanos());
   }
 
   /** A lane may still be live for an earlier table of that name, or under earlier settings. */
-  private boolean follows(LaneProgress lane, Session.Listing table) {
+  private boolean isLive(LaneProgress lane, Session.Listing table) {
     return lane.state() == TableState.LIVE
         && lane.relation() == table.relation()
         && config.settings(table.name()).equals(lane.settings());
+  }
+
+  private static boolean hasLayout(LaneProgress lane, Map<Long, Integer> layouts) {
+    return layouts.getOrDefault(lane.relation(), 0) == lane.layout();
   }
 
   @Override

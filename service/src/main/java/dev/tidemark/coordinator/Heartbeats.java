@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.mark.Mark;
+import dev.tidemark.source.FailoverOutlook;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Token;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class Heartbeats implements AutoCloseable {
       bulletin.setBorrowedSlots(session.places().borrowed());
       OptionalLong headroom = session.headroomBytes();
       bulletin.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
+      bulletin.setFailover(session.failoverOutlook().map(FailoverOutlook::sentence).orElse(null));
     }
   }
 

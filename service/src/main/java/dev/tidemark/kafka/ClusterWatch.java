@@ -130,6 +130,7 @@ public final class ClusterWatch implements AutoCloseable {
         view.nodes(),
         view.assignment(),
         view.headroomBytes(),
+        view.failover(),
         view.error().or(() -> Optional.of(warning)));
   }
 

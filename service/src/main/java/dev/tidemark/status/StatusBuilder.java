@@ -76,6 +76,7 @@ final class StatusBuilder {
         nowMillis,
         lagMillis,
         cluster.headroomBytes().isPresent() ? cluster.headroomBytes().getAsLong() : null,
+        cluster.failover().orElse(null),
         shards.stream().flatMap(Optional::stream).mapToLong(ShardProgress::changes).sum(),
         Stream.concat(firstWarnings.stream(), warnings(lagMillis).stream()).toList(),
         placements.stream()

@@ -36,6 +36,9 @@ public final class StatusText {
     if (status.rowsLeft() > 0) {
       lines.add("copy " + progress(status.copiedRows(), status.rowsLeft(), rates.rowsPerSecond()));
     }
+    if (status.failover() != null) {
+      lines.add(status.failover());
+    }
     status.warnings().forEach(warning -> lines.add("warning: " + warning));
     section(
         lines,

@@ -57,6 +57,7 @@ class SignalFormatTest {
             "b",
             true,
             8L,
+            null,
             null),
         """
         {"message":"Decree","term":1,"number":2,"assignment":{"coordinator":"a","relay":"b",

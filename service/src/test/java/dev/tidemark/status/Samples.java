@@ -62,6 +62,7 @@ final class Samples {
             new ClusterView.Member("a", "host", 7, List.of("coordinator", "merger"), null, null)),
         Optional.of(new Assignment("a", "a", List.of("a", "dead"), Map.of(), 0)),
         OptionalLong.of(headroomBytes),
+        Optional.empty(),
         Optional.empty());
   }
 

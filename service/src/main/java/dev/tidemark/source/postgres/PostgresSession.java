@@ -1,11 +1,13 @@
 package dev.tidemark.source.postgres;
 
 import dev.tidemark.source.Description;
+import dev.tidemark.source.FailoverOutlook;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.Token;
+import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Backends;
@@ -38,12 +40,18 @@ final class PostgresSession implements Session {
   private final SourceOptions options;
   private final String identity;
   private final Watchdog watchdog;
+  private final FailoverMonitor failover;
   private final LoadSampler load;
   private @Nullable MarkWriter markWriter;
   private @Nullable Copier copier;
 
   PostgresSession(
-      Database database, Watchdog watchdog, Installation installation, SourceOptions options) {
+      Database database,
+      Watchdog watchdog,
+      FailoverMonitor failover,
+      Installation installation,
+      SourceOptions options) {
+    this.failover = failover;
     this.watchdog = watchdog;
     this.database = database;
     this.installation = installation;
@@ -99,6 +107,26 @@ final class PostgresSession implements Session {
   @Override
   public List<Description> capture(List<TableName> tables) {
     return new Publication(database, installation, options).capture(tables);
+  }
+
+  @Override
+  public List<Shape> shapes(List<Long> relations) {
+    String sql =
+        """
+        SELECT definition FROM unnest(?::bigint[]) id, @name@.describe(id::oid) definition
+        WHERE definition IS NOT NULL
+        """;
+    Object ids = relations.stream().mapToLong(Long::longValue).toArray();
+    return database
+        .query(names.sql(sql), row -> Definition.parse(row.getString(1)).describe(options), ids)
+        .stream()
+        .flatMap(description -> description.usableShape().stream())
+        .toList();
+  }
+
+  @Override
+  public Optional<FailoverOutlook> failoverOutlook() {
+    return failover.latest(database);
   }
 
   @Override

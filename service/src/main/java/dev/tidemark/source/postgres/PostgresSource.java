@@ -48,7 +48,9 @@ public final class PostgresSource implements Source {
   public Session connect(String owner) {
     Database database = owner.equals(COMMAND) ? connector.openCommand() : connector.open(owner);
     Watchdog watchdog = new Watchdog(database, names, () -> connector.open(owner));
-    return database.orClose(() -> new PostgresSession(database, watchdog, installation, options));
+    FailoverMonitor failover = new FailoverMonitor(connector, owner);
+    return database.orClose(
+        () -> new PostgresSession(database, watchdog, failover, installation, options));
   }
 
   @Override

@@ -1,0 +1,42 @@
+package dev.tidemark.source.postgres;
+
+import dev.tidemark.source.FailoverOutlook;
+import dev.tidemark.source.postgres.connection.Connector;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.setup.FailoverCheck;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps a recent outlook. The standbys are asked on another thread, because the caller writes the
+ * heartbeats and a dead standby is silent for seconds.
+ */
+final class FailoverMonitor {
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  private final Connector connector;
+  private final String owner;
+  private Optional<FailoverOutlook> latest = Optional.empty();
+  private CompletableFuture<Optional<FailoverOutlook>> next =
+      CompletableFuture.completedFuture(latest);
+  private long dueNanos = System.nanoTime();
+
+  FailoverMonitor(Connector connector, String owner) {
+    this.connector = connector;
+    this.owner = owner;
+  }
+
+  Optional<FailoverOutlook> latest(Database primary) {
+    boolean answered = next.isDone();
+    latest = next.getNow(latest);
+    if (answered && System.nanoTime() - dueNanos >= 0) {
+      dueNanos = System.nanoTime() + INTERVAL.toNanos();
+      FailoverCheck check = FailoverCheck.of(primary, connector.primary(), connector.names());
+      next =
+          CompletableFuture.supplyAsync(
+              () -> check.outlook(owner, true), Thread::startVirtualThread);
+    }
+    return latest;
+  }
+}
