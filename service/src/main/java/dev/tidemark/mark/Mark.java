@@ -54,6 +54,19 @@ public sealed interface Mark {
     Placement placement();
   }
 
+  /**
+   * The source has begun to log a new table. Its changes go to {@code early} until it is started.
+   * The relay puts this in the journal, in place of the source's own word of it.
+   *
+   * @param late whether the table may have had changes before
+   */
+  record Created(Capture capture, boolean late) implements ForTable {
+    @Override
+    public Placement placement() {
+      return capture.placement();
+    }
+  }
+
   /** A start will follow. It is void if the log shows DDL on this relation, or a gap, before it. */
   record Watch(Placement placement, long relation) implements ForTable {}
 

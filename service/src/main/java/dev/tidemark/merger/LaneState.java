@@ -39,6 +39,7 @@ final class LaneState {
   record Saved(
       Placement placement,
       @Nullable Capture capture,
+      boolean unstarted,
       @Nullable Shape nextShape,
       TableState state,
       long generation,
@@ -62,6 +63,7 @@ final class LaneState {
       return new Saved(
           placement,
           null,
+          false,
           null,
           TableState.PENDING,
           0,
@@ -120,6 +122,9 @@ final class LaneState {
   private @Nullable Watch watch;
   private @Nullable Lane lane;
 
+  /** Whether it has its capture from a {@code Mark.Created} alone, and so may have no topic. */
+  private boolean unstarted;
+
   LaneState(Shard shard, Saved saved) {
     this.shard = shard;
     placement = saved.placement();
@@ -129,6 +134,7 @@ final class LaneState {
     generation = saved.generation();
     following = new Following(saved);
     watch = saved.watch();
+    unstarted = saved.unstarted();
     refusedMillis = saved.refusedMillis();
     freshSeq = saved.freshSeq();
     written = saved.written();
@@ -207,6 +213,17 @@ final class LaneState {
     setCapture(capture);
     next = null;
     watch = null;
+    unstarted = false;
+  }
+
+  /** As {@link #follow}, for a table that has yet to be started. */
+  void followCreated(Capture capture, boolean onTime) {
+    boolean wasKnown = isKnown();
+    follow(capture, onTime);
+    unstarted = !wasKnown;
+    if (state != TableState.PENDING) {
+      move(Transition.CREATE);
+    }
   }
 
   /** From the present transaction on, changes have no events. */
@@ -261,7 +278,8 @@ final class LaneState {
     Long eventsTo = following.eventsTo();
     return new Saved(
         placement,
-        isKnown() ? capture() : null,
+        hasCapture() ? capture() : null,
+        unstarted,
         next == null ? null : next.lane().capture().shape(),
         state,
         generation,
@@ -313,6 +331,10 @@ final class LaneState {
 
   /** Whether the table has ever been started. */
   boolean isKnown() {
+    return hasCapture() && !unstarted;
+  }
+
+  boolean hasCapture() {
     return lane != null;
   }
 

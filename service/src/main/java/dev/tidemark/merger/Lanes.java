@@ -34,7 +34,7 @@ final class Lanes {
     LaneState lane = byName.get(placement.table());
     // Until a table is started, its lane may have been made from a mark of a lost catalog, or from
     // one that names a single lane.
-    return lane != null && (lane.isKnown() || lane.placement.equals(placement));
+    return lane != null && (lane.hasCapture() || lane.placement.equals(placement));
   }
 
   LaneState of(Placement placement) {
@@ -84,7 +84,7 @@ final class Lanes {
     if (!indexed) {
       byRelation.clear();
       for (LaneState lane : all()) {
-        if (lane.isKnown()) {
+        if (lane.hasCapture()) {
           long key = lane.capture().shape().relation();
           byRelation.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(lane);
         }

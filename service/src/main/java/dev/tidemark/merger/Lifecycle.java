@@ -47,6 +47,7 @@ final class Lifecycle {
           copy.cut(regions.bounds());
         }
       }
+      case Mark.Created created -> created(lane, created);
       case Mark.Watch watch -> lane.watch(watch.relation());
       case Mark.Start start -> start(lane, start);
       case Mark.Retire retire -> retire(lane, retire);
@@ -79,8 +80,8 @@ final class Lifecycle {
   }
 
   static void truncate(LaneState lane) {
-    if (lane.state() == TableState.FAILED) {
-      // Its output must stand still, and early has no truncates.
+    if (lane.state() == TableState.FAILED || !lane.isKnown()) {
+      // Its topic must stand still, or may not be its own yet, and early has no truncates.
       lane.announceGap(lane.shard.pos() - 1, lane.shard.pos());
       return;
     }
@@ -143,6 +144,18 @@ final class Lifecycle {
       lane.tryToEmpty();
     }
     lane.healed();
+  }
+
+  /** A lane that still holds an earlier table's rows cannot take another's changes yet. */
+  private static void created(LaneState lane, Mark.Created created) {
+    if (lane.isFollowing()) {
+      lane.unfollow();
+      lane.freeze();
+    }
+    if (!lane.written && lane.copy() == null && !lane.awaitsOperator()) {
+      lane.followCreated(created.capture(), !created.late());
+      lane.ledger.schema(lane.lane());
+    }
   }
 
   private static void start(LaneState lane, Mark.Start start) {
@@ -226,7 +239,7 @@ final class Lifecycle {
 
   /** The rows that were emitted are no longer this table's rows. */
   private static void invalidate(LaneState lane) {
-    if (lane.capture().settings().stopOnSchemaChange() && !lane.approved) {
+    if (lane.isKnown() && lane.capture().settings().stopOnSchemaChange() && !lane.approved) {
       lane.fail(SHAPE_CHANGED, false);
     } else {
       lane.tryToEmpty();

@@ -247,13 +247,17 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       stagingFloor.saw(high.stagedFor(shard.index), shard.pos());
     }
     boolean wasKnown = lane.isKnown();
+    if (orphaned && !wasKnown && mark instanceof Mark.Created) {
+      // Its early records could repeat seqs that were sent before the loss. Its start has a gap.
+      return;
+    }
     apply(lane, same -> Lifecycle.mark(same, mark));
     if (orphaned && !wasKnown && lane.isKnown()) {
       lane.interrupt(0, LaneState.Damage.LOST);
       damaged = true;
       hasDamagedNewcomer = true;
     }
-    if (isNew || mark instanceof Mark.Start) {
+    if (isNew || mark instanceof Mark.Start || mark instanceof Mark.Created) {
       lanes.reindex();
       reshaped |= !wasKnown;
     }

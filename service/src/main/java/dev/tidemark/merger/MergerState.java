@@ -57,6 +57,7 @@ public record MergerState(
         lane.settings() == null
             ? null
             : new Capture(bare, lane.placement(), lane.settings(), List.of()),
+        false,
         null,
         stopped ? lane.state() : TableState.PENDING,
         lane.generation(),

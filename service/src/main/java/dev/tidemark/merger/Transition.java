@@ -31,6 +31,9 @@ enum Transition {
   /** An operator has asked for a new start. This is the one move that lifts any failure. */
   RESNAPSHOT(PENDING, PENDING, COPYING, REPAIRING, LIVE, FAILED),
 
+  /** A new table has taken the name. */
+  CREATE(PENDING, FAILED, RETIRED),
+
   /** A retired name can fail too, when a table that cannot be captured takes it. */
   FAIL(FAILED, TableState.values()),
 

@@ -2,6 +2,7 @@ package dev.tidemark.relay;
 
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
@@ -28,7 +29,7 @@ public final class Relay implements AutoCloseable {
   private final Outbox outbox;
   private final LogTail tail;
   private final Batcher batcher;
-  private final Router router;
+  private final LogListener router;
   private final Deque<Round> rounds = new ArrayDeque<>();
 
   private long flushedPos;
@@ -38,10 +39,21 @@ public final class Relay implements AutoCloseable {
   private long toldMillis = Long.MIN_VALUE;
   private long roundMillis = Long.MIN_VALUE;
 
-  /** Takes over the journal writer, and closes it also if the start fails. */
+  /** For a relay that admits no new table. */
   public Relay(
       Source source, String owner, JournalWriter journal, Catalog catalog, Path spillDirectory) {
-    this(source, owner, journal, catalog, spillDirectory, SPLIT_BYTES);
+    this(source, owner, journal, catalog, Admission.NONE, spillDirectory);
+  }
+
+  /** Takes over the journal writer, and closes it also if the start fails. */
+  public Relay(
+      Source source,
+      String owner,
+      JournalWriter journal,
+      Catalog catalog,
+      Admission admission,
+      Path spillDirectory) {
+    this(source, owner, journal, catalog, admission, spillDirectory, SPLIT_BYTES);
   }
 
   /** As above, splitting transactions over batches of this size. */
@@ -50,6 +62,7 @@ public final class Relay implements AutoCloseable {
       String owner,
       JournalWriter journal,
       Catalog catalog,
+      Admission admission,
       Path spillDirectory,
       int splitBytes) {
     outbox = new Outbox(journal, spillDirectory);
@@ -72,7 +85,7 @@ public final class Relay implements AutoCloseable {
       batcher = new Batcher(outbox, history.lineages(binding, tail), start, splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
-      router = new Router(batcher, journal.shards(), routes);
+      router = new NewTables(new Router(batcher, journal.shards(), routes), admission);
     } catch (RuntimeException e) {
       if (opened != null) {
         opened.close();

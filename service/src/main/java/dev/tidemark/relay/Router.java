@@ -63,6 +63,9 @@ final class Router implements LogListener {
     if (mark instanceof Mark.Start start) {
       routes.add(start.capture().shape().relation(), start.placement());
       starts = true;
+    } else if (mark instanceof Mark.Created created) {
+      routes.add(created.capture().shape().relation(), created.placement());
+      starts = true;
     } else if (mark instanceof Mark.Watch watch) {
       routes.add(watch.relation(), watch.placement());
     }

@@ -16,6 +16,7 @@ import dev.tidemark.coordinator.Throttle;
 import dev.tidemark.coordinator.tables.TableKeeper;
 import dev.tidemark.coordinator.tables.TableTopics;
 import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.relay.Admission;
 import dev.tidemark.relay.Relay;
 import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
@@ -204,7 +205,8 @@ final class SimulatedNode implements Mailbox, TableTopics {
 
   private Run relay() {
     JournalWriter journal = new SimulatedJournalWriter(broker, host);
-    Relay relay = new Relay(source, self(), journal, pipeline, spills, setup.splitBytes());
+    Relay relay =
+        new Relay(source, self(), journal, pipeline, Admission.NONE, spills, setup.splitBytes());
     return new Run(relay::step, relay::close);
   }
 

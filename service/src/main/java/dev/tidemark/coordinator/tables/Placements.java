@@ -29,6 +29,11 @@ final class Placements {
     this.catalog = catalog;
     this.topics = topics;
     this.shards = shards;
+    refresh();
+  }
+
+  /** Takes in the tables that the relay has placed. */
+  void refresh() {
     remember(catalog.routes());
   }
 

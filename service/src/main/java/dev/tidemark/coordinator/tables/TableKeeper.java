@@ -77,6 +77,8 @@ public final class TableKeeper implements AutoCloseable {
     }
     nextListMillis = nowMillis + LIST_MILLIS;
     included.clear();
+    // Before the list, so that a placed table which is not in it must be gone.
+    placements.refresh();
     List<Listing> listed = session.list();
     exclusions = Exclusions.among(config, listed);
     for (Listing table : listed) {
