@@ -27,21 +27,24 @@ final class Preflight {
    * cluster's limit. A wrong password shows when the first coordinator connects.
    */
   static void checkSource(Source source, BooleanSupplier reachedBefore) {
-    String server = source.address().replaceFirst("^\\w+://", "").replaceFirst("/.*", "");
-    InetSocketAddress address = Addresses.parse("source.url", server);
-    try (Socket socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(address.getHostString(), address.getPort()),
-          CONNECT_TIMEOUT_MILLIS);
-    } catch (IOException e) {
-      if (reachedBefore.getAsBoolean()) {
+    String servers = source.address().replaceFirst("^\\w+://", "").replaceFirst("/.*", "");
+    IOException failure = null;
+    for (InetSocketAddress address : Addresses.parseAll("source.url", servers)) {
+      try (Socket socket = new Socket()) {
+        socket.connect(
+            new InetSocketAddress(address.getHostString(), address.getPort()),
+            CONNECT_TIMEOUT_MILLIS);
         return;
+      } catch (IOException e) {
+        failure = e;
       }
-      String why = e instanceof UnknownHostException ? "unknown host" : e.getMessage();
+    }
+    if (failure != null && !reachedBefore.getAsBoolean()) {
+      String why = failure instanceof UnknownHostException ? "unknown host" : failure.getMessage();
       throw new SourceException(
           "cannot reach the source at %s (%s); start it, or correct source.url"
-              .formatted(server, why),
-          e);
+              .formatted(servers, why),
+          failure);
     }
   }
 
