@@ -200,7 +200,8 @@ class SourceFailoverIT {
     reader = new StatusReader(Config.parse(toml));
     Programs.await(
         "the ledger is live",
-        () -> operator.status().get("tables").valueStream().anyMatch(SourceFailoverIT::isLiveLedger));
+        () ->
+            operator.status().get("tables").valueStream().anyMatch(SourceFailoverIT::isLiveLedger));
     startWriting();
   }
 
@@ -239,7 +240,9 @@ class SourceFailoverIT {
     }
   }
 
-  /** Copies the slot's file while the standby is down, as Patroni does. The copy then falls behind. */
+  /**
+   * Copies the slot's file while the standby is down, as Patroni does. The copy then falls behind.
+   */
   private void copySlotByHand() {
     Path slot = Path.of("pg_replslot", SLOT);
     pair.standby().stop();
@@ -292,7 +295,9 @@ class SourceFailoverIT {
             .filter(record -> record.get("pos").asLong() <= gap.from())
             .map(record -> record.at("/after/number").asLong())
             .toList();
-    assertThat(outside).isNotEmpty().isEqualTo(ledger().stream().filter(n -> n > 0).limit(outside.size()).toList());
+    assertThat(outside)
+        .isNotEmpty()
+        .isEqualTo(ledger().stream().filter(n -> n > 0).limit(outside.size()).toList());
   }
 
   private List<Long> insertEvents() {
@@ -303,7 +308,8 @@ class SourceFailoverIT {
   }
 
   private List<Long> ledger() {
-    String all = pair.primary().query("SELECT string_agg(number::text, ',' ORDER BY number) FROM ledger");
+    String all =
+        pair.primary().query("SELECT string_agg(number::text, ',' ORDER BY number) FROM ledger");
     return Arrays.stream(all.split(",", -1)).map(Long::valueOf).toList();
   }
 
@@ -314,6 +320,10 @@ class SourceFailoverIT {
   }
 
   private LaneProgress lane(String table) {
-    return reader.pipeline().progress().lanes(reader.placements().get("public." + table)).getFirst();
+    return reader
+        .pipeline()
+        .progress()
+        .lanes(reader.placements().get("public." + table))
+        .getFirst();
   }
 }
