@@ -22,8 +22,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
-/** The checker's three consumers: of progress, and of the output under each isolation level. */
+/** The checker's consumers: of progress, and of the output under each isolation level. */
 public final class Consumers implements AutoCloseable {
+  /** A check by digests may have gigabytes to read, and one consumer opens 200,000 records/s. */
+  private static final int BULK_CONSUMERS = 4;
+
   private final Map<String, Object> connection = new HashMap<>();
   private final Deliveries decoded;
   private final Subscription progress;
@@ -44,7 +47,13 @@ public final class Consumers implements AutoCloseable {
     Predicate<String> isOutput = outputOf(name);
     progress = Subscription.toReports(connection, name, reports);
     decoded = new Deliveries(name, true, columns, evidence, findings);
-    outputs.add(new Subscription(connection, true, isOutput, decoded::add));
+    int shares = bothLevels ? 1 : BULK_CONSUMERS;
+    for (int index = 0; index < shares; index++) {
+      int share = index;
+      outputs.add(
+          new Subscription(connection, true, isOutput, decoded::add)
+              .only(partition -> Math.floorMod(partition.hashCode(), shares) == share));
+    }
     if (bothLevels) {
       Deliveries raw = new Deliveries(name, false, columns, evidence, findings);
       outputs.add(new Subscription(connection, false, isOutput, raw::add));

@@ -58,13 +58,15 @@ public final class Deliveries {
   }
 
   /** How many records of tables' topics have been decoded. */
-  public long records() {
+  public synchronized long records() {
     return records;
   }
 
+  /** Consumers of different partitions may call it at once. */
   public void add(List<ConsumerRecord<byte[], byte[]>> batch) {
-    for (Optional<Delivery> delivery : batch.parallelStream().map(this::open).toList()) {
-      delivery.ifPresent(this::file);
+    List<Optional<Delivery>> opened = batch.parallelStream().map(this::open).toList();
+    synchronized (this) {
+      opened.forEach(delivery -> delivery.ifPresent(this::file));
     }
   }
 

@@ -60,6 +60,7 @@ public final class Subscription implements AutoCloseable {
     properties.put("allow.auto.create.topics", false);
     properties.put("max.poll.records", 10_000);
     properties.put("fetch.max.bytes", 8 << 20);
+    properties.put("receive.buffer.bytes", -1);
     properties.put("fetch.max.wait.ms", 100);
     this.topics = topics;
     this.sink = sink;
