@@ -21,11 +21,13 @@ import java.util.Set;
  * A pipeline's configuration, with every default filled in.
  *
  * @param shards used only when the pipeline is created
+ * @param shardsAreSet whether the file names that number; if not, any that the pipeline has will do
  * @param tables by the name that users see, or by a pattern
  */
 public record Config(
     String name,
     int shards,
+    boolean shardsAreSet,
     Source source,
     Kafka kafka,
     Output output,

@@ -43,6 +43,7 @@ final class ConfigParser {
     return new Config(
         name,
         shards,
+        root.keys().contains("shards"),
         source,
         kafka(root.section("kafka")),
         output,

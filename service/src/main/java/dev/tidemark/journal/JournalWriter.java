@@ -10,6 +10,11 @@ public interface JournalWriter extends AutoCloseable {
   /** The shard's last batch, whoever wrote it. */
   Optional<Slice> last(int shard);
 
+  /** The largest batch that it takes. */
+  default long maxBatchBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Appends in order. Blocks only while too many bytes are on their way. */
   void append(int shard, byte[] batch);
 

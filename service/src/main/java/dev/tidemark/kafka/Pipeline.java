@@ -117,6 +117,11 @@ public final class Pipeline implements AutoCloseable {
     return topics.shards();
   }
 
+  /** A staged chunk is one record. It may exceed this aim by half, and then by one row. */
+  public long largestChunkBytes() {
+    return topics.messageBytes() / 3;
+  }
+
   public Catalog catalog() {
     return catalog;
   }

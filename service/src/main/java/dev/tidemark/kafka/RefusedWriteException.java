@@ -1,6 +1,7 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.kafka.topics.TopicNames;
+import dev.tidemark.source.TableException;
 import dev.tidemark.table.Placement;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ public final class RefusedWriteException extends PipelineException {
   private static final long serialVersionUID = 1;
 
   private final String topic;
+  private final Errors error;
   private final @Nullable String table;
 
   /** {@code table} is null unless Kafka objects to one record, and that has a table's header. */
@@ -17,6 +19,7 @@ public final class RefusedWriteException extends PipelineException {
     super("the topic " + topic + explain(error));
     this.topic = topic;
     this.table = table;
+    this.error = error;
   }
 
   /** Whether this table's records cannot be written. */
@@ -30,6 +33,15 @@ public final class RefusedWriteException extends PipelineException {
   public boolean concernsAll(String pipeline) {
     TopicNames names = new TopicNames(pipeline);
     return table == null && (names.fixed().contains(topic) || names.shared().equals(topic));
+  }
+
+  /** For a write of one table's copied rows, where no other table is to blame for their size. */
+  public RuntimeException whileCopying() {
+    return error == Errors.MESSAGE_TOO_LARGE
+        ? new TableException(
+            "a row is too large for the topic %s; shorten it, exclude its large column, or raise that topic's max.message.bytes"
+                .formatted(topic))
+        : this;
   }
 
   private static String explain(Errors error) {

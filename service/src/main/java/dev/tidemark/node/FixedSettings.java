@@ -17,13 +17,24 @@ public final class FixedSettings {
   /** A node does not start with any of these but the notes, so the running ones go on unharmed. */
   public static List<Problem> conflicts(Config config, Pipeline pipeline) {
     List<Problem> problems = new ArrayList<>();
-    if (pipeline.shards() != config.shards()) {
+    if (config.shardsAreSet() && pipeline.shards() != config.shards()) {
       problems.add(
           new Problem(
               "the pipeline was created with shards = %d, which cannot change; the config means %d"
                   .formatted(pipeline.shards(), config.shards()),
               "set shards = %d, or start a pipeline with a new name".formatted(pipeline.shards())));
     }
+    config
+        .tables()
+        .forEach((name, table) -> {
+          if (table.partitions() > pipeline.shards()) {
+            problems.add(
+                new Problem(
+                    "%s has partitions = %d, but each needs a shard and the pipeline has %d"
+                        .formatted(name, table.partitions(), pipeline.shards()),
+                    "lower it"));
+          }
+        });
     if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
       return problems;
     }

@@ -54,6 +54,11 @@ public final class KafkaJournalWriter implements JournalWriter {
   }
 
   @Override
+  public long maxBatchBytes() {
+    return topics.messageBytes();
+  }
+
+  @Override
   public Optional<Slice> last(int shard) {
     TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
     return links.use(link -> new Fetches(link, topics::createFixed).last(partition));

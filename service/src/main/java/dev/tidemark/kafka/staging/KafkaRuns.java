@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.RefusedWriteException;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Clients;
@@ -61,8 +62,7 @@ public final class KafkaRuns implements Runs {
         batches.put(
             partition(shard, spread + index), EncodedBatch.of(Slice.of(blocks.get(index))).seal());
       }
-      Map<TopicPartition, Long> offsets =
-          clients.links().use(link -> new Appends(link, null, this::create).append(batches));
+      Map<TopicPartition, Long> offsets = append(batches);
       for (int index = first; index < end; index++) {
         TopicPartition partition = partition(shard, spread + index);
         long hash = StagingCodec.hash(Slice.of(blocks.get(index)));
@@ -106,6 +106,14 @@ public final class KafkaRuns implements Runs {
           }
         };
     return CompletableFuture.runAsync(empty, Thread::startVirtualThread).exceptionally(_ -> null);
+  }
+
+  private Map<TopicPartition, Long> append(Map<TopicPartition, MemoryRecords> batches) {
+    try {
+      return clients.links().use(link -> new Appends(link, null, this::create).append(batches));
+    } catch (RefusedWriteException e) {
+      throw e.whileCopying();
+    }
   }
 
   private TopicPartition partition(int shard, int spread) {

@@ -3,6 +3,7 @@ package dev.tidemark.kafka.staging;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.RefusedWriteException;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Fetches;
@@ -87,6 +88,8 @@ public final class KafkaStaging implements StagingWriter {
     }
     try {
       return links.use(link -> new Appends(link, null, topics::createFixed).append(batches));
+    } catch (RefusedWriteException e) {
+      throw e.whileCopying();
     } finally {
       turns.release();
     }

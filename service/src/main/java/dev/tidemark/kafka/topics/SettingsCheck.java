@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Config;
@@ -74,6 +75,7 @@ public final class SettingsCheck {
               "add replicas with kafka-reassign-partitions.sh; a running node does so for its own topics if it has ALTER on the cluster"));
     }
     checkChosen(chosenForOutput, problems);
+    checkPolicy(problems);
     return problems;
   }
 
@@ -83,6 +85,23 @@ public final class SettingsCheck {
         .anyMatch(config ->
             TopicSettings.areSet(config)
                 && !retentionFlaws(name -> value(config, name), true).isEmpty());
+  }
+
+  private void checkPolicy(List<Problem> problems) {
+    Optional<String> refusal = topics.policyRefusal();
+    if (refusal.isPresent()) {
+      problems.add(
+          new Problem(
+              "Kafka would refuse the pipeline's new topics: " + refusal.get(),
+              "have its administrator allow that, or correct the topic.* keys in [kafka.properties]"));
+    } else if (topics.messageBytes() < TopicSettings.MESSAGE_BYTES) {
+      problems.add(
+          new Problem(
+              "Kafka caps messages at %d MiB, so a row of over half that may fail its table"
+                  .formatted(topics.messageBytes() >> 20),
+              "put any column with such values in exclude_columns",
+              true));
+    }
   }
 
   private void checkChosen(Map<String, String> chosen, List<Problem> problems) {

@@ -18,7 +18,9 @@ final class TopicSettings {
    * Just under the largest request that a stock broker takes. It applies after compression, and an
    * update of a 32 MB row has two images.
    */
-  private static final String MESSAGE_BYTES = String.valueOf(96 << 20);
+  static final int MESSAGE_BYTES = 96 << 20;
+
+  private static final int STOCK_MESSAGE_BYTES = 1 << 20;
 
   private TopicSettings() {}
 
@@ -27,7 +29,7 @@ final class TopicSettings {
     settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
     settings.put(TopicConfig.RETENTION_MS_CONFIG, "-1");
     settings.put(TopicConfig.RETENTION_BYTES_CONFIG, "-1");
-    settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, MESSAGE_BYTES);
+    settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, String.valueOf(MESSAGE_BYTES));
     // A broker refuses a record from a node whose clock is an hour fast, unless it uses its own.
     settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
     settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
@@ -50,7 +52,12 @@ final class TopicSettings {
     List<AlterConfigOp> changes = new ArrayList<>();
     wanted.forEach((name, value) -> {
       ConfigEntry entry = found.get(name);
-      if (!isOwn(entry) || isWeaker(entry, value)) {
+      // Some hosts take this setting only when a topic is created, even if it would stay the same.
+      boolean settled =
+          name.equals(TopicConfig.CLEANUP_POLICY_CONFIG)
+              && entry != null
+              && value.equals(entry.value());
+      if (!settled && (!isOwn(entry) || isWeaker(entry, value))) {
         changes.add(new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET));
       }
     });
@@ -65,6 +72,11 @@ final class TopicSettings {
     return changes;
   }
 
+  static int messageBytes(Map<String, String> settings) {
+    String bytes = settings.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
+    return bytes == null ? STOCK_MESSAGE_BYTES : Integer.parseInt(bytes);
+  }
+
   /** False for a topic that a broker made by itself, because a consumer asked for it too early. */
   static boolean areSet(Config found) {
     return isOwn(found.get(TopicConfig.RETENTION_MS_CONFIG));
@@ -74,7 +86,7 @@ final class TopicSettings {
     return entry != null && entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
   }
 
-  private static boolean isWeaker(ConfigEntry found, String wanted) {
+  static boolean isWeaker(ConfigEntry found, String wanted) {
     return !wanted.equals(found.value())
         && switch (found.name()) {
           case TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG -> "1".equals(found.value());

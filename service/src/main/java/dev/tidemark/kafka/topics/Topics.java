@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.DeleteTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -52,6 +53,7 @@ public final class Topics {
   private final Clients clients;
   private final TopicNames names;
   private final Trimmer trimmer;
+  private final TopicPolicy policy;
 
   /** How to make each topic that holds no table, and its id when it was last found to be right. */
   private final Map<String, Runnable> makers = new ConcurrentHashMap<>();
@@ -67,6 +69,7 @@ public final class Topics {
     this.clients = clients;
     names = new TopicNames(options.name());
     trimmer = new Trimmer(clients.links());
+    policy = new TopicPolicy(clients, names.internal("trial"));
     Runnable fixed = this::createFixed;
     Arrays.stream(Topic.values()).forEach(topic -> makers.put(names.of(topic), fixed));
   }
@@ -90,7 +93,7 @@ public final class Topics {
   }
 
   public void create(String name, int partitions, Map<String, String> settings) {
-    NewTopic topic = topic(name, partitions, layout(), settings);
+    NewTopic topic = topic(name, partitions, layout().replicas(), settings, Map.of());
     ensure(List.of(topic));
     makers.put(name, () -> create(name, partitions, settings));
   }
@@ -121,7 +124,8 @@ public final class Topics {
     for (Placement placement : placements) {
       int partitions = placement.shared() ? layout.shards() : placement.lanes();
       topics.computeIfAbsent(
-          placement.topic(), name -> topic(name, partitions, layout, options.topicSettings()));
+          placement.topic(),
+          name -> topic(name, partitions, layout.replicas(), Map.of(), options.topicSettings()));
     }
     return List.copyOf(topics.values());
   }
@@ -295,22 +299,50 @@ public final class Topics {
     return Math.max(known, possibleReplicas);
   }
 
-  private NewTopic fixed(Topic topic, Layout layout) {
-    Map<String, String> settings = new HashMap<>();
-    settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(topic.segmentBytes()));
-    settings.put(TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
-    if (topic == Topic.EARLY) {
-      // It has records of every table, and many of them have no key.
-      settings.putAll(options.topicSettings());
-      settings.remove(TopicConfig.CLEANUP_POLICY_CONFIG);
-    }
-    return topic(names.of(topic), topic == Topic.CATALOG ? 1 : layout.shards(), layout, settings);
+  /** The largest batch that the journal and staging are made to take. */
+  public int messageBytes() {
+    return TopicSettings.messageBytes(fixed(Topic.JOURNAL, new Layout(1, replicas())).configs());
   }
 
-  private static NewTopic topic(
-      String name, int partitions, Layout layout, Map<String, String> settings) {
-    Map<String, String> all = TopicSettings.common(layout.replicas());
-    all.putAll(settings);
-    return new NewTopic(name, partitions, (short) layout.replicas()).configs(all);
+  /** Why Kafka would create no topic for a table, or none for the journal. */
+  Optional<String> policyRefusal() {
+    Layout layout = new Layout(1, replicas());
+    return Stream.of(
+            fixed(Topic.JOURNAL, layout),
+            topic("", 1, layout.replicas(), Map.of(), options.topicSettings()))
+        .flatMap(topic -> policy.refusal(topic.configs(), layout.replicas()).stream())
+        .map(refusal -> String.valueOf(refusal.getMessage()))
+        .findFirst();
+  }
+
+  private NewTopic fixed(Topic topic, Layout layout) {
+    Map<String, String> own =
+        Map.of(
+            TopicConfig.SEGMENT_BYTES_CONFIG,
+            String.valueOf(topic.segmentBytes()),
+            TopicConfig.FILE_DELETE_DELAY_MS_CONFIG,
+            "5000");
+    Map<String, String> chosen =
+        new HashMap<>(topic == Topic.EARLY ? options.topicSettings() : Map.of());
+    // That topic has records of every table, and many of them have no key.
+    chosen.remove(TopicConfig.CLEANUP_POLICY_CONFIG);
+    return topic(
+        names.of(topic),
+        topic == Topic.CATALOG ? 1 : layout.shards(),
+        layout.replicas(),
+        own,
+        chosen);
+  }
+
+  private NewTopic topic(
+      String name,
+      int partitions,
+      int replicas,
+      Map<String, String> own,
+      Map<String, String> chosen) {
+    Map<String, String> all = TopicSettings.common(replicas);
+    all.putAll(own);
+    return new NewTopic(name, partitions, (short) replicas)
+        .configs(policy.fit(all, chosen, replicas));
   }
 }

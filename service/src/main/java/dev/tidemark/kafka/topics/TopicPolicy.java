@@ -1,0 +1,130 @@
+package dev.tidemark.kafka.topics;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fits topics' settings to what a hosted Kafka allows. No request tells its rules, so it is asked
+ * which topics it would create, and none is. Safe to share between threads.
+ */
+final class TopicPolicy {
+  /** Records would be lost without these, so a refusal of one is final. */
+  private static final Set<String> ESSENTIAL =
+      Set.of(
+          TopicConfig.CLEANUP_POLICY_CONFIG,
+          TopicConfig.RETENTION_MS_CONFIG,
+          TopicConfig.RETENTION_BYTES_CONFIG);
+
+  /** What to try for a setting, best first, before it is left to the broker. */
+  private static final Map<String, List<Integer>> SUBSTITUTES =
+      Map.of(
+          TopicConfig.MAX_MESSAGE_BYTES_CONFIG, List.of(20 << 20, 8 << 20, 4 << 20, 2 << 20),
+          TopicConfig.SEGMENT_BYTES_CONFIG, List.of(50 << 20, 100 << 20),
+          TopicConfig.SEGMENT_MS_CONFIG, List.of(600_000, 3_600_000, 14_400_000));
+
+  private record Wish(Map<String, String> own, Map<String, String> chosen, int replicas) {}
+
+  /** The settings that such a topic would have in effect, or else why there would be none. */
+  private record Answer(Config settings, @Nullable ApiException refusal) {}
+
+  private final Clients clients;
+  private final String unusedName;
+  private final Map<Wish, Map<String, String>> fitted = new ConcurrentHashMap<>();
+
+  TopicPolicy(Clients clients, String unusedName) {
+    this.clients = clients;
+    this.unusedName = unusedName;
+  }
+
+  /** Tidemark's own settings as far as they are allowed, and over them those that a user chose. */
+  Map<String, String> fit(Map<String, String> own, Map<String, String> chosen, int replicas) {
+    Wish wish = new Wish(own, chosen, replicas);
+    if (!fitted.containsKey(wish)) {
+      fitted.put(wish, negotiate(wish));
+    }
+    return requireNonNull(fitted.get(wish));
+  }
+
+  /** Why Kafka would not create a topic with these settings. */
+  Optional<ApiException> refusal(Map<String, String> settings, int replicas) {
+    return Optional.ofNullable(ask(settings, replicas).refusal());
+  }
+
+  private Map<String, String> negotiate(Wish wish) {
+    Map<String, String> all = new TreeMap<>(wish.own());
+    all.putAll(wish.chosen());
+    if (allows(all, wish)) {
+      return all;
+    }
+    Map<String, String> agreed = new TreeMap<>(all);
+    agreed.keySet().removeIf(name -> !ESSENTIAL.contains(name) && !wish.chosen().containsKey(name));
+    // A policy may demand a setting as well as forbid one, and this is the usual one.
+    String inSync = TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG;
+    if (!allows(agreed, wish)) {
+      Map<String, String> essential = new TreeMap<>(agreed);
+      agreed.put(inSync, requireNonNull(all.get(inSync)));
+      if (!allows(agreed, wish)) {
+        return essential;
+      }
+    }
+    Config defaults = ask(agreed, wish.replicas()).settings();
+    all.keySet().removeAll(agreed.keySet());
+    all.forEach((name, value) -> {
+      List<String> candidates = new ArrayList<>(List.of(value));
+      SUBSTITUTES.getOrDefault(name, List.of()).forEach(other -> candidates.add(other.toString()));
+      for (String candidate : candidates) {
+        agreed.put(name, candidate);
+        if (allows(agreed, wish)) {
+          return;
+        }
+      }
+      // Where the broker's own value is unsafe, the topic is better refused than made.
+      ConfigEntry fallback = defaults.get(name);
+      if (fallback == null || !TopicSettings.isWeaker(fallback, value)) {
+        agreed.remove(name);
+      }
+    });
+    return agreed;
+  }
+
+  /** A refusal for another cause, such as too few brokers, is left for the real request to meet. */
+  private boolean allows(Map<String, String> settings, Wish wish) {
+    ApiException refusal = ask(settings, wish.replicas()).refusal();
+    return !(refusal instanceof PolicyViolationException
+        || refusal instanceof InvalidRequestException
+        || (refusal != null && refusal.getClass() == InvalidConfigurationException.class));
+  }
+
+  private Answer ask(Map<String, String> settings, int replicas) {
+    var result =
+        clients
+            .admin()
+            .createTopics(
+                List.of(new NewTopic(unusedName, 1, (short) replicas).configs(settings)),
+                new CreateTopicsOptions().validateOnly(true));
+    String what = "try out a topic's settings";
+    ApiException refusal = Futures.refusal(what, result.all()).orElse(null);
+    boolean shown = Futures.refusal(what, result.config(unusedName)).isEmpty();
+    return new Answer(
+        shown ? Futures.await(what, result.config(unusedName)) : new Config(List.of()), refusal);
+  }
+}
