@@ -7,6 +7,7 @@ import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Signal.Decree;
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.config.Config;
+import dev.tidemark.coordinator.tables.Newcomers;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
@@ -161,6 +162,7 @@ final class Duties {
             self,
             pipeline.journalWriter(),
             pipeline.catalog(),
+            new Newcomers(config, pipeline.catalog(), pipeline.shards(), pipeline::topicFor),
             config.node().spillDirectory());
     return new Run(relay::step, relay::close);
   }

@@ -39,12 +39,6 @@ public final class Relay implements AutoCloseable {
   private long toldMillis = Long.MIN_VALUE;
   private long roundMillis = Long.MIN_VALUE;
 
-  /** For a relay that admits no new table. */
-  public Relay(
-      Source source, String owner, JournalWriter journal, Catalog catalog, Path spillDirectory) {
-    this(source, owner, journal, catalog, Admission.NONE, spillDirectory);
-  }
-
   /** Takes over the journal writer, and closes it also if the start fails. */
   public Relay(
       Source source,

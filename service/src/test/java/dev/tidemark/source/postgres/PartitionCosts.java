@@ -5,6 +5,7 @@ import dev.tidemark.source.Source;
 import dev.tidemark.testing.PostgresServer;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Gatherers;
 
 /** Prints the time that the event triggers add to migrations of a table with many partitions. */
 final class PartitionCosts {
@@ -40,7 +41,11 @@ final class PartitionCosts {
         "CREATE TABLE theirs (id int PRIMARY KEY); CREATE PUBLICATION theirs FOR TABLE theirs, whole");
     try (Session session = source.connect("costs")) {
       session.setUp();
-      session.capture(session.list().stream().map(Session.Listing::name).toList());
+      server.execute("ANALYZE");
+      session.list().stream()
+          .map(Session.Listing::name)
+          .gather(Gatherers.windowFixed(200))
+          .forEach(session::capture);
     }
     for (String migration : MIGRATIONS) {
       server.execute("VACUUM pg_class, pg_attribute, pg_depend, pg_index, pg_type");
