@@ -1,6 +1,10 @@
 package dev.tidemark.bytes;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4BlockInputStream;
+import net.jpountz.lz4.LZ4BlockOutputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -74,6 +78,30 @@ public final class Envelope {
     } catch (JacksonException e) {
       throw new DamagedDataException(what + " cannot be parsed", e);
     }
+  }
+
+  /** For JSON that may be too large to hold, as it is compressed while it is written. */
+  public static byte[] sealCompressedJson(int version, Object value) {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    JSON.writeValue(new LZ4BlockOutputStream(compressed), value);
+    return seal(version, Slice.of(compressed.toByteArray()));
+  }
+
+  public static <T> T openCompressedJson(String what, int version, Slice sealed, Class<T> type) {
+    Slice body = open(what, version, sealed);
+    try {
+      return JSON.readValue(
+          LZ4BlockInputStream.newBuilder()
+              .build(new ByteArrayInputStream(body.array(), body.offset(), body.length())),
+          type);
+    } catch (JacksonException e) {
+      throw new DamagedDataException(what + " cannot be parsed", e);
+    }
+  }
+
+  /** The version that these bytes claim, whether or not they are intact. */
+  public static int version(Slice sealed) {
+    return new ByteReader(sealed).readByte();
   }
 
   private static int checksum(Slice content) {

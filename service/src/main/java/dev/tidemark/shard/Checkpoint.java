@@ -26,7 +26,10 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
    * Version 1 is read alike. Its release knew no commit inside a transaction and no spare
    * transactional id, so it must refuse a shard that has had either.
    */
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+
+  /** From this version on a checkpoint is compressed, as it names every column of every table. */
+  private static final int FIRST_COMPRESSED = 3;
 
   /**
    * Stands in for a lost one. It goes on from as far as output has gone, or the journal if that is
@@ -73,11 +76,13 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
   }
 
   byte[] encode() {
-    return Envelope.sealJson(VERSION, this);
+    return Envelope.sealCompressedJson(VERSION, this);
   }
 
   static Checkpoint decode(Slice bytes) {
-    return Envelope.openJson("a checkpoint", VERSION, bytes, Checkpoint.class);
+    return Envelope.version(bytes) < FIRST_COMPRESSED
+        ? Envelope.openJson("a checkpoint", VERSION, bytes, Checkpoint.class)
+        : Envelope.openCompressedJson("a checkpoint", VERSION, bytes, Checkpoint.class);
   }
 
   /** How far committed output has come, and how many seqs that took. */

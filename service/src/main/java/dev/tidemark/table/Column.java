@@ -20,6 +20,13 @@ public record Column(
     boolean nullable,
     List<String> labels,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Character delimiter) {
+  /** A node may hold a million columns, of which many share a name and most a type. */
+  public Column {
+    name = name.intern();
+    type = type.intern();
+    labels = labels.isEmpty() ? List.of() : labels.stream().map(String::intern).toList();
+  }
+
   public Column(
       String name, String type, Kind kind, Order order, boolean nullable, List<String> labels) {
     this(name, type, kind, order, nullable, labels, null);

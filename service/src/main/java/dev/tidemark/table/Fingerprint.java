@@ -16,6 +16,9 @@ import java.util.Set;
  */
 public record Fingerprint(
     long relation, long file, long overflowFile, List<Field> fields, List<Long> facts) {
+  public Fingerprint {
+    fields = new PackedFields(fields);
+  }
 
   /**
    * One column.

@@ -14,6 +14,9 @@ import java.util.concurrent.CompletionException;
 
 /** Carries rulings out. A table's route and topic come first, and only then its start mark. */
 final class Clerk {
+  /** Each holds a batch of tables' shapes, and two are enough to keep Kafka busy. */
+  private static final int MOST_DOCKETS = 2;
+
   private final Session session;
   private final Placements placements;
   private final TableTopics topics;
@@ -40,7 +43,7 @@ final class Clerk {
     this.starts = starts;
   }
 
-  /** Does not wait for Kafka to create the topics. */
+  /** Waits for Kafka to create topics only if earlier rulings have piled up. */
   void file(List<Ruling> rulings, long nowMillis) {
     List<Catalog.Route> routes = routes(rulings);
     placements.route(routes);
@@ -50,7 +53,8 @@ final class Clerk {
             routes.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : topics.create(routes.stream().map(Catalog.Route::placement).toList())));
-    while (!dockets.isEmpty() && dockets.getFirst().topicsCreated().isDone()) {
+    while (dockets.size() > MOST_DOCKETS
+        || (!dockets.isEmpty() && dockets.getFirst().topicsCreated().isDone())) {
       conclude(dockets.removeFirst(), nowMillis);
     }
   }

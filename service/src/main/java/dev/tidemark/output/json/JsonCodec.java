@@ -39,8 +39,7 @@ public final class JsonCodec implements Codec {
   private final JsonObjects key;
 
   public JsonCodec(Shape shape) {
-    List<PlainValue> values =
-        shape.columns().stream().map(column -> new PlainValue(column.kind())).toList();
+    List<PlainValue> values = shape.columns().stream().map(PlainValue::of).toList();
     columns = values.size();
     row = JsonObjects.ofAll(shape, values);
     key = new JsonObjects(shape, shape.key(), values);

@@ -13,18 +13,25 @@ import org.jspecify.annotations.Nullable;
 /** Some of a row's columns as a JSON object. How each value is written is up to the format. */
 public final class JsonObjects {
   private final int[] columns;
-  private final Slice[] names;
+
+  /** What precedes each value, end to end, as a node may hold thousands of wide tables' names. */
+  private final byte[] names;
+
+  private final int[] nameStarts;
   private final JsonValue[] values;
 
   /** {@code values} has one entry for each column of the shape. */
   public JsonObjects(Shape shape, List<Integer> columns, List<? extends JsonValue> values) {
     this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
     this.values = columns.stream().map(values::get).toArray(JsonValue[]::new);
-    names = new Slice[columns.size()];
-    for (int index = 0; index < names.length; index++) {
+    ByteWriter text = new ByteWriter(256);
+    nameStarts = new int[columns.size() + 1];
+    for (int index = 0; index < columns.size(); index++) {
       String name = JsonText.quote(shape.columns().get(columns.get(index)).name());
-      names[index] = Slice.utf8((index == 0 ? "" : ",") + name + ":");
+      text.write(Slice.utf8((index == 0 ? "" : ",") + name + ":"));
+      nameStarts[index + 1] = text.length();
     }
+    names = text.toArray();
   }
 
   public static JsonObjects ofAll(Shape shape, List<? extends JsonValue> values) {
@@ -41,7 +48,7 @@ public final class JsonObjects {
     out.writeByte('{');
     for (int index = 0; index < columns.length; index++) {
       int column = columns[index];
-      out.write(names[index]);
+      out.write(names, nameStarts[index], nameStarts[index + 1] - nameStarts[index]);
       if (cells.isNull(column)) {
         out.write(JsonText.NULL);
       } else {
@@ -74,8 +81,8 @@ public final class JsonObjects {
     }
     in.expect('{');
     for (int index = 0; !in.take('}'); index++) {
-      JsonScanner.require(index < names.length);
-      in.expect(names[index]);
+      JsonScanner.require(index < columns.length);
+      in.expect(new Slice(names, nameStarts[index], nameStarts[index + 1] - nameStarts[index]));
       Slice text = known.isEmpty() ? null : known.get(columns[index]);
       if (text != null) {
         in.any();

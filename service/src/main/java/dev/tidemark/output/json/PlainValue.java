@@ -4,9 +4,19 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.ImageBuilder;
 import dev.tidemark.table.Column;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The values of the json format: JSON's own integers and booleans, and text for the rest. */
 public record PlainValue(Column.Kind kind) implements JsonValue {
+  private static final List<PlainValue> BY_KIND =
+      Stream.of(Column.Kind.values()).map(PlainValue::new).toList();
+
+  @SuppressWarnings("EnumOrdinal")
+  static PlainValue of(Column column) {
+    return BY_KIND.get(column.kind().ordinal());
+  }
+
   @Override
   public boolean write(ByteWriter out, byte[] text, int start, int end) {
     if (kind == Column.Kind.TEXT) {

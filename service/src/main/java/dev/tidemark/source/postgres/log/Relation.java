@@ -22,7 +22,12 @@ record Relation(
     int layout,
     boolean[] captured,
     Optional<Problem> obstacle) {
-  record Field(String name, int typeId, int modifier) {}
+  record Field(String name, int typeId, int modifier) {
+    /** Shares the name with the same column's other descriptions on this node. */
+    Field {
+      name = name.intern();
+    }
+  }
 
   static Relation of(
       int id, TableName name, List<Field> fields, SourceOptions options, Derivations derivations) {
