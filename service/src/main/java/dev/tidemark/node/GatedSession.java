@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.FailoverOutlook;
 import dev.tidemark.source.Session;
@@ -11,6 +12,7 @@ import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** A session that holds a place at a {@link Gate}. */
 record GatedSession(Session session, Gate.Pass pass) implements Session {
@@ -57,6 +59,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   @Override
   public Snapshot snapshot(Shape shape) {
     return pass.answered(session.snapshot(shape));
+  }
+
+  @Override
+  public void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    session.readWhole(shapes, images, ends);
   }
 
   @Override

@@ -1,11 +1,14 @@
 package dev.tidemark.source;
 
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Range;
 import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** One connection to the source, for one thread. Any call may throw {@link SourceException}. */
 public interface Session extends AutoCloseable {
@@ -61,6 +64,24 @@ public interface Session extends AutoCloseable {
    * @throws TableException if a read could miss rows
    */
   Snapshot snapshot(Shape shape);
+
+  /**
+   * Reads whole tables in turn, each under a snapshot of its own, and gives each one's rows and
+   * then its token. It stops without an error at a table that {@link #snapshot} would refuse, or
+   * might have to wait for; some of that one's rows may have been given.
+   */
+  default void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    for (Shape shape : shapes) {
+      Token token;
+      try (Snapshot snapshot = snapshot(shape)) {
+        token = snapshot.token();
+        snapshot.read(List.of(), Range.ALL, images);
+      } catch (ShapeChangedException | TableException e) {
+        return;
+      }
+      ends.accept(token);
+    }
+  }
 
   /**
    * Begins a read that sees what a {@linkplain Snapshot#share shared} one sees. Empty if that one
