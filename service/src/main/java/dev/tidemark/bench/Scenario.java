@@ -41,7 +41,7 @@ public record Scenario(String name, Map<String, String> settings) {
   private static final String DEFAULTS =
       "measure=copy tables=0 rows=5000000 layout=keyed shape=order tidewater_tables=0"
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
-          + " partitions=1 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=lz4 brokers=1"
+          + " partitions=1 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=zstd brokers=1"
           + " fetchers=1 shards=8 consumers=4 huge=0 command=verify";
 
   private static final String TIDEWATER = "tidewater_tables=4000";

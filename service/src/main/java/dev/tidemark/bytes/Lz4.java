@@ -3,7 +3,7 @@ package dev.tidemark.bytes;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
-/** LZ4 blocks whose plain size is stored beside them. */
+/** Opens the LZ4 blocks in which releases up to 0.3.0 staged rows. */
 public final class Lz4 {
   private static final LZ4Factory FACTORY = LZ4Factory.fastestInstance();
 
@@ -11,22 +11,6 @@ public final class Lz4 {
   private static final int MAX_RATIO = 255;
 
   private Lz4() {}
-
-  /** Appends the block. */
-  public static void compress(Slice plain, ByteWriter out) {
-    int room = FACTORY.fastCompressor().maxCompressedLength(plain.length());
-    int size =
-        FACTORY
-            .fastCompressor()
-            .compress(
-                plain.array(),
-                plain.offset(),
-                plain.length(),
-                out.reserve(room),
-                out.length(),
-                room);
-    out.setLength(out.length() + size);
-  }
 
   public static byte[] decompress(Slice block, long plainBytes) {
     if (plainBytes < 0 || plainBytes > Math.min(1L << 30, (long) block.length() * MAX_RATIO)) {

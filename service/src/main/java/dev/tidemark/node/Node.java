@@ -72,6 +72,7 @@ public final class Node implements AutoCloseable {
    * @param http the URL of this node's status page, if it serves one
    */
   public Node(Config config, Pipeline pipeline, Source source, @Nullable String http) {
+    Preflight.checkCompression();
     Preflight.checkSpillDirectory(config.node().spillDirectory());
     BooleanSupplier reachedBefore = () -> Preflight.hasReached(pipeline, source);
     Preflight.checkSource(source, reachedBefore);

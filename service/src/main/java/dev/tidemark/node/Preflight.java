@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import com.github.luben.zstd.util.Native;
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
@@ -70,6 +71,17 @@ final class Preflight {
       if (!conflict.note()) {
         throw new ConfigException(conflict.sentence());
       }
+    }
+  }
+
+  /** The library is unpacked at its first use, which must not be in the middle of a copy. */
+  static void checkCompression() {
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new ConfigException(
+          "cannot load the Zstandard library from the temporary folder; add -DZstdTempFolder=FOLDER"
+              + " to TIDEMARK_JAVA_OPTS, for a writable folder that is not mounted noexec");
     }
   }
 

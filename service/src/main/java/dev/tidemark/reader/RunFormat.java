@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Lz4;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Segment;
+import dev.tidemark.staging.RowBlock;
 import dev.tidemark.staging.Runs;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +16,13 @@ import java.util.function.ObjLongConsumer;
  * The blocks of a run, which is one piece of a scan in hash order. A run's address is its index's.
  *
  * <pre>
- * rows  = varint plain length | rows as in a segment, as an LZ4 block
+ * rows  = a {@link RowBlock}; in version 1, varint plain length | an LZ4 block
  * index = (varint stretch | varint partition | varint offset | hash: 8 bytes)*
  * </pre>
  */
 final class RunFormat {
-  static final int VERSION = 1;
+  private static final int INDEX_VERSION = 1;
+  private static final int ROWS_VERSION = 2;
 
   private RunFormat() {}
 
@@ -32,26 +34,29 @@ final class RunFormat {
   }
 
   static byte[] seal(ByteWriter block) {
-    return Envelope.seal(VERSION, block.slice());
+    return Envelope.seal(INDEX_VERSION, block.slice());
   }
 
   static byte[] sealRows(ByteWriter rows) {
     ByteWriter block = new ByteWriter(0);
-    block.writeVarLong(rows.length());
-    Lz4.compress(rows.slice(), block);
-    return seal(block);
+    RowBlock.write(rows.slice(), block);
+    return Envelope.seal(ROWS_VERSION, block.slice());
   }
 
   static void readRows(byte[] block, ObjLongConsumer<Slice> imageAndCount) {
-    ByteReader in = new ByteReader(Envelope.open("a run's rows", VERSION, Slice.of(block)));
-    long plainBytes = in.readVarLong();
-    Segment.forEach(Slice.of(Lz4.decompress(in.rest(), plainBytes)), imageAndCount);
+    ByteReader in = new ByteReader(Envelope.open("a run's rows", ROWS_VERSION, Slice.of(block)));
+    if (block[0] == ROWS_VERSION) {
+      Segment.forEach(RowBlock.read(in.rest()), imageAndCount);
+    } else {
+      long plainBytes = in.readVarLong();
+      Segment.forEach(Slice.of(Lz4.decompress(in.rest(), plainBytes)), imageAndCount);
+    }
   }
 
   /** The blocks that hold a stretch's rows. */
   static List<Runs.Address> blocksOf(byte[] index, int stretch) {
     List<Runs.Address> blocks = new ArrayList<>();
-    ByteReader in = new ByteReader(Envelope.open("a run's index", VERSION, Slice.of(index)));
+    ByteReader in = new ByteReader(Envelope.open("a run's index", INDEX_VERSION, Slice.of(index)));
     while (in.hasMore()) {
       long found = in.readVarLong();
       Runs.Address block =

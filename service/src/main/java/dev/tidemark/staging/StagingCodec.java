@@ -18,11 +18,13 @@ import java.util.List;
  * <pre>
  * body    = segment*
  * segment = varint entries | varint copies | digest: 3 x 8 bytes | last hash: 8 bytes
- *           | varint plain length | block length: 4 bytes | rows as an LZ4 block
+ *           | block length: 4 bytes | rows as a {@link RowBlock}
  * </pre>
+ *
+ * In version 1 the rows are an LZ4 block, and its length follows a varint of their plain length.
  */
 public final class StagingCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private StagingCodec() {}
 
@@ -32,7 +34,7 @@ public final class StagingCodec {
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);
       scratch.setLength(0);
-      Lz4.compress(segment.rows(), scratch);
+      RowBlock.write(segment.rows(), scratch);
       ByteWriter head = new ByteWriter(64);
       head.writeVarLong(segment.entries());
       head.writeVarLong(segment.copies());
@@ -40,7 +42,6 @@ public final class StagingCodec {
       head.writeLong(segment.digest().high());
       head.writeLong(segment.digest().low());
       head.writeLong(segment.lastHash());
-      head.writeVarLong(segment.rows().length());
       head.writeInt(scratch.length());
       parts[2 * index] = head.slice();
       boolean large = LargeBuffers.isLarge(scratch.length());
@@ -52,17 +53,22 @@ public final class StagingCodec {
 
   public static List<Segment> decode(Slice record) {
     ByteReader in = new ByteReader(Envelope.open("a staged chunk", VERSION, record));
+    boolean isLz4 = new ByteReader(record).readByte() == 1;
     List<Segment> segments = new ArrayList<>();
     while (in.hasMore()) {
       int entries = (int) in.readVarLong();
       long copies = in.readVarLong();
       Digest digest = new Digest(in.readLong(), in.readLong(), in.readLong());
       long lastHash = in.readLong();
-      long plainBytes = in.readVarLong();
-      Slice rows = Slice.of(Lz4.decompress(in.read(in.readInt()), plainBytes));
+      Slice rows = isLz4 ? readLz4(in) : RowBlock.read(in.read(in.readInt()));
       segments.add(new Segment(rows, entries, copies, digest, lastHash));
     }
     return segments;
+  }
+
+  private static Slice readLz4(ByteReader in) {
+    long plainBytes = in.readVarLong();
+    return Slice.of(Lz4.decompress(in.read(in.readInt()), plainBytes));
   }
 
   /** What {@link Staged#hash} holds for this record. */

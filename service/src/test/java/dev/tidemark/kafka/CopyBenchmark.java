@@ -61,7 +61,7 @@ final class CopyBenchmark {
     try (Pipeline pipeline = Observe.create(arguments[0], "copy" + System.nanoTime(), settings)) {
       var benchmark =
           new CopyBenchmark(pipeline, Format.valueOf(arguments[2].toUpperCase(Locale.ROOT)));
-      String compression = settings.getOrDefault("compression.type", "lz4");
+      String compression = settings.getOrDefault("compression.type", "zstd");
       java.util.function.IntConsumer run =
           switch (arguments[1]) {
             case "encode" -> count -> benchmark.encode(count, compression);

@@ -46,7 +46,7 @@ public final class ClientSettings {
   }
 
   public Compression compression() {
-    String type = option(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+    String type = option(ProducerConfig.COMPRESSION_TYPE_CONFIG, "zstd");
     int zstdLevel = number(ProducerConfig.COMPRESSION_ZSTD_LEVEL_CONFIG, "1");
     return type.equals("zstd")
         ? Compression.zstd().level(zstdLevel).build()
