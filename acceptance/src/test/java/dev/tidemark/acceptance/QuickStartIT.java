@@ -14,8 +14,9 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the commands of docs/quick-start.md on a database with stock settings. Only the ports are
@@ -27,36 +28,51 @@ class QuickStartIT {
   private static final Pattern COMMAND =
       Pattern.compile("[^\\n]*<<'END'\\n.*?\\nEND\\n|[^\\n]+\\n", Pattern.DOTALL);
 
+  private static final String NEXT_DAY =
+      """
+      CREATE TABLE scan_log_0106 PARTITION OF scan_log FOR VALUES IN ('2027-01-06');
+      INSERT INTO scan_log SELECT 7, '2027-01-06' FROM generate_series(1, 100);
+      """;
+
   @TempDir(cleanup = ON_SUCCESS)
   Path folder;
 
-  @Test
-  void endsWithAVerifiedCopyAndLeavesNothingBehind() throws Exception {
+  private String administrator;
+
+  /** For "admin", the test also does what a managed service's console and its own roles would. */
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres", "admin"})
+  void endsWithAVerifiedCopyAndLeavesNothingBehind(String role) throws Exception {
+    administrator = role;
     Installation installation = Installation.in(folder);
     try (PostgresServer server =
         PostgresServer.start("wal_level = replica", "max_slot_wal_keep_size = -1")) {
-      server.execute("CREATE DATABASE orders");
-      Psql.run(
+      server.execute(
+          "CREATE ROLE admin LOGIN CREATEROLE REPLICATION", "CREATE DATABASE orders OWNER " + role);
+      run(
           server,
           "orders",
           """
           CREATE TABLE shipments (id bigint PRIMARY KEY, state text);
           INSERT INTO shipments SELECT generate_series(1, 1000), 'sent';
-          CREATE TABLE scan_log AS SELECT 7 AS depot_id FROM generate_series(1, 500);
+          CREATE TABLE scan_log (depot_id int, day date) PARTITION BY LIST (day);
+          CREATE TABLE scan_log_0105 PARTITION OF scan_log FOR VALUES IN ('2027-01-05');
+          INSERT INTO scan_log SELECT 7, '2027-01-05' FROM generate_series(1, 400);
           """);
+      Psql.run(server, "orders", "CREATE PUBLICATION theirs FOR ALL TABLES;");
       shell(installation, "tar -czf tidemark-0.tar.gz bin");
 
       String output = follow(installation, server);
 
       assertThat(output)
-          .contains("\"after\":{\"id\":1,\"state\":\"delivered\"}", "Exact: 2 tables, 1,500 rows");
+          .contains("\"after\":{\"id\":1,\"state\":\"delivered\"}", "Exact: 3 tables, 1,500 rows");
       try (Connection connection = server.connect("orders");
           Statement statement = connection.createStatement();
           ResultSet left =
               statement.executeQuery(
                   """
                   SELECT slot_name FROM pg_replication_slots UNION ALL SELECT evtname FROM pg_event_trigger
-                  UNION ALL SELECT pubname FROM pg_publication
+                  UNION ALL SELECT pubname FROM pg_publication WHERE pubname <> 'theirs'
                   """)) {
         assertThat(left.next()).isFalse();
       }
@@ -83,8 +99,14 @@ class QuickStartIT {
       if (command.startsWith("export ")) {
         exports.append(command);
       } else if (command.equals("pg_ctl restart\n")) {
+        if (!administrator.equals("postgres")) {
+          server.configure("wal_level = logical", "max_slot_wal_keep_size = 1GB");
+        }
         server.restart();
       } else if (command.startsWith("psql ")) {
+        if (command.contains("UPDATE")) {
+          run(server, "orders", NEXT_DAY);
+        }
         psql(server, shell(installation, exports + "printf '%s\\n' " + command).lines().toList());
       } else {
         output.append(shell(installation, exports + command));
@@ -98,9 +120,20 @@ class QuickStartIT {
     for (int i = 1; i < words.size(); i += 2) {
       String value = words.get(i + 1);
       switch (words.get(i)) {
-        case "-c" -> Psql.run(server, database, value + ";");
-        case "-f" -> Psql.run(server, database, Files.readString(folder.resolve(value)));
+        case "-c" -> run(server, database, value + ";");
+        case "-f" -> run(server, database, Files.readString(folder.resolve(value)));
         default -> assertThat(words.get(i)).isIn("-d", "-v");
+      }
+    }
+  }
+
+  /** A step that the script hands over to a superuser is run as one. */
+  private void run(PostgresServer server, String database, String script) throws Exception {
+    try (Connection connection = server.connect(database)) {
+      String session = "SET SESSION AUTHORIZATION " + administrator + ";";
+      for (String warning : Psql.run(connection, session + script)) {
+        assertThat(warning).startsWith("admin may not do this step");
+        Psql.run(server, database, warning.substring(warning.indexOf('\n')));
       }
     }
   }

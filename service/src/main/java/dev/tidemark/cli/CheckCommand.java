@@ -22,6 +22,9 @@ final class CheckCommand implements Callable<Integer> {
   @Option(names = "--sql", description = "Prints the script that sets the source up, and its undo.")
   private boolean sql;
 
+  @Option(names = "--all", description = "Lists each table's problem by itself, with its own fix.")
+  private boolean all;
+
   @Override
   public Integer call() {
     Config config = configOption.load();
@@ -31,29 +34,19 @@ final class CheckCommand implements Callable<Integer> {
       out.println(source.setUpScript());
       return 0;
     }
-    boolean sound = report(out, "Source at " + source.address(), Checks.source(config));
+    ProblemReport report = new ProblemReport(out, !all);
+    boolean sound = report.print("Source at " + source.address(), Checks.source(config));
     String kafka = "Kafka at " + config.kafka().bootstrap();
     if (Checks.embeddedBrokerIsDown(config)) {
       out.println(kafka + ": not running; tidemark up will start it");
     } else {
       List<Source.Problem> problems = Checks.kafka(config);
-      sound &= report(out, kafka, problems);
+      sound &= report.print(kafka, problems);
       if (problems.stream().noneMatch(Source.Problem::fatal)) {
         Checks.leftovers(config)
             .forEach(note -> out.println("     note: " + Units.printable(note)));
       }
     }
     return sound ? 0 : 1;
-  }
-
-  private static boolean report(PrintWriter out, String subject, List<Source.Problem> found) {
-    long problems = found.stream().filter(problem -> !problem.tolerated()).count();
-    out.println(subject + ": " + (problems == 0 ? "ok" : Units.count(problems, "problem")));
-    for (Source.Problem problem : found) {
-      String label = problem.tolerated() ? "     note: " : "  problem: ";
-      out.println(label + Units.printable(problem.cause()));
-      out.println("      fix: " + Units.printable(problem.remedy()));
-    }
-    return problems == 0;
   }
 }

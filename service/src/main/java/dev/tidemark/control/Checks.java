@@ -30,10 +30,11 @@ public final class Checks {
     Source source = Sources.open(config);
     try {
       List<Source.Problem> problems = new ArrayList<>(source.check());
-      if (problems.stream().noneMatch(Source.Problem::fatal)) {
+      if (problems.stream().noneMatch(problem -> problem.fatal() && !problem.scripted())) {
+        List<TableName> others = source.otherNames();
         try (Session session = source.connect(Source.COMMAND)) {
           problems.addAll(
-              names(config, session.list().stream().map(Session.Listing::name).toList()));
+              names(config, session.list().stream().map(Session.Listing::name).toList(), others));
         }
       }
       return problems;
@@ -43,7 +44,7 @@ public final class Checks {
   }
 
   /** A misspelt name would quietly leave a table out, or let an excluded column through. */
-  static List<Source.Problem> names(Config config, List<TableName> tables) {
+  static List<Source.Problem> names(Config config, List<TableName> tables, List<TableName> others) {
     List<String> names = tables.stream().map(TableName::toString).toList();
     List<Source.Problem> problems = new ArrayList<>();
     for (String section : config.tables().keySet()) {
@@ -66,7 +67,7 @@ public final class Checks {
       }
     }
     for (String pattern : config.source().exclude().patterns()) {
-      if (!pattern.contains("*") && !names.contains(pattern)) {
+      if (!pattern.contains("*") && !names.contains(pattern) && others.stream().noneMatch(other -> other.toString().equals(pattern))) {
         problems.add(
             Source.Problem.note(
                 pattern + " in source.exclude names no table that could be captured",

@@ -1,5 +1,6 @@
 package dev.tidemark.source;
 
+import dev.tidemark.table.TableName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ public interface Source {
 
   /** Looks for problems and changes nothing. */
   List<Problem> check();
+
+  /** What the configuration may exclude though no session lists it, such as a partitioned table. */
+  default List<TableName> otherNames() {
+    return List.of();
+  }
 
   /** A script that sets the source up by hand, followed by its undo. */
   String setUpScript();

@@ -26,6 +26,7 @@ import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -43,6 +44,7 @@ final class PostgresSession implements Session {
   private final FailoverMonitor failover;
   private final LoadSampler load;
   private @Nullable MarkWriter markWriter;
+  private final Set<Long> unlockable = new HashSet<>();
   private @Nullable Copier copier;
 
   PostgresSession(
@@ -224,7 +226,7 @@ final class PostgresSession implements Session {
 
   private Snapshots snapshots() {
     watchdog.ensure();
-    return new Snapshots(database, copier(), names, options);
+    return new Snapshots(database, copier(), names, options, unlockable);
   }
 
   private Copier copier() {

@@ -19,6 +19,7 @@ import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
+import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -76,7 +77,7 @@ public final class PostgresSource implements Source {
             new Problem(
                 installation.lack(database),
                 "have an administrator run the script that `tidemark check --sql` prints",
-                true));
+                true).fixedByScript());
       }
       if (new ReplicationSlot(database, names).position().isEmpty()
           && database.test(
@@ -115,6 +116,13 @@ public final class PostgresSource implements Source {
               String.valueOf(e.getMessage()),
               "check source.url, that the server runs, and that pg_hba.conf admits this role",
               true));
+    }
+  }
+
+  @Override
+  public List<TableName> otherNames() {
+    try (Database database = connector.openCommand()) {
+      return Inventory.others(database);
     }
   }
 

@@ -62,6 +62,10 @@ public record Definition(
         .toList();
   }
 
+  public List<String> capturedAmong(List<String> columns, SourceOptions options) {
+    return captured(options).stream().map(Attribute::name).filter(columns::contains).toList();
+  }
+
   public Derivations derivations() {
     Map<String, Set<String>> inputs = new HashMap<>();
     for (Attribute attribute : attributes) {

@@ -4,6 +4,7 @@ import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  * @param kind as in {@code pg_class.relkind}
  * @param identity the clause that gives it its present replica identity
  * @param granted whether the role may select any of its columns
+ * @param withheldColumns those that the role may not select
  * @param namingColumns those that print other objects' names
  * @param unloggedColumns those that are generated, before version 18
  * @param outsider why the role that set Tidemark up, or another publication, rules it out
@@ -26,12 +28,14 @@ public record InventoriedTable(
     String identity,
     boolean granted,
     boolean readable,
+    List<String> withheldColumns,
     boolean rowSecurity,
     List<String> columns,
     List<String> virtualColumns,
     List<String> unloggedColumns,
     List<String> namingColumns,
     List<String> misprintedMoneyColumns,
+    Derivations derivations,
     boolean published,
     Optional<Problem> outsider,
     Optional<Problem> doubt) {
@@ -48,6 +52,10 @@ public record InventoriedTable(
     return identity.equals("FULL");
   }
 
+  boolean isPartlyGranted() {
+    return granted && !withheldColumns.isEmpty();
+  }
+
   /** What only a person can settle. The set-up script leaves such a table alone. */
   List<Problem> obstacles(SourceOptions options, String role) {
     // One that is being captured goes on, as a guess must not end its output.
@@ -61,6 +69,12 @@ public record InventoriedTable(
     List<Problem> found = new ArrayList<>();
     Obstacles.unloggable(name, logged, virtualColumns).or(() -> outsider).ifPresent(found::add);
     Obstacles.lostExclusion(name, columns, excluded).ifPresent(found::add);
+    if (granted) {
+      Set<String> uncaptured = new HashSet<>(derivations.widen(excluded));
+      uncaptured.addAll(unloggedColumns);
+      Obstacles.withheld(name, role, except(withheldColumns, uncaptured).toList())
+          .ifPresent(found::add);
+    }
     if (rowSecurity) {
       found.add(Obstacles.rowSecurity(name, role));
     }
@@ -85,18 +99,20 @@ public record InventoriedTable(
   }
 
   List<Problem> problems(SourceOptions options, String role) {
+    if (isPartitioned()) {
+      // It has no rows of its own.
+      return List.of();
+    }
     List<Problem> obstacles = obstacles(options, role);
     if (!obstacles.isEmpty()) {
-      return isPartitioned() ? List.of() : obstacles;
+      return obstacles;
     }
     List<Problem> problems = new ArrayList<>();
     doubt.ifPresent(found ->
         problems.add(new Problem(found.cause() + "; it is being captured", found.remedy(), false)));
     problems.addAll(steps(role));
-    if (isOrdinary()) {
-      except(unloggedColumns, options.excludedColumns().apply(name))
-          .forEach(column -> problems.add(Obstacles.unloggedColumn(name, column)));
-    }
+    except(unloggedColumns, options.excludedColumns().apply(name))
+        .forEach(column -> problems.add(Obstacles.unloggedColumn(name, column)));
     return problems;
   }
 

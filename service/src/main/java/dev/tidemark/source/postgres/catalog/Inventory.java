@@ -9,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,11 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
       """;
 
   public static final String READABLE =
-      "has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')";
+      "has_schema_privilege(c.relnamespace, 'USAGE') AND has_any_column_privilege(c.oid, 'SELECT')";
+
+  /** The columns of {@code c} that the role may not select. */
+  public static final String WITHHELD_COLUMNS =
+      columns("NOT has_column_privilege(c.oid, attnum, 'SELECT')");
 
   /** Whether {@code c} is in the publication that a parameter names. */
   public static final String PUBLISHED =
@@ -56,6 +61,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             """,
             "has_any_column_privilege(c.oid, 'SELECT') AS granted",
             READABLE + " AS readable",
+            WITHHELD_COLUMNS + " AS withheld",
             "row_security_active(c.oid)",
             columns("true") + " AS columns",
             columns("attgenerated = 'v'") + " AS virtual",
@@ -74,27 +80,37 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
                 + " AND c.relkind IN ('r', 'p', 'm', 'f') ORDER BY 1, 2");
     record Found(InventoriedTable table, String relation, List<String> line) {}
     Doubter doubter = new Doubter(database, options);
+    Map<Long, Derivations> derivations = Derivations.take(database);
     String object = Names.of(options.pipeline()).object();
     List<Found> all =
         database.query(
             sql,
-            row -> new Found(read(row, doubter), row.getString("oid"), texts(row, "line")),
+            row -> new Found(read(row, doubter, derivations), row.getString("oid"), texts(row, "line")),
             object,
             object);
-    // A new partition is captured if the role may read its parent, so parents are prepared too.
-    Set<String> wanted = new HashSet<>();
+    // A grant on a partitioned table lets its next partitions be captured at once. It also opens
+    // those that it has, so it is not for one with a partition or a column that is kept back.
+    Set<String> keptBack = new HashSet<>();
     for (Found found : all) {
-      if (options.included().test(found.table.name())) {
-        wanted.add(found.relation);
-        if (found.table.doubt().isEmpty()) {
-          wanted.addAll(found.line);
-        }
+      InventoriedTable table = found.table;
+      if (!options.included().test(table.name())) {
+        keptBack.add(found.relation);
+        keptBack.addAll(found.line);
+      } else if (table.isOrdinary() && (table.doubt().isPresent() || table.isPartlyGranted())) {
+        found.line.stream().filter(above -> !above.equals(found.relation)).forEach(keptBack::add);
       }
     }
     return new Inventory(
-        all.stream().filter(found -> wanted.contains(found.relation)).map(Found::table).toList(),
+        all.stream().filter(found -> !keptBack.contains(found.relation)).map(Found::table).toList(),
         options,
         role);
+  }
+
+  /** The partitioned tables, materialized views and foreign tables, none of which is captured. */
+  public static List<TableName> others(Database database) {
+    return database.query(
+        "SELECT n.nspname, c.relname" + TABLES + " AND c.relkind IN ('p', 'm', 'f')",
+        row -> new TableName(row.getString(1), row.getString(2)));
   }
 
   /** Money is stored as a count of the smallest coin, and Tidemark prints it with two decimals. */
@@ -128,7 +144,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         .toList();
   }
 
-  private static InventoriedTable read(ResultSet row, Doubter doubter) throws SQLException {
+  private static InventoriedTable read(ResultSet row, Doubter doubter, Map<Long, Derivations> derivations) throws SQLException {
     TableName name = new TableName(row.getString("nspname"), row.getString("relname"));
     return new InventoriedTable(
         name,
@@ -137,18 +153,20 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         identityClause(row.getString("relreplident"), row.getString("identity_index")),
         row.getBoolean("granted"),
         row.getBoolean("readable"),
+        texts(row, "withheld"),
         row.getBoolean("row_security_active"),
         texts(row, "columns"),
         texts(row, "virtual"),
         texts(row, "unlogged"),
         texts(row, "naming"),
         texts(row, "money"),
+        derivations.getOrDefault(row.getLong("oid"), Derivations.NONE),
         row.getBoolean("published"),
         outsider(name, row),
         doubter.about(row, row.findColumn("parents")));
   }
 
-  private static List<String> texts(ResultSet row, String column) throws SQLException {
+  public static List<String> texts(ResultSet row, String column) throws SQLException {
     return List.of((String[]) row.getArray(column).getArray());
   }
 
@@ -157,16 +175,16 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         + " AND NOT attisdropped AND %s ORDER BY attnum)".formatted(condition);
   }
 
-  /** Arrays of such a built-in type count too, and so do domains over either. */
+  /** Arrays of such a type count too, and so do domains over either. Ids below 16384 are built in. */
   private static String columnsOfType(String pattern) {
     return columns(
         """
-        atttypid IN (
-                WITH RECURSIVE types (oid) AS (
-                  SELECT oid FROM pg_type
-                  WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^_?(%s)$'
-                  UNION ALL SELECT t.oid FROM types JOIN pg_type t ON typbasetype = types.oid)
-                TABLE types)\
+        format_type(CASE WHEN atttypid < 16384 THEN atttypid ELSE (
+                WITH RECURSIVE chain (under) AS (
+                  SELECT atttypid
+                  UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = under)
+                  FROM chain WHERE under >= 16384)
+                SELECT min(under) FROM chain) END, NULL) ~ '^(%s)([[]])?$'\
         """
             .formatted(pattern));
   }

@@ -109,6 +109,23 @@ public final class Obstacles {
         .grouped(name, "tables may not be read by " + role, "grant it SELECT on each");
   }
 
+  /** For a role that has grants on single columns. {@code columns} are captured, yet lack one. */
+  public static Optional<Problem> withheld(TableName name, String role, List<String> columns) {
+    if (columns.isEmpty()) {
+      return Optional.empty();
+    }
+    String quoted = String.join(", ", columns.stream().map(Names::quote).toList());
+    return Optional.of(
+        problem(
+                "%s may not read %s of %s".formatted(role, String.join(", ", columns), name),
+                "add to exclude_columns, or run GRANT SELECT (%s) ON %s TO %s"
+                    .formatted(quoted, Names.quote(name), Names.quote(role)))
+            .grouped(
+                name + " (" + String.join(", ", columns) + ")",
+                "tables have columns that " + role + " may not read",
+                "add those to exclude_columns, or grant it SELECT on them"));
+  }
+
   static Problem rowSecurity(TableName name, String role) {
     String bypass = "or run ALTER ROLE " + Names.quote(role) + " BYPASSRLS";
     return problem(
@@ -128,10 +145,15 @@ public final class Obstacles {
   }
 
   static Problem objectNames(TableName name, String column) {
+    String accept = "add \"" + OBJECT_NAMES + "\" to source.accept_risks";
     return problem(
         "column %s of %s prints other objects' names, and renaming one would change its rows unnoticed"
             .formatted(column, name),
-        "put it in exclude_columns, or add \"" + OBJECT_NAMES + "\" to source.accept_risks");
+        "put it in exclude_columns, or " + accept)
+        .grouped(
+            name + "." + column,
+            "columns print other objects' names, and renaming one would change their rows unnoticed",
+            "put them in exclude_columns, or " + accept);
   }
 
   public static Problem moneyScale(TableName name, String column) {
@@ -140,7 +162,11 @@ public final class Obstacles {
             .formatted(column, name),
         "make it numeric, put it in exclude_columns, or add \""
             + MONEY_SCALE
-            + "\" to source.accept_risks");
+            + "\" to source.accept_risks")
+        .grouped(
+            name + "." + column,
+            "columns are money in a currency without two decimals",
+            "make them numeric, put them in exclude_columns, or accept the risk " + MONEY_SCALE);
   }
 
   static Problem unpublished(TableName name) {

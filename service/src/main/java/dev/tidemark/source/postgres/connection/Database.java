@@ -161,6 +161,16 @@ public final class Database implements AutoCloseable {
     return query(sql, row -> row.getBoolean(1), parameters).contains(true);
   }
 
+  /** A pooler makes up the process id that it gives a client for cancelling its queries. */
+  public boolean isPooled() {
+    try {
+      return connection.unwrap(PGConnection.class).getBackendPID()
+          != number("SELECT pg_backend_pid()");
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
   public String identity() {
     return text(
         """

@@ -33,6 +33,7 @@ final class PostgresSnapshot implements Snapshot {
   private final List<Attribute> attributes;
   private final Token token;
   private final Predicate<List<Integer>> lostIndex;
+  private final boolean seesPlaces;
   private boolean preferIndexes;
   private boolean closed;
 
@@ -42,7 +43,9 @@ final class PostgresSnapshot implements Snapshot {
       Shape shape,
       Shape now,
       List<Attribute> attributes,
-      Token token) {
+      Token token,
+      boolean seesPlaces) {
+    this.seesPlaces = seesPlaces;
     lostIndex = columns -> isIndexed(shape, columns) && !isIndexed(now, columns);
     this.database = database;
     this.copier = copier;
@@ -96,6 +99,13 @@ final class PostgresSnapshot implements Snapshot {
 
   @Override
   public void readPiece(long extent, int piece, int pieces, Consumer<Slice> images) {
+    if (!seesPlaces) {
+      // Only ctid can cut a table into pieces, and this role has no grant on it.
+      if (piece == 0) {
+        read(List.of(), Range.ALL, images);
+      }
+      return;
+    }
     String query = select() + " WHERE ctid >= '(" + extent * piece / pieces + ",0)'";
     if (piece + 1 < pieces) {
       query += " AND ctid < '(" + extent * (piece + 1) / pieces + ",0)'";

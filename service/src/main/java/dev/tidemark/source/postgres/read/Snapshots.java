@@ -8,6 +8,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.catalog.Definition;
+import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
@@ -16,19 +17,29 @@ import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Begins snapshots on one connection, and makes sure that each reads the shape that was asked for.
+ *
+ * @param unlockable the relations on which the connection has been refused {@code LOCK}, which
+ *     needs a grant on the whole table
  */
-public record Snapshots(Database database, Copier copier, Names names, SourceOptions options) {
+public record Snapshots(
+    Database database, Copier copier, Names names, SourceOptions options, Set<Long> unlockable) {
   /** {@code adopt} is a statement that imports another snapshot, or empty. */
   public Snapshot begin(Shape shape, String adopt) {
+    boolean byColumns = unlockable.contains(shape.relation());
     try {
       // LOCK takes no snapshot. One taken before the lock could see a rewritten table as empty.
+      String lock =
+          byColumns
+              ? "%2$s; SELECT FROM ONLY %1$s LIMIT 0"
+              : "LOCK TABLE ONLY %s IN ACCESS SHARE MODE; %s";
       database.execute(
-          "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK TABLE ONLY %s IN ACCESS SHARE MODE; %s"
-              .formatted(Names.quote(shape.name()), adopt));
+          "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
+              + lock.formatted(Names.quote(shape.name()), adopt));
       record Found(Token token, @Nullable String definition, boolean rowSecurity) {}
       Found found =
           database
@@ -51,15 +62,20 @@ public record Snapshots(Database database, Copier copier, Names names, SourceOpt
       if (definition.describe(options) instanceof Description.Refused refused) {
         throw new TableException(refused.reason());
       }
+      boolean seesPlaces = !byColumns || admitByColumns(definition);
       return new PostgresSnapshot(
           database,
           copier,
           shape,
           definition.shape(options),
           definition.captured(options),
-          found.token());
+          found.token(),
+          seesPlaces);
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
+      if (ServerErrors.state(e).equals("42501") && unlockable.add(shape.relation())) {
+        return begin(shape, adopt);
+      }
       throw switch (ServerErrors.state(e)) {
         case "42P01", "3F000", "42809" -> new ShapeChangedException(shape.name());
         case "42501" -> refusal(shape, false);
@@ -69,6 +85,42 @@ public record Snapshots(Database database, Copier copier, Names names, SourceOpt
       PostgresSnapshot.rollBack(database);
       throw e;
     }
+  }
+
+  /**
+   * A query has locked the table, just after it took the snapshot. The functions here see the
+   * catalog as it is now, so they tell whether the table was rewritten or replaced in between. Other
+   * DDL in that moment is logged before the high mark, and voids the chunk there.
+   *
+   * <p>Returns whether the role may select {@code ctid}.
+   */
+  private boolean admitByColumns(Definition definition) {
+    record Rights(boolean sameFile, boolean seesPlaces, List<String> withheld) {}
+    Rights rights =
+        database
+            .query(
+                """
+                SELECT relfilenode = pg_relation_filenode(to_regclass(?)),
+                  has_column_privilege(oid, 'ctid', 'SELECT'), %s AS withheld
+                FROM pg_class c WHERE oid = ?::oid
+                """
+                    .formatted(Inventory.WITHHELD_COLUMNS),
+                row ->
+                    new Rights(
+                        row.getBoolean(1), row.getBoolean(2), Inventory.texts(row, "withheld")),
+                Names.quote(definition.name()),
+                definition.relation())
+            .getFirst();
+    if (!rights.sameFile()) {
+      throw new SourceException(definition.name() + " was rewritten as its read began");
+    }
+    List<String> withheld = definition.capturedAmong(rights.withheld(), options);
+    if (!withheld.isEmpty()) {
+      String role = database.text("SELECT current_user");
+      throw new TableException(
+          Obstacles.reason(Obstacles.withheld(definition.name(), role, withheld).orElseThrow()));
+    }
+    return rights.seesPlaces();
   }
 
   /** Parses {@code xmin:xmax:running,running}. */

@@ -29,6 +29,7 @@ final class InstallationScript {
           "identity.sql",
           "protection.sql",
           "partitions.sql",
+          "event_triggers.sql",
           "grants.sql");
 
   /** The application's DDL may queue behind this transaction, so it waits for no lock for long. */
@@ -36,6 +37,7 @@ final class InstallationScript {
       """
       BEGIN ISOLATION LEVEL READ COMMITTED;
       SET LOCAL search_path = pg_catalog, pg_temp;
+      SET LOCAL client_min_messages = warning;
       SELECT pg_advisory_xact_lock(hashtext('@name@'));
       SET LOCAL lock_timeout = '500ms';
 
@@ -43,9 +45,9 @@ final class InstallationScript {
       SELECT @name@.accept_guard(@name@.guard()) WHERE current_setting('@name@.guarded') = 'yes';
       COMMIT;
 
-      -- A running relay may hold an older secret.
-      SELECT pg_catalog.pg_terminate_backend(active_pid) FROM pg_catalog.pg_replication_slots
-      WHERE slot_name = '@name@' AND database = pg_catalog.current_database();
+      -- A running relay may hold an older secret or guard.
+      CALL @name@.attempt($$SELECT pg_catalog.pg_terminate_backend(active_pid)
+        FROM pg_catalog.pg_replication_slots WHERE slot_name = '@name@' AND database = pg_catalog.current_database();$$);
       SELECT @name@.protect_writes();
       """;
 

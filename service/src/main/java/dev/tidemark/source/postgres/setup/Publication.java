@@ -49,13 +49,14 @@ public record Publication(Database database, Installation installation, SourceOp
     boolean moneyIsWrong = Inventory.misprintsMoney(database, options);
     String sql =
         """
-        SELECT definition, %s, row_security_active(c.oid), %s AS owners, @name@.clash(c.oid)
+        SELECT definition, %s, row_security_active(c.oid), %s AS owners, @name@.clash(c.oid),
+          %s AS withheld
         FROM unnest(?::bigint[]) WITH ORDINALITY wanted (oid, place)
         JOIN pg_class c ON c.oid = wanted.oid::oid, @name@.describe(c.oid) definition
         WHERE definition IS NOT NULL ORDER BY place
         """;
     return database.query(
-        installation.names().sql(sql).formatted(Inventory.READABLE, Inventory.OTHER_OWNER),
+        installation.names().sql(sql).formatted(Inventory.READABLE, Inventory.OTHER_OWNER, Inventory.WITHHELD_COLUMNS),
         row -> describe(row, moneyIsWrong),
         installation.names().object(),
         array(relations));
@@ -69,9 +70,11 @@ public record Publication(Database database, Installation installation, SourceOp
     Definition table = Definition.parse(row.getString(1));
     Optional<Problem> forRole =
         Obstacles.forRole(table.name(), installation.role(), row.getBoolean(2), row.getBoolean(3));
+    List<String> withheld = table.capturedAmong(Inventory.texts(row, "withheld"), options);
     return Inventory.outsider(table.name(), row)
         .filter(_ -> !table.published())
         .or(() -> forRole)
+        .or(() -> Obstacles.withheld(table.name(), installation.role(), withheld))
         .or(() ->
             table
                 .moneyColumn(options)

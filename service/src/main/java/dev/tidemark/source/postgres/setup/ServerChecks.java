@@ -36,15 +36,16 @@ public record ServerChecks(Database database, Names names, SourceOptions options
       problems.add(
           new Problem(
               "wal_level is " + setting("wal_level"),
-              "run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL",
-              true));
+              "run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL; on a managed service, turn on"
+                  + " its setting instead, such as rds.logical_replication or cloudsql.logical_decoding",
+              true).fixedByScript());
     }
     if (!mayReplicate()) {
       problems.add(
           new Problem(
               role + " may not read the log",
-              "run ALTER ROLE " + Names.quote(role) + " REPLICATION",
-              true));
+              "run " + replication(true),
+              true).fixedByScript());
     }
     if (database.test("SELECT current_setting('event_triggers', true) = 'off'")) {
       problems.add(
@@ -56,7 +57,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
       problems.add(
           new Problem("output_plugin_libraries does not allow pgoutput", "add it there", true));
     }
-    roleLimit().problem().ifPresent(problems::add);
+    roleLimit().problem().map(Problem::fixedByScript).ifPresent(problems::add);
     slots(problems);
     encoding(problems);
     risks(problems);
@@ -70,6 +71,15 @@ public record ServerChecks(Database database, Names names, SourceOptions options
         UNION ALL
         SELECT pg_has_role(oid, 'USAGE') FROM pg_roles WHERE rolname = 'rds_replication'
         """);
+  }
+
+  /** The statement that gives or takes the right to read the log. RDS has a role for that. */
+  String replication(boolean allowed) {
+    String quoted = Names.quote(role);
+    if (database.test("SELECT to_regrole('rds_replication') IS NOT NULL")) {
+      return (allowed ? "GRANT rds_replication TO " : "REVOKE rds_replication FROM ") + quoted;
+    }
+    return "ALTER ROLE " + quoted + (allowed ? " REPLICATION" : " NOREPLICATION");
   }
 
   RoleLimit roleLimit() {
@@ -179,7 +189,15 @@ public record ServerChecks(Database database, Names names, SourceOptions options
               "uncapped_slot",
               "max_slot_wal_keep_size has no limit, so a stopped Tidemark could fill the disk",
               "run ALTER SYSTEM SET max_slot_wal_keep_size = '50GB' (or what the disk can spare)"
-                  + " and SELECT pg_reload_conf()"));
+                  + " and SELECT pg_reload_conf(), or set it in a managed service's console").fixedByScript());
+    }
+    if (database.isPooled()) {
+      problems.add(
+          risk(
+              "pooler",
+              "source.url leads to a connection pooler or proxy, such as PgBouncer, and Tidemark needs"
+                  + " each of its connections to stay one session of the server",
+              "use the server's own host and port"));
     }
     // Tidemark's own session sees only the server's and its database's value.
     for (String other :

@@ -16,7 +16,7 @@ public final class SetUpScript {
 
   public static String write(ServerChecks server, Installation installation, Inventory inventory) {
     SetUpScript script = new SetUpScript();
-    script.steps.add("-- Sets this database up for Tidemark. Run it with psql, as a superuser.");
+    script.steps.add("-- Sets this database up for Tidemark. Run it with psql, as an administrator.");
     script.undo.add(
         installation
             .names()
@@ -24,39 +24,64 @@ public final class SetUpScript {
                 "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
                     + " WHERE slot_name = '@name@' AND database = current_database();"));
     script.undo.addAll(installation.undo());
-    script.server(server);
+    script.settings(server);
     script.steps.add(InstallationScript.write(installation));
+    script.role(server);
     script.tables(installation.names(), inventory);
     script.steps.add("\n-- To undo it, stop Tidemark and run these lines without their dashes.");
     script.undo.forEach(line -> script.steps.add("-- " + line));
     return String.join("\n", script.steps) + "\n";
   }
 
-  private void server(ServerChecks server) {
+  /** No function or block may run ALTER SYSTEM, so it is psql that passes over it. */
+  private void settings(ServerChecks server) {
     String level = server.setting("wal_level");
+    boolean uncapped =
+        server.setting("max_slot_wal_keep_size").equals("-1")
+            && !server.options().acceptedRisks().contains("uncapped_slot");
+    if (level.equals("logical") && !uncapped) {
+      return;
+    }
+    steps.add(
+        """
+        SELECT current_setting('is_superuser')::boolean
+          AND current_setting('allow_alter_system', true) IS DISTINCT FROM 'off' AS may_alter_system \\gset
+        \\if :may_alter_system\
+        """);
     if (!level.equals("logical")) {
       add(
           "ALTER SYSTEM SET wal_level = logical; -- takes effect at a restart",
           "ALTER SYSTEM SET wal_level = " + level + ";");
     }
-    if (server.setting("max_slot_wal_keep_size").equals("-1")
-        && !server.options().acceptedRisks().contains("uncapped_slot")) {
+    if (uncapped) {
       add(
           "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; -- choose what the disk can spare",
           "ALTER SYSTEM RESET max_slot_wal_keep_size;");
       add("SELECT pg_reload_conf();", "SELECT pg_reload_conf();");
     }
+    steps.add(
+        """
+        \\else
+        \\warn 'WARNING:  you may not change the settings of the server here; tidemark check names those to set'
+        \\endif\
+        """);
+  }
+
+  private void role(ServerChecks server) {
     RoleLimit limit = server.roleLimit();
     if (limit.present() != limit.wanted()) {
       add(
-          limit.statement(limit.wanted())
-              + "; -- leave this out if anything else logs in as this role",
+          attempt(server.names(), limit.statement(limit.wanted()))
+              + " -- leave this out if anything else logs in as this role",
           limit.statement(limit.present()) + ";");
     }
     if (!server.mayReplicate()) {
-      String alter = "ALTER ROLE " + Names.quote(server.role());
-      add(alter + " REPLICATION;", alter + " NOREPLICATION;");
+      add(attempt(server.names(), server.replication(true)), server.replication(false) + ";");
     }
+  }
+
+  private static String attempt(Names names, String statement) {
+    return names.sql("CALL @name@.attempt(") + Names.literal(statement + ";") + ");";
   }
 
   private void tables(Names names, Inventory inventory) {

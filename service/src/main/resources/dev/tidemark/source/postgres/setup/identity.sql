@@ -19,7 +19,8 @@ CREATE OR REPLACE FUNCTION @name@.capturable(relation oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN @name@.loggable(relation) AND @name@.clash(relation) IS NULL
-    AND (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = relation);
+    AND (SELECT pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
+         FROM pg_class WHERE oid = relation);
 END $$;
 
 -- Lets Tidemark read a table and makes the log carry its old rows, unless it cannot be captured.
@@ -27,7 +28,8 @@ END $$;
 -- "tolerated" are the columns that may print other objects' names.
 CREATE OR REPLACE PROCEDURE @name@.prepare(
   schema_name name, table_name name, tolerated name[] DEFAULT '{}')
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
+SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   qualified CONSTANT text := format('%I.%I', schema_name, table_name);
   reader CONSTANT regrole := @name@.capture_role();

@@ -131,9 +131,3 @@ BEGIN
     PERFORM @name@.adopt(relation);
   END LOOP;
 END $$;
-
--- Without this trigger a partition starts late, as any other table does. So guard() leaves it out.
-DROP EVENT TRIGGER IF EXISTS @name@_partition;
-CREATE EVENT TRIGGER @name@_partition ON ddl_command_end
-WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA') EXECUTE FUNCTION @name@.on_partition();
-ALTER EVENT TRIGGER @name@_partition ENABLE ALWAYS;

@@ -2,9 +2,12 @@
 -- gives it a key as its identity. The application's writes matter more than the table's capture.
 -- A table with no key is left: PostgreSQL refuses its updates under any identity.
 CREATE OR REPLACE FUNCTION @name@.give_way(relations oid[]) RETURNS void
-LANGUAGE plpgsql SET lock_timeout = '500ms' SET jit = off AS $$
+LANGUAGE plpgsql SET lock_timeout = '500ms'
+SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   reader CONSTANT oid := (SELECT oid FROM pg_roles WHERE oid = @name@.capture_role() AND NOT rolsuper);
+  with_lists oid[];
+  unpublished "char"[];
   relation regclass;
   publication text;
   identity text;
@@ -12,10 +15,20 @@ BEGIN
   IF current_setting('server_version_num')::int < @first_clash_version@ THEN
     RETURN;
   END IF;
+  -- DDL may hold the locks of 10,000 partitions, so a cheap test first rules most of them out.
+  SELECT array_agg(prrelid) INTO with_lists FROM pg_publication_rel
+  WHERE prpubid = ANY (ARRAY(SELECT oid FROM pg_publication WHERE pubname <> '@name@'))
+    AND prattrs IS NOT NULL;
+  SELECT array_agg(kind) INTO unpublished FROM pg_publication p, unnest('{s,v}'::"char"[]) kind
+  WHERE kind::text <> to_jsonb(p) ->> 'pubgencols';
   FOR relation, publication IN
     SELECT oid, @clash@ ->> 'publication' FROM pg_class c
     WHERE oid = ANY (relations) AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'f'
       AND pg_has_role(relowner, 'USAGE')
+      AND (oid = ANY (with_lists)
+        OR relispartition AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (with_lists) AND relkind = 'p')
+        OR (SELECT bool_or(attgenerated = ANY (unpublished)) FROM pg_attribute
+            WHERE attrelid = c.oid AND attnum > 0))
   LOOP
     CONTINUE WHEN publication IS NULL OR @name@.published(relation) IS NULL
       AND has_any_column_privilege(reader, relation, 'SELECT') IS NOT TRUE;
@@ -65,7 +78,9 @@ AS $$ SELECT @name@.give_way(ARRAY(SELECT oid FROM pg_class WHERE relreplident =
 
 -- A clash comes with a publication, a generated column, or a table's move under a publication.
 CREATE OR REPLACE FUNCTION @name@.on_clash() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
+SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
 BEGIN
   PERFORM @name@.publish_generated_columns();
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> '@name@') THEN
@@ -85,10 +100,3 @@ BEGIN
       TABLE family));
   END IF;
 END $$;
-
--- Event triggers fire in the order of their names. This one must see the table still published.
-DROP EVENT TRIGGER IF EXISTS @name@_clash;
-CREATE EVENT TRIGGER @name@_clash ON ddl_command_end
-WHEN TAG IN ('CREATE PUBLICATION', 'ALTER PUBLICATION', 'ALTER TABLE')
-EXECUTE FUNCTION @name@.on_clash();
-ALTER EVENT TRIGGER @name@_clash ENABLE ALWAYS;

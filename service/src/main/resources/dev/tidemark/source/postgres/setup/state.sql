@@ -10,6 +10,14 @@ BEGIN
 END $$;
 CREATE SCHEMA IF NOT EXISTS @name@;
 
+-- Managed services differ in what their administrators may do. The rest of the script goes on.
+CREATE OR REPLACE PROCEDURE @name@.attempt(statements text) LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE statements;
+EXCEPTION WHEN insufficient_privilege THEN
+  RAISE WARNING E'% may not do this step, so have a superuser run it:\n%', current_user, statements;
+END $$;
+
 -- Whether the log so far can be trusted is asked first, as this script may replace an event
 -- trigger. It does that in one transaction, so no DDL goes unseen, and its end accepts the new guard.
 DO $$

@@ -183,24 +183,3 @@ END $$;
 
 -- Only now, as dropping fires the trigger, and that of 0.3.0 calls this function.
 DROP FUNCTION IF EXISTS @name@.spread(oid, oid, boolean);
-
--- What is in order is left untouched, so that running this script again costs no new copy.
-DO $$
-DECLARE
-  wanted record;
-BEGIN
-  FOR wanted IN SELECT * FROM (VALUES
-    ('@name@_start', 'ddl_command_start WHEN TAG IN (''ALTER TYPE'')'),
-    ('@name@_rewrite', 'table_rewrite'),
-    ('@name@_drop', 'sql_drop'),
-    ('@name@_end', 'ddl_command_end WHEN TAG IN (''ALTER TABLE'', ''ALTER TYPE'', ''ALTER DOMAIN'',
-       ''ALTER SCHEMA'', ''ALTER EXTENSION'', ''ALTER INDEX'', ''ALTER SEQUENCE'', ''ALTER VIEW'',
-       ''CREATE VIEW'', ''ALTER MATERIALIZED VIEW'', ''ALTER FOREIGN TABLE'')')) t (name, event)
-    WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evtenabled = 'A')
-  LOOP
-    EXECUTE format('DROP EVENT TRIGGER IF EXISTS %I', wanted.name);
-    EXECUTE format('CREATE EVENT TRIGGER %I ON %s EXECUTE FUNCTION @name@.on_ddl()',
-                   wanted.name, wanted.event);
-    EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', wanted.name);
-  END LOOP;
-END $$;

@@ -1,0 +1,26 @@
+-- What is in order is left untouched, so that running this script again costs no new copy. Triggers
+-- fire in the order of their names, and "clash" must see a table while it is still published.
+-- Without "clash" or "partition" the log is still whole, so guard() leaves those two out.
+DO $$
+DECLARE
+  missing text;
+BEGIN
+  SELECT string_agg(format(
+    E'DROP EVENT TRIGGER IF EXISTS %I;\nCREATE EVENT TRIGGER %1$I ON %s%s EXECUTE FUNCTION @name@.%I();\n'
+      || 'ALTER EVENT TRIGGER %1$I ENABLE ALWAYS;',
+    name, event, ' WHEN TAG IN (''' || replace(tags, ', ', ''', ''') || ''')', handler), E'\n')
+  INTO missing FROM (VALUES
+    ('@name@_start', 'ddl_command_start', 'ALTER TYPE', 'on_ddl'),
+    ('@name@_rewrite', 'table_rewrite', NULL, 'on_ddl'),
+    ('@name@_drop', 'sql_drop', NULL, 'on_ddl'),
+    ('@name@_end', 'ddl_command_end', 'ALTER TABLE, ALTER TYPE, ALTER DOMAIN, ALTER SCHEMA, '
+       'ALTER EXTENSION, ALTER INDEX, ALTER SEQUENCE, ALTER VIEW, CREATE VIEW, '
+       'ALTER MATERIALIZED VIEW, ALTER FOREIGN TABLE', 'on_ddl'),
+    ('@name@_clash', 'ddl_command_end', 'CREATE PUBLICATION, ALTER PUBLICATION, ALTER TABLE', 'on_clash'),
+    ('@name@_partition', 'ddl_command_end', 'CREATE TABLE, ALTER TABLE, CREATE SCHEMA', 'on_partition')
+  ) wanted (name, event, tags, handler)
+  WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evtenabled = 'A');
+  IF missing IS NOT NULL THEN
+    CALL @name@.attempt(missing);
+  END IF;
+END $$;
