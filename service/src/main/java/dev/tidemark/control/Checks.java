@@ -67,7 +67,9 @@ public final class Checks {
       }
     }
     for (String pattern : config.source().exclude().patterns()) {
-      if (!pattern.contains("*") && !names.contains(pattern) && others.stream().noneMatch(other -> other.toString().equals(pattern))) {
+      if (!pattern.contains("*")
+          && !names.contains(pattern)
+          && others.stream().noneMatch(other -> other.toString().equals(pattern))) {
         problems.add(
             Source.Problem.note(
                 pattern + " in source.exclude names no table that could be captured",

@@ -85,7 +85,8 @@ class ManagedPostgresIT {
     try (TcpProxy pooler = new TcpProxy(postgres.port())) {
       pooler.watch(() ->
           (request, bytes, length) -> {
-            int key = new String(bytes, 0, length, StandardCharsets.ISO_8859_1).indexOf("K\0\0\0\14");
+            int key =
+                new String(bytes, 0, length, StandardCharsets.ISO_8859_1).indexOf("K\0\0\0\14");
             if (!request && key >= 0) {
               bytes[key + 5] ^= 0x40;
             }

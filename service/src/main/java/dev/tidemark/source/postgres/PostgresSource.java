@@ -75,9 +75,10 @@ public final class PostgresSource implements Source {
           && !database.test("SELECT current_setting('is_superuser')::boolean")) {
         problems.add(
             new Problem(
-                installation.lack(database),
-                "have an administrator run the script that `tidemark check --sql` prints",
-                true).fixedByScript());
+                    installation.lack(database),
+                    "have an administrator run the script that `tidemark check --sql` prints",
+                    true)
+                .fixedByScript());
       }
       if (new ReplicationSlot(database, names).position().isEmpty()
           && database.test(

@@ -85,7 +85,9 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
     List<Found> all =
         database.query(
             sql,
-            row -> new Found(read(row, doubter, derivations), row.getString("oid"), texts(row, "line")),
+            row ->
+                new Found(
+                    read(row, doubter, derivations), row.getString("oid"), texts(row, "line")),
             object,
             object);
     // A grant on a partitioned table lets its next partitions be captured at once. It also opens
@@ -144,7 +146,8 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         .toList();
   }
 
-  private static InventoriedTable read(ResultSet row, Doubter doubter, Map<Long, Derivations> derivations) throws SQLException {
+  private static InventoriedTable read(
+      ResultSet row, Doubter doubter, Map<Long, Derivations> derivations) throws SQLException {
     TableName name = new TableName(row.getString("nspname"), row.getString("relname"));
     return new InventoriedTable(
         name,
@@ -175,7 +178,9 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         + " AND NOT attisdropped AND %s ORDER BY attnum)".formatted(condition);
   }
 
-  /** Arrays of such a type count too, and so do domains over either. Ids below 16384 are built in. */
+  /**
+   * Arrays of such a type count too, and so do domains over either. Ids below 16384 are built in.
+   */
   private static String columnsOfType(String pattern) {
     return columns(
         """

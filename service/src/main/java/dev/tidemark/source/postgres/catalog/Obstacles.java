@@ -147,9 +147,9 @@ public final class Obstacles {
   static Problem objectNames(TableName name, String column) {
     String accept = "add \"" + OBJECT_NAMES + "\" to source.accept_risks";
     return problem(
-        "column %s of %s prints other objects' names, and renaming one would change its rows unnoticed"
-            .formatted(column, name),
-        "put it in exclude_columns, or " + accept)
+            "column %s of %s prints other objects' names, and renaming one would change its rows unnoticed"
+                .formatted(column, name),
+            "put it in exclude_columns, or " + accept)
         .grouped(
             name + "." + column,
             "columns print other objects' names, and renaming one would change their rows unnoticed",
@@ -158,11 +158,11 @@ public final class Obstacles {
 
   public static Problem moneyScale(TableName name, String column) {
     return problem(
-        "column %s of %s is money in a currency without two decimals, and would print as if it had two"
-            .formatted(column, name),
-        "make it numeric, put it in exclude_columns, or add \""
-            + MONEY_SCALE
-            + "\" to source.accept_risks")
+            "column %s of %s is money in a currency without two decimals, and would print as if it had two"
+                .formatted(column, name),
+            "make it numeric, put it in exclude_columns, or add \""
+                + MONEY_SCALE
+                + "\" to source.accept_risks")
         .grouped(
             name + "." + column,
             "columns are money in a currency without two decimals",

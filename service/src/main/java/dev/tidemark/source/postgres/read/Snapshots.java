@@ -89,8 +89,8 @@ public record Snapshots(
 
   /**
    * A query has locked the table, just after it took the snapshot. The functions here see the
-   * catalog as it is now, so they tell whether the table was rewritten or replaced in between. Other
-   * DDL in that moment is logged before the high mark, and voids the chunk there.
+   * catalog as it is now, so they tell whether the table was rewritten or replaced in between.
+   * Other DDL in that moment is logged before the high mark, and voids the chunk there.
    *
    * <p>Returns whether the role may select {@code ctid}.
    */

@@ -56,7 +56,10 @@ public record Publication(Database database, Installation installation, SourceOp
         WHERE definition IS NOT NULL ORDER BY place
         """;
     return database.query(
-        installation.names().sql(sql).formatted(Inventory.READABLE, Inventory.OTHER_OWNER, Inventory.WITHHELD_COLUMNS),
+        installation
+            .names()
+            .sql(sql)
+            .formatted(Inventory.READABLE, Inventory.OTHER_OWNER, Inventory.WITHHELD_COLUMNS),
         row -> describe(row, moneyIsWrong),
         installation.names().object(),
         array(relations));

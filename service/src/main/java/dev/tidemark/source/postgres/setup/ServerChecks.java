@@ -35,17 +35,16 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     if (!setting("wal_level").equals("logical")) {
       problems.add(
           new Problem(
-              "wal_level is " + setting("wal_level"),
-              "run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL; on a managed service, turn on"
-                  + " its setting instead, such as rds.logical_replication or cloudsql.logical_decoding",
-              true).fixedByScript());
+                  "wal_level is " + setting("wal_level"),
+                  "run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL; on a managed service, turn on"
+                      + " its setting instead, such as rds.logical_replication or cloudsql.logical_decoding",
+                  true)
+              .fixedByScript());
     }
     if (!mayReplicate()) {
       problems.add(
-          new Problem(
-              role + " may not read the log",
-              "run " + replication(true),
-              true).fixedByScript());
+          new Problem(role + " may not read the log", "run " + replication(true), true)
+              .fixedByScript());
     }
     if (database.test("SELECT current_setting('event_triggers', true) = 'off'")) {
       problems.add(
@@ -186,10 +185,11 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     if (setting("max_slot_wal_keep_size").equals("-1")) {
       problems.add(
           risk(
-              "uncapped_slot",
-              "max_slot_wal_keep_size has no limit, so a stopped Tidemark could fill the disk",
-              "run ALTER SYSTEM SET max_slot_wal_keep_size = '50GB' (or what the disk can spare)"
-                  + " and SELECT pg_reload_conf(), or set it in a managed service's console").fixedByScript());
+                  "uncapped_slot",
+                  "max_slot_wal_keep_size has no limit, so a stopped Tidemark could fill the disk",
+                  "run ALTER SYSTEM SET max_slot_wal_keep_size = '50GB' (or what the disk can spare)"
+                      + " and SELECT pg_reload_conf(), or set it in a managed service's console")
+              .fixedByScript());
     }
     if (database.isPooled()) {
       problems.add(

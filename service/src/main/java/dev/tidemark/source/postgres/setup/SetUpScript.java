@@ -16,7 +16,8 @@ public final class SetUpScript {
 
   public static String write(ServerChecks server, Installation installation, Inventory inventory) {
     SetUpScript script = new SetUpScript();
-    script.steps.add("-- Sets this database up for Tidemark. Run it with psql, as an administrator.");
+    script.steps.add(
+        "-- Sets this database up for Tidemark. Run it with psql, as an administrator.");
     script.undo.add(
         installation
             .names()
