@@ -2,6 +2,7 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.LogListener;
+import dev.tidemark.source.Timeline;
 import dev.tidemark.source.Token;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
@@ -42,7 +43,13 @@ final class Database {
   record Write(long txid, List<Integer> key, List<Half> halves) {}
 
   /** Enough to restore the database, slot included. */
-  record Backup(List<Relation> relations, List<Commit> log, long pos, long txid, long confirmed) {}
+  record Backup(
+      List<Relation> relations,
+      List<Commit> log,
+      long pos,
+      long txid,
+      long confirmed,
+      Timeline timeline) {}
 
   final World world;
   final World.Bell changed;
@@ -65,6 +72,7 @@ final class Database {
   long confirmed = -1;
   long downUntil;
   int crashes;
+  Timeline timeline = new Timeline(1, Map.of());
 
   private long nextTxid = 1000;
   private long nextId = 1;
@@ -151,9 +159,10 @@ final class Database {
 
   Backup backUp() {
     List<Relation> copies = relations.stream().map(Relation::copy).toList();
-    return new Backup(copies, List.copyOf(log.values()), pos, nextTxid, confirmed);
+    return new Backup(copies, List.copyOf(log.values()), pos, nextTxid, confirmed, timeline);
   }
 
+  /** About half of all backups stand for a standby that lagged, and is now promoted. */
   void restore(Backup backup) {
     crash();
     relations.clear();
@@ -163,6 +172,13 @@ final class Database {
     pos = backup.pos();
     nextTxid = backup.txid();
     confirmed = backup.confirmed();
+    timeline = backup.timeline();
+    if (backup.txid() % 2 == 0) {
+      world.count("promotion");
+      Map<Integer, Long> forks = new HashMap<>(timeline.forks());
+      forks.put(timeline.id(), pos);
+      timeline = new Timeline(histories.size() + 1, forks);
+    }
     histories.add(new TreeMap<>());
     relations.forEach(relation -> recordTruth(relation.name));
   }

@@ -4,6 +4,7 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.Timeline;
 import java.util.List;
 
 /** The simulated source, as one host reaches it. */
@@ -45,6 +46,7 @@ record SimulatedSource(Database database, Host host) implements Source {
     private final long start;
     private final long end;
     private final long boot;
+    private final Timeline timeline;
     private long delivered;
 
     Tail(Database database, Connection connection) {
@@ -57,12 +59,18 @@ record SimulatedSource(Database database, Host host) implements Source {
       start = database.confirmed;
       end = database.pos;
       boot = 1L + database.crashes;
+      timeline = database.timeline;
       delivered = start;
     }
 
     @Override
     public long boot() {
       return boot;
+    }
+
+    @Override
+    public Timeline timeline() {
+      return timeline;
     }
 
     @Override
