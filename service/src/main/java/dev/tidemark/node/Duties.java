@@ -64,7 +64,9 @@ final class Duties {
                 pipeline.emitted(config.node().spillDirectory()),
                 new SecureRandom()),
             new Limits(
-                config.copy().chunkBytes(), budgets.readerBytes(), config.node().spillDirectory()),
+                Math.min(config.copy().chunkBytes(), pipeline.largestChunkBytes()),
+                budgets.readerBytes(),
+                config.node().spillDirectory()),
             config.copy().addedLagMillis());
     understudy = new Understudy(self, pipeline, budgets, config.node().spillDirectory());
     DiskHealth diskHealth =

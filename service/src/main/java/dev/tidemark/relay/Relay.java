@@ -79,7 +79,10 @@ public final class Relay implements AutoCloseable {
       batcher = new Batcher(outbox, history.lineages(binding, tail), start, splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
-      router = new NewTables(new Router(batcher, journal.shards(), routes), admission);
+      // A batch may be nearly full when a change is added.
+      long maxChangeBytes = journal.maxBatchBytes() - splitBytes * 5L / 4;
+      router =
+          new NewTables(new Router(batcher, journal.shards(), routes, maxChangeBytes), admission);
     } catch (RuntimeException e) {
       if (opened != null) {
         opened.close();

@@ -16,10 +16,12 @@ final class Router implements LogListener {
 
   private final Routes routes = new Routes();
   private final int[] allShards;
+  private final long maxChangeBytes;
   private long number;
   private boolean starts;
 
-  Router(Batcher batcher, int shards, List<Catalog.Route> known) {
+  Router(Batcher batcher, int shards, List<Catalog.Route> known, long maxChangeBytes) {
+    this.maxChangeBytes = maxChangeBytes;
     this.batcher = batcher;
 
     this.allShards = IntStream.range(0, shards).toArray();
@@ -35,8 +37,17 @@ final class Router implements LogListener {
   @Override
   public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
     number++;
+    boolean fits =
+        (before == null ? 0L : before.length()) + (after == null ? 0 : after.length())
+            <= maxChangeBytes;
     for (int shard : routes.of(relation)) {
-      batcher.builder(shard, number).row(number, relation, layout, before, after);
+      if (fits) {
+        batcher.builder(shard, number).row(number, relation, layout, before, after);
+      } else {
+        // A merger takes a change in a layout that it does not know for a gap, and repairs the
+        // table.
+        batcher.builder(shard, number).row(number, relation, ~layout, null, null);
+      }
     }
   }
 

@@ -14,11 +14,36 @@ import org.junit.jupiter.api.io.TempDir;
  * A Kafka that caps messages at 8 MiB, and forbids most settings of topics or gives them a floor.
  */
 class HostedKafkaIT extends OnGuardedKafka {
+  private static final String LARGE =
+      "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, %d << 15) i)";
+
   @BeforeAll
   static void startKafka(@TempDir Path directory) {
     kafka =
         new GuardedKafka(
             directory, 1, Map.of("create.topic.policy.class.name", HostedPolicy.class.getName()));
+  }
+
+  @Test
+  void aRowOverTheCapFailsOnlyItsTable() throws Exception {
+    table("many", 300_000);
+    table("large", 2);
+    table("huge", 2);
+    operator.configure(kafka.config("fixed", postgres.url(name), NODE) + "[copy]\nchunk_mb = 32");
+    assertThat(operator.ok("check")).contains("Kafka caps messages at 8 MiB");
+    up();
+    operator.ok("status", "--wait-live=60");
+
+    sql("UPDATE large SET phone = " + LARGE.formatted(4) + " WHERE id = 1");
+    sql("UPDATE large SET id = 3 WHERE id = 1");
+    sql("UPDATE huge SET phone = " + LARGE.formatted(12) + " WHERE id = 1");
+    assertThat(await("huge", "failed")).contains("too large");
+    sql("INSERT INTO many VALUES (0)");
+    assertThat(operator.ok("verify", "many", "large")).contains("300,003 rows");
+
+    sql("UPDATE huge SET phone = '' WHERE id = 1");
+    await("huge", "live");
+    operator.ok("verify", "huge");
   }
 
   @Test

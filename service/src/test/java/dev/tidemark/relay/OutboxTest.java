@@ -89,7 +89,11 @@ class OutboxTest {
     Batch.Lineage lineage = new Batch.Lineage(1, 2, 3, 4, 5);
     try (Outbox outbox = new Outbox(journal, spills)) {
       Router router =
-          new Router(new Batcher(outbox, List.of(lineage, lineage), 0, 1 << 20), 2, List.of());
+          new Router(
+              new Batcher(outbox, List.of(lineage, lineage), 0, 1 << 20),
+              2,
+              List.of(),
+              Long.MAX_VALUE);
       List<Mark> marks =
           List.of(new Mark.PauseAll(false), new Mark.Start(capture, 1, 0, false, 0, 0));
       List<Integer> batches = new ArrayList<>();
