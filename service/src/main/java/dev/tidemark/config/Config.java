@@ -45,6 +45,7 @@ public record Config(
    */
   public record Source(
       String url,
+      List<String> replicas,
       TablePatterns include,
       TablePatterns exclude,
       int maxConnections,
@@ -169,6 +170,7 @@ public record Config(
   public SourceOptions sourceOptions() {
     return new SourceOptions(
         source.url(),
+        source.replicas(),
         name,
         this::includes,
         table -> table(table).excludeColumns(),

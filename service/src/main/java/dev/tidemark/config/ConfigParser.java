@@ -62,6 +62,7 @@ final class ConfigParser {
   private static Config.Source source(Section section) {
     section.allowing(
         "url",
+        "replicas",
         "password",
         "include",
         "exclude",
@@ -74,8 +75,17 @@ final class ConfigParser {
     if (!url.matches("(?s)(postgresql|postgres|store)://.+")) {
       throw section.invalid("url", "must start with postgresql:// or store://");
     }
+    List<String> replicas = section.texts("replicas", List.of());
+    if (!replicas.isEmpty() && url.startsWith("store:")) {
+      throw section.invalid("replicas", "is for PostgreSQL; the store's replicas go in its URL");
+    }
+    if (!replicas.stream().allMatch(replica -> replica.matches("(?s)postgres(ql)?://.+"))) {
+      throw section.invalid("replicas", "must be URLs that start with postgresql://");
+    }
+    String password = section.text("password").orElse("");
     return new Config.Source(
-        Passwords.insert(section.text("password").orElse(""), url),
+        Passwords.insert(password, url),
+        replicas.stream().map(replica -> Passwords.insert(password, replica)).toList(),
         patterns(section, "include", List.of("*")),
         patterns(section, "exclude", List.of()),
         section.integer("max_connections", 16, 6, 10_000),

@@ -31,7 +31,8 @@ public final class Sources {
           return provider.open(options);
         }
       } catch (IllegalArgumentException e) {
-        throw new ConfigException("source.url: " + e.getMessage());
+        String keys = options.replicas().isEmpty() ? "source.url" : "source.url or source.replicas";
+        throw new ConfigException(keys + ": " + e.getMessage());
       }
     }
     throw new ConfigException(

@@ -6,6 +6,7 @@ import dev.tidemark.chunk.Chunk;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.merger.CopyView;
+import dev.tidemark.source.Snapshot;
 import dev.tidemark.task.Message;
 import dev.tidemark.task.Repair;
 import dev.tidemark.task.ScanLayout;
@@ -164,7 +165,8 @@ final class ScanPlan {
             .map(claim -> requireNonNull(claim.status().scan()).shared())
             .toList();
     long working = holders.stream().filter(claim -> !claim.raced()).count();
-    long wanted = Math.min(dispatcher.slots() - holders.size(), Math.max(free.size(), 1 - working));
+    long room = shared.contains(Snapshot.UNSHARED) ? 0 : dispatcher.slots() - holders.size();
+    long wanted = Math.min(room, Math.max(free.size(), 1 - working));
     for (long count = joining.size(); count < wanted && !claims.backingOff(); count++) {
       issue(table, new Work.Scan(layout, repair, opened, shared, List.of(), List.of(), false));
     }

@@ -12,6 +12,9 @@ import java.util.function.Consumer;
  * only during the call that receives them.
  */
 public interface Snapshot extends AutoCloseable {
+  /** What {@link #share} gives if no other session can join. */
+  String UNSHARED = "";
+
   Token token();
 
   /**
@@ -43,6 +46,7 @@ public interface Snapshot extends AutoCloseable {
   /** The table's physical size, in the source's own unit. */
   long extent();
 
+  /** Only a read that was closed without a {@link SourceException} may be believed. */
   @Override
   void close();
 }

@@ -2,6 +2,7 @@ package dev.tidemark.source;
 
 import dev.tidemark.table.TableName;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,11 @@ public interface Source {
   /** What the configuration may exclude though no session lists it, such as a partitioned table. */
   default List<TableName> otherNames() {
     return List.of();
+  }
+
+  /** What this process's reads have found that an operator should know. It asks no server. */
+  default Optional<String> warning() {
+    return Optional.empty();
   }
 
   /** A script that sets the source up by hand, followed by its undo. */

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /**
  * What a source is told about the pipeline that uses it.
  *
+ * @param replicas the URLs of standbys that are to serve the reads
  * @param pipeline the pipeline's name; several may capture one database
  * @param included whether a table is captured
  * @param excludedColumns the columns to keep out of a table's shape and images. A table that lacks
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  */
 public record SourceOptions(
     String url,
+    List<String> replicas,
     String pipeline,
     Predicate<TableName> included,
     Function<TableName, Set<String>> excludedColumns,
@@ -50,6 +52,7 @@ public record SourceOptions(
       int maxConnections) {
     this(
         url,
+        List.of(),
         pipeline,
         included,
         excludedColumns,
@@ -64,6 +67,7 @@ public record SourceOptions(
   public SourceOptions withFormerNames(BiFunction<Long, TableName, List<TableName>> names) {
     return new SourceOptions(
         url,
+        replicas,
         pipeline,
         included,
         excludedColumns,

@@ -15,6 +15,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -140,6 +141,14 @@ public final class PostgresServer implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The ids of the server's processes. */
+  public List<Long> processes() {
+    ProcessHandle postmaster = folder.process().orElseThrow();
+    return Stream.concat(Stream.of(postmaster), postmaster.children())
+        .map(ProcessHandle::pid)
+        .toList();
   }
 
   public int port() {

@@ -22,6 +22,7 @@ import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.Publication;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
+import dev.tidemark.source.postgres.standby.StandbyReads;
 import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
@@ -33,7 +34,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One ordinary connection. Outside a snapshot, each statement is its own transaction. */
+/**
+ * One ordinary connection to the primary, and perhaps one to a standby for reads. Outside a
+ * snapshot, each statement is its own transaction.
+ */
 final class PostgresSession implements Session {
   private final Database database;
   private final Installation installation;
@@ -41,6 +45,7 @@ final class PostgresSession implements Session {
   private final SourceOptions options;
   private final String identity;
   private final Watchdog watchdog;
+  private final StandbyReads standbyReads;
   private final FailoverMonitor failover;
   private final LoadSampler load;
   private @Nullable MarkWriter markWriter;
@@ -50,11 +55,13 @@ final class PostgresSession implements Session {
   PostgresSession(
       Database database,
       Watchdog watchdog,
+      StandbyReads standbyReads,
       FailoverMonitor failover,
       Installation installation,
       SourceOptions options) {
     this.failover = failover;
     this.watchdog = watchdog;
+    this.standbyReads = standbyReads;
     this.database = database;
     this.installation = installation;
     this.options = options;
@@ -158,7 +165,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Snapshot snapshot(Shape shape) {
-    return snapshots().begin(shape, "");
+    return standbyReads.snapshot(shape).orElseGet(() -> snapshots().begin(shape, ""));
   }
 
   @Override
@@ -197,6 +204,7 @@ final class PostgresSession implements Session {
 
   @Override
   public void disconnect(String owner) {
+    standbyReads.disconnect(owner);
     backends().end(owner);
   }
 
@@ -218,6 +226,7 @@ final class PostgresSession implements Session {
   @Override
   public void close() {
     database.close();
+    standbyReads.close();
   }
 
   private Backends backends() {

@@ -19,9 +19,12 @@ import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
+import dev.tidemark.source.postgres.standby.StandbyReads;
+import dev.tidemark.source.postgres.standby.Standbys;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A PostgreSQL database, version 14 or later. */
 public final class PostgresSource implements Source {
@@ -30,6 +33,7 @@ public final class PostgresSource implements Source {
   private final Names names;
   private final Installation installation;
   private final Connector connector;
+  private final Standbys standbys;
 
   /** Throws {@link IllegalArgumentException} if the URL is malformed. */
   public PostgresSource(SourceOptions options) {
@@ -38,6 +42,7 @@ public final class PostgresSource implements Source {
     names = Names.of(options.pipeline());
     installation = new Installation(names, url.user(), options.patterns());
     connector = new Connector(url, names, options.maxConnections());
+    standbys = new Standbys(options);
   }
 
   @Override
@@ -49,9 +54,10 @@ public final class PostgresSource implements Source {
   public Session connect(String owner) {
     Database database = owner.equals(COMMAND) ? connector.openCommand() : connector.open(owner);
     Watchdog watchdog = new Watchdog(database, names, () -> connector.open(owner));
+    StandbyReads standbyReads = new StandbyReads(standbys, database, owner, options);
     FailoverMonitor failover = new FailoverMonitor(connector, owner);
-    return database.orClose(
-        () -> new PostgresSession(database, watchdog, failover, installation, options));
+    return database.orClose(() ->
+        new PostgresSession(database, watchdog, standbyReads, failover, installation, options));
   }
 
   @Override
@@ -101,6 +107,7 @@ public final class PostgresSource implements Source {
                 "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop",
                 false));
       }
+      problems.addAll(standbys.problems(database));
       problems.addAll(FailoverCheck.of(database, connector.primary(), names).problems(database));
       try {
         problems.addAll(Inventory.take(database, options, url.user()).problems());
@@ -125,6 +132,11 @@ public final class PostgresSource implements Source {
     try (Database database = connector.openCommand()) {
       return Inventory.others(database);
     }
+  }
+
+  @Override
+  public Optional<String> warning() {
+    return standbys.warning();
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.Doubts;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.Session;
@@ -40,6 +41,7 @@ final class TestDatabase implements AutoCloseable {
   final String name = "test" + COUNT.incrementAndGet();
   final Map<String, Set<String>> excludedColumns = new HashMap<>();
   final List<String> acceptedRisks = new ArrayList<>();
+  final List<String> replicas = new ArrayList<>();
   int maxConnections = 16;
   private final Deque<AutoCloseable> open = new ArrayDeque<>();
   private Client client;
@@ -63,6 +65,7 @@ final class TestDatabase implements AutoCloseable {
     return new PostgresSource(
         new SourceOptions(
             url,
+            List.copyOf(replicas),
             pipeline,
             table -> true,
             table ->
@@ -70,7 +73,10 @@ final class TestDatabase implements AutoCloseable {
                     table.toString().replaceFirst("^public\\.", ""), Set.of()),
             Set.of(acceptedRisks),
             Path.of(System.getProperty("java.io.tmpdir")),
-            maxConnections));
+            maxConnections,
+            (_, _) -> List.of(),
+            Doubts.NONE,
+            new SourceOptions.Patterns(List.of("*"), List.of())));
   }
 
   /** The first call sets capture up. */
@@ -157,6 +163,14 @@ final class TestDatabase implements AutoCloseable {
 
   void await(String condition) {
     await(() -> "t".equals(query("SELECT " + condition)));
+  }
+
+  /** Returns how long the standby took to replay what has been committed. */
+  Duration awaitReplay(PostgresServer standby) {
+    long startNanos = System.nanoTime();
+    String written = query("SELECT pg_logical_emit_message(true, 'test', '')");
+    await(() -> "t".equals(standby.query("SELECT pg_last_wal_replay_lsn() >= '" + written + "'")));
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   List<Altered> alterations(Shape shape) {

@@ -30,6 +30,11 @@ public record Snapshots(
     Database database, Copier copier, Names names, SourceOptions options, Set<Long> unlockable) {
   /** {@code adopt} is a statement that imports another snapshot, or empty. */
   public Snapshot begin(Shape shape, String adopt) {
+    return begin(shape, "", adopt);
+  }
+
+  /** {@code before} ends with a semicolon, and runs just ahead of the transaction. */
+  public Snapshot begin(Shape shape, String before, String adopt) {
     boolean byColumns = unlockable.contains(shape.relation());
     try {
       // LOCK takes no snapshot. One taken before the lock could see a rewritten table as empty.
@@ -38,7 +43,8 @@ public record Snapshots(
               ? "%2$s; SELECT FROM ONLY %1$s LIMIT 0"
               : "LOCK TABLE ONLY %s IN ACCESS SHARE MODE; %s";
       database.execute(
-          "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
+          before
+              + "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
               + lock.formatted(Names.quote(shape.name()), adopt));
       record Found(Token token, @Nullable String definition, boolean rowSecurity) {}
       Found found =
@@ -74,7 +80,7 @@ public record Snapshots(
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
       if (ServerErrors.state(e).equals("42501") && unlockable.add(shape.relation())) {
-        return begin(shape, adopt);
+        return begin(shape, before, adopt);
       }
       throw switch (ServerErrors.state(e)) {
         case "42P01", "3F000", "42809" -> new ShapeChangedException(shape.name());

@@ -30,6 +30,7 @@ final class InstallationScript {
           "protection.sql",
           "partitions.sql",
           "event_triggers.sql",
+          "standbys.sql",
           "grants.sql");
 
   /** The application's DDL may queue behind this transaction, so it waits for no lock for long. */

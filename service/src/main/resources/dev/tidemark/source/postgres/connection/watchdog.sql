@@ -7,6 +7,10 @@ DECLARE
   readers int[];
   in_the_way int[];
   hurry_until timestamptz := '-infinity';
+  standby bool;
+  replayed pg_lsn;
+  replayed_at timestamptz;
+  replay_due bool;
 BEGIN
   PERFORM set_config('application_name', '@watchdog@', false);
   LOOP
@@ -28,7 +32,32 @@ BEGIN
       PERFORM set_config('application_name', '@watchdog@', false);
     END IF;
 
-    IF readers IS NOT NULL THEN
+    standby := pg_is_in_recovery();
+    in_the_way := NULL;
+    IF standby THEN
+      -- The primary's commits may be waiting for replay. What replay waits for is hidden from this
+      -- role unless it is a lock, so any other stall is put down to the reads.
+      IF replayed IS DISTINCT FROM pg_last_wal_replay_lsn() OR pg_is_wal_replay_paused() THEN
+        replayed := pg_last_wal_replay_lsn();
+        replay_due := false;
+      END IF;
+      IF NOT replay_due THEN
+        -- Log that ends with a page may end inside a record, and then replay is only idle.
+        replay_due := coalesce(pg_last_wal_receive_lsn() > replayed
+          AND (pg_last_wal_receive_lsn() - '0/0') % 8192 <> 0, false);
+        replayed_at := clock_timestamp();
+      ELSIF readers IS NOT NULL THEN
+        -- Only replay takes this lock on a standby, and pg_blocking_pids does not know its waits.
+        WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE locktype = 'relation'),
+        wanted AS (SELECT database, relation FROM locks
+                   WHERE mode = 'AccessExclusiveLock' AND NOT granted)
+        SELECT CASE
+          WHEN EXISTS (TABLE wanted) THEN (SELECT array_agg(pid) FROM locks
+            JOIN wanted USING (database, relation) WHERE granted AND pid = ANY (readers))
+          WHEN clock_timestamp() > replayed_at + interval '350ms' THEN readers END
+        INTO in_the_way;
+      END IF;
+    ELSIF readers IS NOT NULL THEN
       -- Walks from each reader to whoever waits for it, and on to whoever waits for them.
       -- pg_blocking_pids stops the lock manager for a moment, so it is asked only about a waiter
       -- who wants the same object.
@@ -52,18 +81,21 @@ BEGIN
         WHERE NOT harmed AND CASE WHEN waiter.object = ahead.object AND waiter.pid <> ahead.pid
           THEN chain.pid = ANY (pg_blocking_pids(waiter.pid)) END)
       SELECT array_agg(DISTINCT reader) INTO in_the_way FROM chain WHERE harmed;
-
-      IF in_the_way IS NOT NULL THEN
-        -- A backend that is writing to a frozen reader ignores a cancel.
-        PERFORM pg_terminate_backend(pid) FROM unnest(in_the_way) pid;
-        -- An index build waits for one snapshot after another, and a scan has many.
-        hurry_until := clock_timestamp() + interval '200ms';
-      END IF;
     END IF;
 
-    -- Committing lets go of the snapshot, which vacuum and index builds would wait for.
-    COMMIT;
-    PERFORM pg_sleep(CASE WHEN clock_timestamp() < hurry_until THEN 0.002 ELSE 0.1 END);
+    IF in_the_way IS NOT NULL THEN
+      -- A backend that is writing to a frozen reader ignores a cancel.
+      PERFORM pg_terminate_backend(pid) FROM unnest(in_the_way) pid;
+      -- An index build waits for one snapshot after another, and a scan has many.
+      hurry_until := clock_timestamp() + interval '200ms';
+    END IF;
+
+    -- Even a sleep holds a snapshot, which index builds and a standby's replay wait for.
+    FOR nap IN 1..CASE WHEN standby THEN 20 ELSE 1 END LOOP
+      COMMIT;
+      PERFORM pg_sleep(CASE WHEN clock_timestamp() < hurry_until THEN 0.002
+                            WHEN standby THEN 0.004 ELSE 0.1 END);
+    END LOOP;
     COMMIT;
   END LOOP;
 END $$

@@ -17,6 +17,6 @@ END $$;
 GRANT USAGE ON SCHEMA @name@ TO @role@;
 GRANT SELECT ON @name@.tidemark_state TO @role@;
 GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name@.accepted_guard,
-  @name@.accept_guard, @name@.mark, @name@.log_restart_point, @name@.describe, @name@.bytewise,
+  @name@.accept_guard, @name@.mark, @name@.probe, @name@.log_restart_point, @name@.describe, @name@.bytewise,
   @name@.published, @name@.publish, @name@.clash, @name@.publish_generated_columns,
   @name@.protect_writes, @name@.select_tables TO @role@;

@@ -1,0 +1,111 @@
+package dev.tidemark.source.postgres.standby;
+
+import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableException;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.table.Shape;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One session's reads on standbys. It is connected to at most one of them at a time. */
+public final class StandbyReads implements AutoCloseable {
+  private final Standbys standbys;
+  private final Database primary;
+  private final Names names;
+  private final String owner;
+  private final SourceOptions options;
+  private volatile @Nullable StandbyConnection connection;
+  private volatile boolean closed;
+  private @Nullable Standby connected;
+
+  public StandbyReads(Standbys standbys, Database primary, String owner, SourceOptions options) {
+    this.standbys = standbys;
+    this.primary = primary;
+    this.owner = owner;
+    this.options = options;
+    names = Names.of(options.pipeline());
+  }
+
+  /** Empty if the primary must serve the read. */
+  public Optional<Snapshot> snapshot(Shape shape) {
+    if (standbys.brokenReads().isPrimarysTurn(shape.relation())) {
+      return Optional.empty();
+    }
+    Set<Standby> tried = new HashSet<>();
+    for (Standby standby; (standby = standbys.choose(this, tried)) != null; tried.add(standby)) {
+      try {
+        Snapshot snapshot = begin(standby, shape);
+        standby.worked();
+        return Optional.of(snapshot);
+      } catch (ShapeChangedException | TableException e) {
+        // These stop a table, so only the primary's word will do.
+        return Optional.empty();
+      } catch (SourceException e) {
+        disconnect();
+        // If this throws too, the standby is not to blame.
+        primary.execute("SELECT");
+        standby.failed(String.valueOf(e.getMessage()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Ends another node's connections to every standby, without waiting. */
+  public void disconnect(String deadOwner) {
+    standbys.disconnect(deadOwner, owner);
+  }
+
+  /** May be called from another thread. */
+  @Override
+  public void close() {
+    closed = true;
+    Optional.ofNullable(connection).ifPresent(StandbyConnection::close);
+    standbys.leave(this);
+  }
+
+  private Snapshot begin(Standby standby, Shape shape) {
+    StandbyConnection open = connect(standby);
+    StandbyConnection.Begun begun = open.begin(shape, Stamp.write(primary, names));
+    Stamp after = Stamp.write(primary, names);
+    BrokenReads.Attempt attempt = standbys.brokenReads().begin(shape.relation());
+    return new StandbySnapshot(begun.snapshot(), begun.token(), () -> prove(open, after, attempt));
+  }
+
+  /** A read that broke has closed its connection, so it fails here too. */
+  private void prove(StandbyConnection open, Stamp after, BrokenReads.Attempt attempt) {
+    try {
+      open.await(after);
+      attempt.end(true);
+    } catch (SourceException e) {
+      // A high mark is written only on the connection that wrote the low one.
+      primary.close();
+      attempt.end(false);
+      throw new SourceException("a read on a standby did not count: " + e.getMessage(), e);
+    }
+  }
+
+  private StandbyConnection connect(Standby standby) {
+    StandbyConnection open = connection;
+    if (open == null || !standby.equals(connected)) {
+      disconnect();
+      open = new StandbyConnection(standby.url(), names, owner, options);
+      connection = open;
+      connected = standby;
+    }
+    if (closed) {
+      close();
+    }
+    return open;
+  }
+
+  private void disconnect() {
+    Optional.ofNullable(connection).ifPresent(StandbyConnection::close);
+    connection = null;
+  }
+}
