@@ -20,6 +20,10 @@ final class Progress {
 
   private static final class Shard {
     Map<LaneId, Claim> claims = new HashMap<>();
+
+    /** The last reports of lanes that the pipeline has forgotten, from the schemas topic. */
+    final Map<LaneId, Json> lastReports = new HashMap<>();
+
     boolean whole;
     int epoch = -1;
     long epochSeenPos;
@@ -50,14 +54,46 @@ final class Progress {
       shard.epochSeenPos = shard.pos;
     }
     if (full) {
-      shard.claims = new HashMap<>();
+      // A retired lane leaves the reports, perhaps before its last one has been fetched.
+      shard.claims = new HashMap<>(earlier);
+      shard.claims.values().removeIf(claim -> claim.state() != TablePosition.State.RETIRED);
     }
     for (Json lane : report.objects("lanes")) {
-      LaneId id = new LaneId(lane.text("table"), (int) lane.number("lane"));
+      LaneId id = idOf(lane);
       if (selection.includes(id.table())) {
         shard.claims.put(id, Claim.of(id, lane, shard.pos, opensEpoch, earlier.get(id)));
       }
     }
+  }
+
+  /** Takes the record with which a dropped table's lane ends. */
+  void ended(Json report) {
+    LaneId id = idOf(report.objects("lanes").get(0));
+    if (selection.includes(id.table())) {
+      shards.get((int) report.number("shard")).lastReports.put(id, report);
+    }
+  }
+
+  /** A lane whose reports were all missed still has records to deliver. */
+  private static void claimEnded(Shard shard) {
+    for (Json report : shard.lastReports.values()) {
+      Place end = new Place((int) report.number("epoch"), report.number("pos"));
+      if (end.compareTo(new Place(shard.epoch, shard.pos)) <= 0) {
+        Json lane = report.objects("lanes").get(0);
+        boolean settled = end.compareTo(new Place(shard.epoch, shard.epochSeenPos)) <= 0;
+        Claim last =
+            Claim.of(idOf(lane), lane, settled ? shard.epochSeenPos : end.pos(), settled, null);
+        shard.claims.merge(
+            last.id(),
+            last,
+            (known, ended) ->
+                known.seq() >= ended.seq() && known.earlySeq() >= ended.earlySeq() ? known : ended);
+      }
+    }
+  }
+
+  private static LaneId idOf(Json lane) {
+    return new LaneId(lane.text("table"), (int) lane.number("lane"));
   }
 
   /** Reports were missed. What was known stays true of its own position. */
@@ -67,6 +103,7 @@ final class Progress {
 
   /** The furthest place that all the selected tables have reached, if there is one. */
   Optional<Target> target() {
+    shards.forEach(Progress::claimEnded);
     List<Claim> claims = shards.stream().flatMap(shard -> shard.claims.values().stream()).toList();
     Set<Integer> needed = neededShards(claims);
     List<Shard> counted = needed.stream().map(shards::get).toList();

@@ -49,6 +49,9 @@ public final class Subscription implements AutoCloseable {
   /** No change beyond this has been delivered. */
   private Place reached;
 
+  /** Tables may have come and gone meanwhile, of which only the schemas topic tells. */
+  private boolean missedReports = true;
+
   private boolean announced;
   private int idleFetches;
   private @Nullable Round round;
@@ -121,6 +124,10 @@ public final class Subscription implements AutoCloseable {
   }
 
   private Optional<Cut> advance(List<Change> changes) {
+    if (round == null && missedReports && hasAwaited()) {
+      awaited = topics.ends(schemaPartitions);
+      missedReports = false;
+    }
     if (round == null && hasAwaited()) {
       progress
           .target()
@@ -184,7 +191,16 @@ public final class Subscription implements AutoCloseable {
       } else if (progressPartitions.contains(partition)) {
         records.forEach(record -> progress.add(partition.partition(), record.value()));
       } else {
-        records.forEach(record -> schemas.add(record.value()));
+        records.forEach(record -> describe(record.value()));
+      }
+    }
+
+    private void describe(byte[] value) {
+      Json record = Json.versioned(value, "a schema");
+      if (record.has("last_report")) {
+        progress.ended(record.object("last_report"));
+      } else {
+        schemas.add(value);
       }
     }
 
@@ -194,6 +210,7 @@ public final class Subscription implements AutoCloseable {
         feeds.of(partition).trimmed(startOffset);
       } else if (progressPartitions.contains(partition)) {
         progress.trimmed(partition.partition());
+        missedReports = true;
       } else {
         throw new SubscriptionException(
             "records of " + partition + " were deleted, so the tables' columns are not known");

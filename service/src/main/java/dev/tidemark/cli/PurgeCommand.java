@@ -35,7 +35,7 @@ final class PurgeCommand implements Runnable {
     Config config = configOption.loadRunning();
     PrintWriter out = spec.commandLine().getOut();
     try (StatusReader reader = new StatusReader(config)) {
-      List<Placement> tables = TableChoice.among(reader.placements(), names);
+      List<Placement> tables = TableChoice.among(reader.placementsEver(), names);
       Purge purge = new Leftovers(config, reader.pipeline(), tables).purge();
       if (purge.plan().isEmpty()) {
         out.println("No record holds an excluded column.");

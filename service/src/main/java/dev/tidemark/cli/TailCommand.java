@@ -45,7 +45,7 @@ final class TailCommand implements Callable<Integer> {
       throw new ConfigException("--last must not be negative");
     }
     try (StatusReader reader = new StatusReader(config.loadRunning())) {
-      Placement placement = TableChoice.among(reader.placements(), List.of(table)).getFirst();
+      Placement placement = TableChoice.among(reader.placementsEver(), List.of(table)).getFirst();
       TableTail tail = reader.pipeline().tail(placement);
       if (last != null) {
         tail.skipToLast(last);

@@ -10,6 +10,7 @@ import dev.tidemark.kafka.Purge;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.TableState;
 import dev.tidemark.table.Placement;
+import dev.tidemark.table.Tombstone;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class Leftovers {
   public Leftovers(Config config, Pipeline pipeline, Collection<Placement> chosen) {
     this.pipeline = pipeline;
     Map<Placement, Long> relations = new HashMap<>();
-    for (Route route : pipeline.catalog().routes()) {
+    for (Route route : pipeline.catalog().history()) {
       relations.put(route.placement(), route.relation());
     }
     Map<Long, List<Placement>> names =
@@ -89,8 +90,8 @@ public final class Leftovers {
   }
 
   private boolean isRetired(Placement table) {
-    return pipeline.progress().lanes(table).stream()
-        .anyMatch(lane -> lane.state() == TableState.RETIRED);
+    List<LaneProgress> lanes = pipeline.progress().lanes(table);
+    return lanes.isEmpty() || lanes.stream().anyMatch(lane -> lane.state() == TableState.RETIRED);
   }
 
   private long firstSeq(Placement table, int lane) {
@@ -98,7 +99,10 @@ public final class Leftovers {
         .filter(progress -> progress.lane() == lane)
         .mapToLong(LaneProgress::firstSeq)
         .findFirst()
-        .orElse(0);
+        .orElseGet(() -> {
+          Tombstone dead = pipeline.catalog().tombstones().get(table.table());
+          return dead == null ? 0 : dead.seqs().get(lane) + 1;
+        });
   }
 
   private Placement table(Exposure exposure) {

@@ -1,13 +1,18 @@
 package dev.tidemark.journal;
 
 import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import dev.tidemark.table.Tombstone;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The few facts that outlive every node: the source that the pipeline is bound to, and where each
- * table lives. It only grows, and the first word on anything stands, so writers need no fencing.
- * Every call sees all that was added before it began.
+ * table lives. The first word on anything stands, and only the routes of relations that no longer
+ * exist are taken back, so writers need no fencing. Every call sees all that was added before it
+ * began.
  */
 public interface Catalog {
   Optional<Binding> binding();
@@ -18,11 +23,27 @@ public interface Catalog {
    */
   Binding bind(Binding binding);
 
-  /** Every route ever added. All routes of a table have the placement of its first. */
+  /**
+   * The routes that no tombstone has replaced. All routes of a table have the placement of its
+   * first.
+   */
   List<Route> routes();
 
   /** Adds routes, and returns them with the placements in force. */
   List<Route> add(List<Route> routes);
+
+  /** Takes back the routes of these tables' relations. Their placements stay in force. */
+  void bury(List<Tombstone> tombstones);
+
+  /** Of every name that has been buried, whether or not a table has it now. */
+  Map<TableName, Tombstone> tombstones();
+
+  /** Every route ever added, those that were taken back first. */
+  default List<Route> history() {
+    List<Route> live = routes();
+    Stream<Route> buried = tombstones().values().stream().flatMap(Route::of);
+    return Stream.concat(buried, live.stream()).toList();
+  }
 
   /** The source at this address, with this identity, is in its {@code epoch}th history. */
   record Binding(String address, String identity, int epoch) {
@@ -46,5 +67,10 @@ public interface Catalog {
    * the start mark that needs it is written. Mergers ignore changes that they do not need, so a
    * relay may follow every route it has heard of.
    */
-  record Route(long relation, Placement placement) {}
+  record Route(long relation, Placement placement) {
+    /** Those that the tombstone replaces. */
+    public static Stream<Route> of(Tombstone tombstone) {
+      return tombstone.relations().stream().map(each -> new Route(each, tombstone.placement()));
+    }
+  }
 }

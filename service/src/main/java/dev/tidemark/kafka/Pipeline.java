@@ -315,6 +315,6 @@ public final class Pipeline implements AutoCloseable {
   }
 
   private List<Catalog.Route> routes() {
-    return exists() && !catalog.isLost() ? catalog.routes() : List.of();
+    return exists() && !catalog.isLost() ? catalog.history() : List.of();
   }
 }

@@ -15,7 +15,9 @@ import dev.tidemark.table.Capture;
 import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.Shape;
+import dev.tidemark.table.Tombstone;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message to mergers. Any mark may be written twice or late by a node that was taken for dead, so
@@ -59,8 +61,9 @@ public sealed interface Mark {
    * The relay puts this in the journal, in place of the source's own word of it.
    *
    * @param late whether the table may have had changes before
+   * @param namesake what is left of an earlier table of this name
    */
-  record Created(Capture capture, boolean late) implements ForTable {
+  record Created(Capture capture, boolean late, @Nullable Tombstone namesake) implements ForTable {
     @Override
     public Placement placement() {
       return capture.placement();
@@ -117,6 +120,24 @@ public sealed interface Mark {
   /** The table is no longer captured. If it was dropped, its output is emptied. */
   record Retire(Placement placement, long basis, boolean written, boolean dropped)
       implements ForTable {}
+
+  /**
+   * The catalog has this tombstone, so a retired lane that has gone no further need not be kept.
+   */
+  record Forget(Tombstone tombstone) implements ForTable {
+    @Override
+    public Placement placement() {
+      return tombstone.placement();
+    }
+  }
+
+  /** A table has taken the name of one that may have been forgotten, and goes on from its seqs. */
+  record Revive(Tombstone tombstone) implements ForTable {
+    @Override
+    public Placement placement() {
+      return tombstone.placement();
+    }
+  }
 
   /** An operator wants the table read again. Also clears a failure. */
   record Resnapshot(Placement placement) implements ForTable {}

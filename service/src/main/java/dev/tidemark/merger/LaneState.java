@@ -88,7 +88,7 @@ final class LaneState {
   final Shard shard;
   final Placement placement;
   final int index;
-  final Ledger ledger;
+  Ledger ledger;
   private final Following following;
 
   /** Whether any lane may have emitted rows. Set by marks alone, so that lanes agree on it. */

@@ -26,11 +26,13 @@ final class Lanes {
 
   /** In name order. */
   Collection<LaneState> all() {
+    sweep();
     return byName.values();
   }
 
   /** Whether it has the lane that {@link #of(Placement)} gives. */
   boolean has(Placement placement) {
+    sweep();
     LaneState lane = byName.get(placement.table());
     // Until a table is started, its lane may have been made from a mark of a lost catalog, or from
     // one that names a single lane.
@@ -70,6 +72,14 @@ final class Lanes {
         .orElse(Long.MAX_VALUE);
   }
 
+  private void sweep() {
+    if (!shard.forgotten.isEmpty()) {
+      shard.forgotten.forEach(byName::remove);
+      shard.forgotten.clear();
+      reindex();
+    }
+  }
+
   private Stream<Copy> copies() {
     return all().stream().flatMap(lane -> Stream.ofNullable(lane.copy()));
   }
@@ -81,6 +91,7 @@ final class Lanes {
 
   /** The lanes whose shape has this relation. After a gap hid a rename, there can be two. */
   List<LaneState> of(long relation) {
+    sweep();
     if (!indexed) {
       byRelation.clear();
       for (LaneState lane : all()) {

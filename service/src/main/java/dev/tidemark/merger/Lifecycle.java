@@ -48,6 +48,8 @@ final class Lifecycle {
         }
       }
       case Mark.Created created -> created(lane, created);
+      case Mark.Forget forget -> Tombstones.forget(lane, forget.tombstone());
+      case Mark.Revive revive -> Tombstones.revive(lane, revive.tombstone());
       case Mark.Watch watch -> lane.watch(watch.relation());
       case Mark.Start start -> start(lane, start);
       case Mark.Retire retire -> retire(lane, retire);
@@ -148,6 +150,9 @@ final class Lifecycle {
 
   /** A lane that still holds an earlier table's rows cannot take another's changes yet. */
   private static void created(LaneState lane, Mark.Created created) {
+    if (created.namesake() != null) {
+      Tombstones.revive(lane, created.namesake());
+    }
     if (lane.isFollowing()) {
       lane.unfollow();
       lane.freeze();

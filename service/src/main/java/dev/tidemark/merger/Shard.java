@@ -3,6 +3,9 @@ package dev.tidemark.merger;
 import dev.tidemark.journal.Entry;
 import dev.tidemark.output.Output;
 import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.TableName;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,6 +18,10 @@ final class Shard {
   final StagingReader staging;
   final Spills spills;
   final LongSupplier wallMillis;
+
+  /** Tables whose lanes {@link Lanes} is to let go of. */
+  final Set<TableName> forgotten = new HashSet<>();
+
   Output output;
   Entry.Begin transaction = new Entry.Begin(0, 0, 0);
   int epoch;

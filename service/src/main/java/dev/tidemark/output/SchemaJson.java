@@ -1,10 +1,13 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.progress.ProgressJson;
+import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Column;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -12,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The records of the schemas topic. See docs/formats.md. */
 public final class SchemaJson {
   private static final int VERSION = 1;
+  private static final String LAST_REPORT = "last_report";
 
   private SchemaJson() {}
 
@@ -48,9 +52,20 @@ public final class SchemaJson {
     }
     ArrayNode key = json.putArray("key");
     capture.shape().key().forEach(column -> key.add(columns.get(column).name()));
+    if (lane.lastReport() != null) {
+      json.set(LAST_REPORT, JsonMapper.shared().readTree(ProgressJson.encode(lane.lastReport())));
+    }
     sink.key().write(Slice.utf8(capture.name().toString()));
     sink.value().write(Slice.of(JsonMapper.shared().writeValueAsBytes(json)));
     sink.finish(seq, pos);
+  }
+
+  /** What progress last said of the lane, if this record is the one with which it was forgotten. */
+  public static Optional<ShardProgress> lastReport(Slice value) {
+    return JsonMapper.shared()
+        .readTree(value.toArray())
+        .optional(LAST_REPORT)
+        .map(report -> ProgressJson.decode(JsonMapper.shared().writeValueAsBytes(report)));
   }
 
   private static String lowerCase(Enum<?> value) {

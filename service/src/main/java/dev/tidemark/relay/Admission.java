@@ -2,13 +2,18 @@ package dev.tidemark.relay;
 
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Shape;
+import dev.tidemark.table.Tombstone;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which new tables may reach the journal before the coordinator has heard of them. */
 public interface Admission {
   Admission NONE = _ -> Map.of();
 
+  /** How a table is captured, and what is left of an earlier one of its name. */
+  record Admitted(Capture capture, @Nullable Tombstone namesake) {}
+
   /** Those that may, by relation. Their routes are in the catalog when this returns. */
-  Map<Long, Capture> admit(List<Shape> tables);
+  Map<Long, Admitted> admit(List<Shape> tables);
 }

@@ -4,7 +4,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
-import dev.tidemark.table.Capture;
 import dev.tidemark.table.Shape;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,13 +77,15 @@ final class NewTables implements LogListener {
   }
 
   private void admit() {
-    Map<Long, Capture> admitted = admission.admit(waiting.stream().map(Created::shape).toList());
+    Map<Long, Admission.Admitted> admitted =
+        admission.admit(waiting.stream().map(Created::shape).toList());
     for (Created table : waiting) {
-      Capture capture = admitted.get(table.shape().relation());
-      if (capture == null) {
+      Admission.Admitted found = admitted.get(table.shape().relation());
+      if (found == null) {
         next.created(table.shape(), table.late());
       } else {
-        next.mark(Slice.of(new Mark.Created(capture, table.late()).encode()));
+        next.mark(
+            Slice.of(new Mark.Created(found.capture(), table.late(), found.namesake()).encode()));
       }
     }
     waiting.clear();

@@ -46,8 +46,18 @@ public final class StatusReader implements AutoCloseable {
         : builder.build(pipeline.name(), exists ? routes().values() : List.of());
   }
 
+  /** As {@link #placements}, with the dropped tables that have been forgotten. */
+  public Map<String, Placement> placementsEver() {
+    Map<String, Placement> all = placements();
+    pipeline
+        .catalog()
+        .tombstones()
+        .forEach((name, dead) -> all.put(name.toString(), dead.placement()));
+    return all;
+  }
+
   /**
-   * Every table that has ever been captured, by the name that users see. Fails if no node has ever
+   * The tables that are captured or retired, by the name that users see. Fails if no node has ever
    * run.
    */
   public Map<String, Placement> placements() {

@@ -13,6 +13,8 @@ import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
+import dev.tidemark.table.TableName;
+import dev.tidemark.table.Tombstone;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -161,6 +163,14 @@ class HistoryTest implements Catalog, JournalWriter {
   @Override
   public List<Route> add(List<Route> routes) {
     return routes;
+  }
+
+  @Override
+  public void bury(List<Tombstone> tombstones) {}
+
+  @Override
+  public Map<TableName, Tombstone> tombstones() {
+    return Map.of();
   }
 
   @Override

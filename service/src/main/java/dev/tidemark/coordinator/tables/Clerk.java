@@ -4,6 +4,7 @@ import dev.tidemark.coordinator.tables.Judge.Ruling;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session;
+import dev.tidemark.table.Placement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -82,6 +83,11 @@ final class Clerk {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+    // A lane that the watch makes anew would otherwise report seqs that have fallen.
+    List<byte[]> revivals = revivals(docket.rulings());
+    if (!revivals.isEmpty()) {
+      session.mark(revivals);
+    }
     publish(
         starts.confirm(docket.rulings().stream().map(this::refuseWithoutTopic).toList()),
         nowMillis);
@@ -99,12 +105,19 @@ final class Clerk {
     return ruling;
   }
 
+  private List<byte[]> revivals(List<Ruling> rulings) {
+    List<Placement> marked =
+        rulings.stream().filter(ruling -> ruling.mark() != null).map(Ruling::placement).toList();
+    return placements.revivals(marked).stream().map(Mark::encode).toList();
+  }
+
   /** For rulings that need no topic, or whose topics exist. */
   void publish(List<Ruling> rulings, long nowMillis) {
     if (rulings.isEmpty()) {
       return;
     }
-    List<byte[]> marks = new ArrayList<>();
+    // Asked after the watch: a lane that is forgotten later than that voids its start.
+    List<byte[]> marks = new ArrayList<>(revivals(rulings));
     rulings.forEach(
         ruling -> Optional.ofNullable(ruling.mark()).map(Mark::encode).ifPresent(marks::add));
     marks.addAll(patrol.baselines(routes(rulings).stream().map(Catalog.Route::relation).toList()));

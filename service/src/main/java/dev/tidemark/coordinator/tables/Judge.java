@@ -46,6 +46,12 @@ final class Judge {
     return audited.contains(table);
   }
 
+  void forget(TableName table) {
+    audited.remove(table);
+    suspicions.remove(table);
+    retryMillis.remove(table);
+  }
+
   Ruling rule(Case table, Description description, int epoch, Exclusions exclusions) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {

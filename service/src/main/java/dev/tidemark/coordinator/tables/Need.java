@@ -32,7 +32,10 @@ enum Need {
       return NOTHING;
     }
     if (listing == null) {
-      return lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED) ? NOTHING : RETIRE;
+      // A table that went before its first mark has no lane, and would stay pending for ever.
+      return !lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)
+          ? NOTHING
+          : RETIRE;
     }
     if (lanes.isEmpty()) {
       return START;

@@ -8,6 +8,7 @@ import dev.tidemark.table.Capture;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
+import dev.tidemark.table.Tombstone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ public record Newcomers(
     implements Admission {
 
   @Override
-  public Map<Long, Capture> admit(List<Shape> tables) {
+  public Map<Long, Admitted> admit(List<Shape> tables) {
     // With no list of tables, each exclusion counts as a stray, and so errs towards holding back.
     Exclusions exclusions = Exclusions.among(config, List.of());
     List<Shape> admitted =
@@ -34,13 +35,16 @@ public record Newcomers(
             .filter(table -> config.table(table.name()).partitions() <= shards)
             .toList();
     List<Route> routes = catalog.add(admitted.stream().map(this::route).toList());
-    Map<Long, Capture> captures = new HashMap<>();
+    Map<TableName, Tombstone> tombstones = catalog.tombstones();
+    Map<Long, Admitted> captures = new HashMap<>();
     for (int index = 0; index < admitted.size(); index++) {
       Shape table = admitted.get(index);
       Placement placement = routes.get(index).placement();
       captures.put(
           table.relation(),
-          new Capture(table, placement, config.settings(table.name()), List.of()));
+          new Admitted(
+              new Capture(table, placement, config.settings(table.name()), List.of()),
+              tombstones.get(table.name())));
     }
     return captures;
   }

@@ -3,15 +3,18 @@ package dev.tidemark.coordinator.tables;
 import dev.tidemark.config.Config;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.Catalog.Route;
+import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
+import dev.tidemark.table.Tombstone;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +35,27 @@ final class Placements {
     refresh();
   }
 
-  /** Takes in the tables that the relay has placed. */
+  /** Takes in the tables that the relay has placed, and lets go of those that were buried. */
   void refresh() {
-    remember(catalog.routes());
+    List<Route> routes = catalog.routes();
+    placed.clear();
+    relations.clear();
+    remember(routes);
+  }
+
+  /** Whether the pipeline has never had a table. */
+  boolean isNew() {
+    return placed.isEmpty() && catalog.tombstones().isEmpty();
+  }
+
+  /** The marks that let these tables go on from earlier ones of their names. */
+  List<Mark> revivals(List<Placement> tables) {
+    Map<TableName, Tombstone> tombstones = tables.isEmpty() ? Map.of() : catalog.tombstones();
+    return tables.stream()
+        .map(table -> tombstones.get(table.table()))
+        .filter(Objects::nonNull)
+        .<Mark>map(Mark.Revive::new)
+        .toList();
   }
 
   Collection<Placement> all() {

@@ -44,6 +44,7 @@ public final class TableKeeper implements AutoCloseable {
   private final Patrol patrol;
   private final Starts starts;
   private final Clerk clerk;
+  private final Burials burials;
   private final Map<TableName, Listing> included = new TreeMap<>();
   private Exclusions exclusions;
   private long nextListMillis = Long.MIN_VALUE;
@@ -67,6 +68,7 @@ public final class TableKeeper implements AutoCloseable {
     patrol = new Patrol(session);
     starts = new Starts(session);
     clerk = new Clerk(session, placements, topics, patrol, holds, starts);
+    burials = new Burials(session, catalog, progress, shards);
     exclusions = Exclusions.among(config, List.of());
   }
 
@@ -86,11 +88,13 @@ public final class TableKeeper implements AutoCloseable {
         included.put(table.name(), table);
       }
     }
-    starts.listed(included.keySet(), placements.all(), progress);
-    placements.place(included.values(), config, exclusions.trusts(placements.all().isEmpty()));
+    boolean firstTables = placements.isNew();
+    starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
+    placements.place(included.values(), config, exclusions.trusts(firstTables));
     retire(nowMillis);
     hear(inOrder(cases()), nowMillis);
     patrol.step(included.values(), nowMillis);
+    burials.step(listed, nowMillis).forEach(judge::forget);
   }
 
   private List<Case> cases() {

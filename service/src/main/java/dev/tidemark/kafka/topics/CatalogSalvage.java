@@ -7,9 +7,12 @@ import dev.tidemark.journal.Catalog.Route;
 import dev.tidemark.journal.Entry;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.mark.Mark;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ProgressJson;
 import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.table.Tombstone;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +32,7 @@ public final class CatalogSalvage {
   private final Topics topics;
   private final Set<Route> routes = new LinkedHashSet<>();
   private final Set<Integer> fullyReported = new HashSet<>();
+  private final List<Tombstone> tombstones = new ArrayList<>();
   private int epoch;
 
   public CatalogSalvage(Topics topics) {
@@ -38,13 +42,14 @@ public final class CatalogSalvage {
   public void restore(KafkaCatalog catalog) {
     readAll(Topic.JOURNAL, value -> BatchParser.parseIfIntact(value).ifPresent(this::batch));
     readAll(Topic.PROGRESS, value -> report(ProgressJson.decode(value.toArray())));
+    readAll(Topic.SCHEMAS, value -> SchemaJson.lastReport(value).ifPresent(this::forgotten));
     if (IntStream.range(0, topics.shards()).anyMatch(this::hasUnknownTables)) {
       // A table that was placed anew could end up with two shards writing to its topic.
       throw new PipelineException(
           "Kafka has lost both the catalog and the progress topic's reports, so the output cannot be continued; use a new name");
     }
     LOG.warn("The catalog has been lost; it is restored, and every table is repaired");
-    catalog.restore(epoch, List.copyOf(routes));
+    catalog.restore(epoch, List.copyOf(routes), tombstones);
   }
 
   private boolean hasUnknownTables(int shard) {
@@ -65,6 +70,15 @@ public final class CatalogSalvage {
       if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
         routes.add(new Route(start.capture().shape().relation(), start.placement()));
       }
+    }
+  }
+
+  /** With relation zero, it takes back no route that a table with the name may need now. */
+  private void forgotten(ShardProgress last) {
+    for (LaneProgress lane : last.lanes()) {
+      tombstones.add(
+          Tombstone.of(lane.placement(), List.of(0L))
+              .raised(lane.lane(), lane.seq(), lane.earlySeq()));
     }
   }
 

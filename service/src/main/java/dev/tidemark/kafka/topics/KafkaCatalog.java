@@ -1,6 +1,7 @@
 package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
@@ -15,6 +16,7 @@ import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
+import dev.tidemark.table.Tombstone;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -43,7 +45,14 @@ public final class KafkaCatalog implements Catalog {
    *     after a loss, where the routes' topics may have been written to without one.
    */
   private record Addition(
-      @Nullable Binding binding, List<Route> routes, @Nullable Map<String, String> claims) {}
+      @Nullable Binding binding,
+      List<Route> routes,
+      @Nullable Map<String, String> claims,
+      @Nullable List<Tombstone> tombstones) {
+    Addition(@Nullable Binding binding, List<Route> routes, @Nullable Map<String, String> claims) {
+      this(binding, routes, claims, null);
+    }
+  }
 
   private final Links links;
   private final TopicPartition partition;
@@ -52,6 +61,11 @@ public final class KafkaCatalog implements Catalog {
   private final Set<String> takenTopics = new HashSet<>();
   private final Set<Route> routes = new LinkedHashSet<>();
   private final Map<String, Uuid> claims = new HashMap<>();
+  private final Map<TableName, Tombstone> tombstones = new HashMap<>();
+
+  /** Made when it is asked for, and kept until they change. */
+  private @Nullable Map<TableName, Tombstone> tombstonesCopy;
+
   private @Nullable Binding binding;
   private Fetches.@Nullable Fetched last;
   private boolean lost;
@@ -96,6 +110,24 @@ public final class KafkaCatalog implements Catalog {
     return wanted.stream().map(this::inForce).toList();
   }
 
+  @Override
+  public synchronized void bury(List<Tombstone> dead) {
+    catchUp();
+    dead.stream()
+        .gather(Gatherers.windowFixed(ROUTES_PER_RECORD))
+        .toList()
+        .forEach(some -> append(new Addition(null, List.of(), Map.of(), some)));
+  }
+
+  @Override
+  public synchronized Map<TableName, Tombstone> tombstones() {
+    catchUp();
+    if (tombstonesCopy == null) {
+      tombstonesCopy = Map.copyOf(tombstones);
+    }
+    return tombstonesCopy;
+  }
+
   /** The ids of the topics that the pipeline may have written to; zero where it is not known. */
   synchronized Map<String, Uuid> claims() {
     catchUp();
@@ -135,9 +167,9 @@ public final class KafkaCatalog implements Catalog {
   }
 
   /** Routes may be missing, so every table has to start again, in a new epoch. */
-  synchronized void restore(int highestEpoch, List<Route> salvaged) {
+  synchronized void restore(int highestEpoch, List<Route> salvaged, List<Tombstone> dead) {
     int epoch = Math.max(highestEpoch, binding == null ? 0 : binding.epoch());
-    append(new Addition(Binding.unknown(Epochs.renewed(epoch)), salvaged, null));
+    append(new Addition(Binding.unknown(Epochs.renewed(epoch)), salvaged, null, dead));
   }
 
   private void append(Addition addition) {
@@ -182,6 +214,8 @@ public final class KafkaCatalog implements Catalog {
     takenTopics.clear();
     routes.clear();
     claims.clear();
+    tombstones.clear();
+    tombstonesCopy = null;
     binding = null;
     last = null;
   }
@@ -206,6 +240,15 @@ public final class KafkaCatalog implements Catalog {
       if (addition.claims() == null) {
         claims.putIfAbsent(inForce(route).placement().topic(), Uuid.ZERO_UUID);
       }
+    }
+    for (Tombstone dead : requireNonNullElse(addition.tombstones(), List.<Tombstone>of())) {
+      Placement placement =
+          placements.computeIfAbsent(dead.placement().table(), _ -> claimTopic(dead.placement()));
+      Route.of(dead).map(this::inForce).forEach(routes::remove);
+      tombstones.merge(
+          placement.table(), Tombstone.of(placement, List.of()).and(dead), Tombstone::and);
+      tombstonesCopy = null;
+      claims.putIfAbsent(placement.topic(), Uuid.ZERO_UUID);
     }
     if (addition.claims() != null) {
       addition.claims().forEach((topic, id) -> claims.put(topic, Uuid.fromString(id)));

@@ -23,6 +23,7 @@ import dev.tidemark.table.Column;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
+import dev.tidemark.table.Tombstone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -169,6 +170,16 @@ final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
   public List<Route> add(List<Route> added) {
     routes.addAll(added);
     return added;
+  }
+
+  @Override
+  public void bury(List<Tombstone> dead) {
+    throw new AssertionError("no shard reports here");
+  }
+
+  @Override
+  public Map<TableName, Tombstone> tombstones() {
+    return Map.of();
   }
 
   @Override
