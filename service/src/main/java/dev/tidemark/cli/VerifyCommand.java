@@ -10,6 +10,7 @@ import dev.tidemark.verify.Verifier;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,7 +35,7 @@ final class VerifyCommand implements Callable<Integer> {
       // Passing one mark first fails early if no node runs.
       control.apply(List.of(), request.timeout());
       Pipeline pipeline = control.pipeline();
-      RateCap pace = new RateCap(config.source()::maxReadBytesPerSecond);
+      LongConsumer pace = new RateCap(config.source()::maxReadBytesPerSecond).newReader();
       Verifier.Access access =
           new Verifier.Access(
               control,

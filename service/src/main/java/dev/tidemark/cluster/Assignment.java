@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param mergers the node of each shard, by shard
  * @param readers how many reads each of these nodes may run at once, on one connection each
- * @param readBytesPerSecond the cap for each such read; zero for none
+ * @param readBytesPerSecond times a node's reads, the cap on all of them together; zero for none
  */
 public record Assignment(
     String coordinator,

@@ -14,14 +14,11 @@ public final class Bulletin {
   private volatile boolean settled;
   private volatile int borrowedSlots;
   private volatile long brakeBytesPerSecond;
-  private volatile int brakeSlots = Integer.MAX_VALUE;
-  private volatile int readerSlots;
-  private volatile int readerSessions;
+  private volatile long readBytesPerSecond;
   private volatile @Nullable Long headroomBytes;
   private volatile @Nullable String failover;
 
-  public Bulletin(int readerSlots, boolean prepared) {
-    this.readerSlots = readerSlots;
+  public Bulletin(boolean prepared) {
     this.prepared = prepared;
   }
 
@@ -69,36 +66,22 @@ public final class Bulletin {
     this.prepared = prepared;
   }
 
-  /** How many reads the source can bear just now. */
-  public int readerSlots() {
-    return readerSlots;
-  }
-
-  public void setReaderSlots(int readerSlots) {
-    this.readerSlots = readerSlots;
-  }
-
   /** How fast the source can be read without slowing its writers; zero for no limit. */
   public long brakeBytesPerSecond() {
     return brakeBytesPerSecond;
   }
 
-  public int brakeSlots() {
-    return brakeSlots;
-  }
-
-  public void setBrake(long bytesPerSecond, int slots) {
+  public void setBrakeBytesPerSecond(long bytesPerSecond) {
     brakeBytesPerSecond = bytesPerSecond;
-    brakeSlots = slots;
   }
 
-  /** How many connections all readers hold. */
-  public int readerSessions() {
-    return readerSessions;
+  /** How fast all readers together are reading. */
+  public long readBytesPerSecond() {
+    return readBytesPerSecond;
   }
 
-  public void setReaderSessions(int readerSessions) {
-    this.readerSessions = readerSessions;
+  void setReadBytesPerSecond(long bytesPerSecond) {
+    readBytesPerSecond = bytesPerSecond;
   }
 
   /** What a failover of the source would do to the events, as a sentence. */

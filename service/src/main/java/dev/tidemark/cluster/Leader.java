@@ -55,7 +55,7 @@ final class Leader {
     Assignment old = inherited == null ? null : inherited.assignment();
     balancer = new Balancer(self, quotas.shards(), old, nowMillis);
     slots = new Slots(quotas.readerSlots(), inherited);
-    bulletin = new Bulletin(quotas.readerSlots(), inherited != null && inherited.prepared());
+    bulletin = new Bulletin(inherited != null && inherited.prepared());
 
     dismissals = bulletin.dismissals();
     nextDecreeMillis = nowMillis;
@@ -165,13 +165,11 @@ final class Leader {
   private Assignment assign(List<Presence> nodes, Reach reach, long nowMillis) {
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     dismissals.review(nodes, self, sourceIsUp, nowMillis);
-    int sessions = nodes.stream().mapToInt(Presence::readerSessions).sum();
-    bulletin.setReaderSessions(sessions);
+    bulletin.setReadBytesPerSecond(nodes.stream().mapToLong(Presence::readBytesPerSecond).sum());
     List<Presence> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
-    int room =
-        Math.clamp(quotas.readerSlots() - bulletin.borrowedSlots(), 0, bulletin.brakeSlots());
-    slots.plan(workers, Math.min(room, bulletin.readerSlots()), sourceIsUp, balancer::load);
+    int room = Math.max(0, quotas.readerSlots() - bulletin.borrowedSlots());
+    slots.plan(workers, room, sourceIsUp, balancer::load);
     slots.grant(nodes, number, dismissals.nodes().isEmpty());
     dismissals.mayConnect(balancer.relay());
 
@@ -181,8 +179,7 @@ final class Leader {
             .min()
             .orElse(0);
     Map<String, Integer> readers = slots.granted();
-    int reads = Math.max(sessions, readers.values().stream().mapToInt(Integer::intValue).sum());
-    long capEach = cap == 0 ? 0 : Math.max(1, cap / Math.max(1, reads));
+    long capEach = ReadShares.perSlot(cap, nodes, readers);
     Assignment assignment =
         new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach);
     census.setBusy(Roles.holders(assignment));

@@ -27,6 +27,15 @@ record Presence(String id, @Nullable Beat beat, long silentMillis, boolean overd
     return beat == null ? 0 : beat.vitals().readerSessions();
   }
 
+  long readBytesPerSecond() {
+    return beat == null ? 0 : beat.vitals().readBytesPerSecond();
+  }
+
+  /** A node that has not been heard yet may be using all that it is allowed. */
+  boolean capped() {
+    return beat == null || beat.vitals().capped();
+  }
+
   boolean cold() {
     return beat != null && beat.vitals().cold();
   }

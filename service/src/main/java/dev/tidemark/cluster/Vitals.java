@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param probes how many probes of the source it has finished
  * @param readerSessions how many connections its readers hold
  * @param readerCapacity how many reads its heap has room for
+ * @param capped whether the cap on reading holds its readers back
  * @param shardLoads in thousandths of a core, as is {@code relayLoad}
  * @param cold whether a shard would have to wait there, as the node has yet to compile the code
  *     that takes one over, or to hear a decree that it knows to be current
@@ -18,6 +19,8 @@ public record Vitals(
     int probes,
     int readerSessions,
     int readerCapacity,
+    long readBytesPerSecond,
+    boolean capped,
     Map<Integer, Integer> shardLoads,
     int relayLoad,
     Fitness fitness,

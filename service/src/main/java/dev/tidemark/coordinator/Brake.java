@@ -1,123 +1,130 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.cluster.Bulletin;
-import dev.tidemark.source.Session.Writing;
+import java.util.DoubleSummaryStatistics;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Caps the copy's rate so that the application's writes take hardly longer than without it. By
- * Little's law, the writers that are in a transaction number the rate of transactions times their
- * mean duration. So more of them than the rate explains means slower writes, whether the
- * application keeps its pace or waits for each commit.
+ * Finds the rate at which one server can be read without {@link Strain}, and holds the copy to it.
  *
- * <p>The {@link Throttle} answers gross strain by taking reads away, which ends them. This acts all
- * the time, so it only makes them wait, and adds them slowly. For the guard's thread.
+ * <p>A server also has bad moments of its own, such as checkpoints. So strain first brings a control
+ * period, in which the copy all but stops. If that brings no relief, the strain is the new usual. If
+ * it does twice, the rate is cut. It then grows along a cubic curve, as in TCP: slowly while it is
+ * near the rate that did harm, and ever faster once it has passed that unharmed.
+ *
+ * <p>Reads are only made to wait, never ended, as one may be hours into a scan. For one thread.
  */
 public final class Brake {
   private static final Logger LOG = LoggerFactory.getLogger(Brake.class);
   private static final long ROUND_MILLIS = 500;
-  private static final long IDLE_MILLIS = 5000;
+  private static final long NEVER = Long.MIN_VALUE / 2;
 
-  /** The least that the copy gets. At this rate the source counts as undisturbed. */
-  private static final long FLOOR_BYTES = 40 << 20;
+  /** Rates in bytes a second. Up to twice the first counts as no copy. */
+  private static final long CONTROL_RATE = 4 << 20;
 
-  /** About what one read takes in a second. */
-  private static final long READ_BYTES = 64 << 20;
+  private static final long LEAST_RATE = 16 << 20;
+  private static final long FIRST_RATE = 40 << 20;
 
-  private static final double GROWTH = 1.08;
-  private static final double CUT = 0.6;
-  private static final int CUTS_UNTIL_DOUBT = 6;
-  private static final int BASELINE_SAMPLES = 120;
-  private static final double MEMORY = 0.98;
+  private static final int CONTROL_ROUNDS = 4;
+  private static final long CONTROL_EVERY_MILLIS = 60_000;
+  private static final long LONGEST_CONTROL_MILLIS = 10_000;
+  private static final long WRITERS_GONE_MILLIS = 5_000;
+  private static final long AT_ONCE_MILLIS = 10_000;
 
-  /** Writes that are this much quicker than usual, even beside the copy, set a new standard. */
-  private static final double RELIEF = 0.85;
+  private static final double CUT = 0.75;
+  private static final double DEEP_CUT = 0.5;
+  private static final double FASTEST_GROWTH = 0.25;
+  private static final double PEAK_MEMORY = 0.97;
 
-  /**
-   * In standard deviations, summed over rounds. One round alone, as at a checkpoint, cannot pass
-   * it.
-   */
-  private static final double PROOF = 4;
+  /** Growth in a round is the square of the rounds since the cut over this. It undoes one in 30 s. */
+  private static final double GROWTH_ROUNDS = 500;
 
-  private final Bulletin bulletin;
-  private final long ceilingBytes;
-  private final double allowed;
-  private Writing round = Writing.NONE;
-  private Writing usual = Writing.NONE;
-  private Writing recent = Writing.NONE;
-  private long roundEndsMillis = Long.MIN_VALUE;
-  private long idleFromMillis = Long.MIN_VALUE;
-  private long bytesPerSecond = FLOOR_BYTES;
-  private int reads;
-  private int cuts;
-  private double evidence;
+  /** The rate has grown tenfold by then. */
+  private static final int FORGET_CUT_ROUNDS = 150;
 
-  /** The slowest writes lose about twice what the mean does, so the mean may lose half as much. */
-  public Brake(int slowdownPercent, Bulletin bulletin) {
-    this.bulletin = bulletin;
-    ceilingBytes = READ_BYTES * bulletin.readerSlots();
-    allowed = slowdownPercent == 0 ? Double.POSITIVE_INFINITY : 1 + slowdownPercent / 200.0;
+  private final Strain strain;
+  private DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
+  private long roundMillis = NEVER;
+  private long writersMillis = NEVER;
+  private long controlMillis = NEVER;
+  private long blamedMillis = NEVER;
+  private boolean inControl;
+  private int quietRounds;
+  private long roundsSinceCut = Integer.MAX_VALUE;
+  private int quickBlames;
+  private double allowedRate = FIRST_RATE;
+  private double recentRate;
+  private double peakRate;
+  private double blamedRate;
+
+  public Brake(Strain strain) {
+    this.strain = strain;
   }
 
-  void add(Writing sampled, long nowMillis) {
-    if (Double.isInfinite(allowed)) {
-      return;
+  /** Takes the rate at which the server is being read. Returns the cap on it, or zero for none. */
+  long step(long bytesPerSecond, long nowMillis) {
+    rates.accept((double) bytesPerSecond);
+    writersMillis = strain.hasWriters() ? nowMillis : writersMillis;
+    boolean writers = nowMillis - writersMillis < WRITERS_GONE_MILLIS;
+    if (nowMillis - roundMillis >= ROUND_MILLIS) {
+      roundMillis = nowMillis;
+      endRound(rates.getAverage(), nowMillis);
+      rates = new DoubleSummaryStatistics();
     }
-    round = round.plus(sampled);
-    if (sampled.writerSeconds() > 0) {
-      idleFromMillis = nowMillis + IDLE_MILLIS;
+    boolean stale = nowMillis - controlMillis > CONTROL_EVERY_MILLIS;
+    if (!inControl && (strain.high() || (stale && (writers || strain.lenient())))) {
+      inControl = true;
+      controlMillis = nowMillis;
     }
-    if (nowMillis >= roundEndsMillis && round.transactions() > 0) {
-      roundEndsMillis = nowMillis + ROUND_MILLIS;
-      endRound();
-      round = Writing.NONE;
+    if (inControl) {
+      return CONTROL_RATE;
     }
-    long cap = usual.samples() < BASELINE_SAMPLES ? FLOOR_BYTES : bytesPerSecond;
-    boolean free = nowMillis >= idleFromMillis || cap == ceilingBytes;
-    // Reads that wait their turns still come in bursts, so there are no more than the rate needs.
-    // None is taken away during a copy, as it may be hours into a scan.
-    int needed = (int) Math.ceilDiv(free ? ceilingBytes : cap, READ_BYTES);
-    reads =
-        bulletin.readerSessions() > 0
-            ? Math.max(Math.max(reads, bulletin.readerSessions()), needed)
-            : needed;
-    bulletin.setBrake(free ? 0 : cap, reads);
+    return writers || roundsSinceCut < FORGET_CUT_ROUNDS ? (long) allowedRate : 0;
   }
 
-  private void endRound() {
-    boolean copying = bulletin.readerSessions() > 0;
-    boolean known = usual.samples() >= BASELINE_SAMPLES;
-    evidence = copying && known ? Math.max(0, evidence + Math.min(PROOF, excess())) : 0;
-    recent = recent.times(MEMORY).plus(round);
-    if (!copying || bulletin.brakeBytesPerSecond() == FLOOR_BYTES) {
-      usual = usual.times(MEMORY).plus(round);
-    } else if (recent.secondsEach() < RELIEF * usual.secondsEach()) {
-      usual = recent;
+  private void endRound(double rate, long nowMillis) {
+    boolean copying = rate > 2 * CONTROL_RATE;
+    strain.endRound(copying);
+    quietRounds = copying ? 0 : quietRounds + 1;
+    if (!inControl) {
+      recentRate = (recentRate + rate) / 2;
+      peakRate = Math.max(rate, PEAK_MEMORY * peakRate);
+      grow();
     }
-    if (!copying) {
-      bytesPerSecond = FLOOR_BYTES;
-    } else if (evidence > PROOF) {
-      evidence = 0;
-      bytesPerSecond = Math.max(FLOOR_BYTES, (long) (bytesPerSecond * CUT));
-      if (++cuts % CUTS_UNTIL_DOUBT == 0) {
-        // The strain may not be the copy's doing, so the usual is measured again.
-        usual = Writing.NONE;
+    boolean overdue = inControl && nowMillis - controlMillis > LONGEST_CONTROL_MILLIS;
+    if (quietRounds == CONTROL_ROUNDS || overdue) {
+      quietRounds = 0;
+      inControl = false;
+      controlMillis = nowMillis;
+      if (strain.endControl()) {
+        blame(nowMillis);
       }
-    } else if (known && evidence < PROOF / 2) {
-      bytesPerSecond = Math.min(ceilingBytes, (long) (bytesPerSecond * GROWTH));
     }
-    LOG.debug(
-        "writes take {} s, usually {}: {} bytes/s",
-        round.secondsEach(),
-        usual.secondsEach(),
-        bytesPerSecond);
+    LOG.debug("read {} MiB/s of {}, control {}", (long) rate >> 20, (long) allowedRate >> 20, inControl);
   }
 
-  /** How far this round's writers are above what is allowed. Their count varies like Poisson's. */
-  private double excess() {
-    double expected = allowed * usual.secondsEach() * round.transactions() / round.seconds();
-    double found = round.writerSeconds() / round.seconds();
-    return (found - expected) / Math.sqrt(Math.max(expected, 0.1) / round.samples());
+  /** A cap far above what is read has not been put to the test, so it goes no higher. */
+  private void grow() {
+    if (!strain.rising()) {
+      double growth = Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
+      allowedRate = Math.min(allowedRate * (1 + growth), Math.max(FIRST_RATE, 2 * peakRate));
+    }
+  }
+
+  /** A bad moment may have ended by itself, so one finding is no reason to cut. */
+  private void blame(long nowMillis) {
+    long sinceMillis = nowMillis - blamedMillis;
+    quickBlames = sinceMillis < AT_ONCE_MILLIS ? quickBlames + 1 : 0;
+    boolean sameRate = sinceMillis < CONTROL_EVERY_MILLIS && recentRate > 0.9 * blamedRate;
+    if (quickBlames > 0 || sameRate) {
+      if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
+        LOG.info("copying slows down, as it strains the source");
+      }
+      allowedRate = Math.max(LEAST_RATE, recentRate * (quickBlames > 1 ? DEEP_CUT : CUT));
+      roundsSinceCut = 0;
+    }
+    LOG.debug("strain at {} MiB/s ended with the copy", (long) recentRate >> 20);
+    blamedMillis = nowMillis;
+    blamedRate = recentRate;
   }
 }

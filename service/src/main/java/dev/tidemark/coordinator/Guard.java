@@ -21,7 +21,7 @@ public final class Guard implements AutoCloseable {
 
   private final Session session;
   private final Bulletin bulletin;
-  private final Throttle throttle;
+  private final Strain strain;
   private final Brake brake;
   private final Heartbeats heartbeats;
   private boolean beating;
@@ -30,12 +30,12 @@ public final class Guard implements AutoCloseable {
   private OptionalLong firstMillis = OptionalLong.empty();
 
   public Guard(
-      Session session, Bulletin bulletin, Throttle throttle, Brake brake, Heartbeats heartbeats) {
+      Session session, Bulletin bulletin, Strain strain, Brake brake, Heartbeats heartbeats) {
     this.heartbeats = heartbeats;
     this.brake = brake;
     this.session = session;
     this.bulletin = bulletin;
-    this.throttle = throttle;
+    this.strain = strain;
   }
 
   public void step(long nowMillis) {
@@ -53,9 +53,10 @@ public final class Guard implements AutoCloseable {
     }
     if (nowMillis >= nextYieldMillis) {
       nextYieldMillis = nowMillis + YIELD_MILLIS;
-      throttle.busyWriters(session.yieldToWriters(), nowMillis);
+      strain.addWorking(session.yieldToWriters());
     }
-    brake.add(session.writing(), nowMillis);
+    strain.addWriting(session.writing());
+    bulletin.setBrakeBytesPerSecond(brake.step(bulletin.readBytesPerSecond(), nowMillis));
     beating |= bulletin.cleared() && bulletin.prepared();
     if (beating && nowMillis >= nextBeatMillis) {
       nextBeatMillis = nowMillis + Heartbeats.INTERVAL_MILLIS;

@@ -23,7 +23,7 @@ public final class Heartbeats implements AutoCloseable {
 
   private final Session session;
   private final Bulletin bulletin;
-  private final Throttle throttle;
+  private final Strain strain;
   private final Activity activity;
   private final LongSupplier nanoClock;
   private long since;
@@ -33,13 +33,13 @@ public final class Heartbeats implements AutoCloseable {
   public Heartbeats(
       Session session,
       Bulletin bulletin,
-      Throttle throttle,
+      Strain strain,
       Activity activity,
       LongSupplier nanoClock) {
     this.activity = activity;
     this.session = session;
     this.bulletin = bulletin;
-    this.throttle = throttle;
+    this.strain = strain;
     this.nanoClock = nanoClock;
   }
 
@@ -56,7 +56,7 @@ public final class Heartbeats implements AutoCloseable {
     byte[] mark = new Mark.Heartbeat(token, since).encode();
     long startNanos = nanoClock.getAsLong();
     since = session.mark(List.of(mark));
-    throttle.markTook((nanoClock.getAsLong() - startNanos) / 1000);
+    strain.addCommit((nanoClock.getAsLong() - startNanos) / 1000);
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
       bulletin.setBorrowedSlots(session.places().borrowed());

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  */
 final class Checkup {
   private static final long LOAD_INTERVAL_MILLIS = 1000;
+  private static final long RATE_INTERVAL_MILLIS = 250;
   private static final int LASTING_FAILURES = 3;
 
   private final Budgets budgets;
@@ -31,6 +32,9 @@ final class Checkup {
   private int relayLoad;
   private long sampledMillis;
   private long rowsRead;
+  private long bytesRead;
+  private long bytesReadMillis;
+  private long readBytesPerSecond;
 
   Checkup(
       Budgets budgets,
@@ -73,6 +77,8 @@ final class Checkup {
         probes,
         gates.readers.connections(),
         budgets.readerCapacity(),
+        readRate(nowMillis),
+        reading.isCapped(),
         shardLoads,
         relayLoad,
         diskError != null ? Fitness.STUCK : budgets.fitness(),
@@ -102,6 +108,16 @@ final class Checkup {
         .map(Trouble::cause)
         .filter(cause -> !(cause instanceof PipelineException))
         .findFirst();
+  }
+
+  private long readRate(long nowMillis) {
+    if (nowMillis - bytesReadMillis >= RATE_INTERVAL_MILLIS) {
+      long bytes = reading.bytesRead();
+      readBytesPerSecond = (bytes - bytesRead) * 1000 / (nowMillis - bytesReadMillis);
+      bytesRead = bytes;
+      bytesReadMillis = nowMillis;
+    }
+    return readBytesPerSecond;
   }
 
   private void sample(List<Integer> shards, long intervalMillis) {

@@ -6,7 +6,7 @@ import dev.tidemark.coordinator.Activity;
 import dev.tidemark.coordinator.Brake;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
-import dev.tidemark.coordinator.Throttle;
+import dev.tidemark.coordinator.Strain;
 import dev.tidemark.coordinator.tables.TableKeeper;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
@@ -23,7 +23,7 @@ final class CoordinatorRoles {
   private final Pipeline pipeline;
   private final Gate gate;
   private final Bulletin bulletin;
-  private final Throttle throttle;
+  private final Strain strain;
   private final Brake brake;
   private volatile boolean opened;
 
@@ -33,8 +33,8 @@ final class CoordinatorRoles {
     this.pipeline = pipeline;
     this.gate = gate;
     this.bulletin = bulletin;
-    brake = new Brake(config.source().maxSlowdownPercent(), bulletin);
-    throttle = new Throttle(bulletin.readerSlots(), bulletin);
+    strain = new Strain(config.source().maxSlowdownPercent());
+    brake = new Brake(strain);
   }
 
   Bulletin bulletin() {
@@ -61,8 +61,8 @@ final class CoordinatorRoles {
   private Run guard() {
     Session session = gate.connect(self);
     Activity activity = new Activity(pipeline.progress(), pipeline.shards());
-    Heartbeats heartbeats = new Heartbeats(session, bulletin, throttle, activity, System::nanoTime);
-    Guard guard = new Guard(session, bulletin, throttle, brake, heartbeats);
+    Heartbeats heartbeats = new Heartbeats(session, bulletin, strain, activity, System::nanoTime);
+    Guard guard = new Guard(session, bulletin, strain, brake, heartbeats);
     return new Run(guard::step, guard::close);
   }
 

@@ -47,9 +47,7 @@ final class Intake implements Consumer<Slice>, AutoCloseable {
       bytesSinceBeat = 0;
       localTask.beat();
     }
-    localTask.paced(true);
     context.pace().accept(bytes);
-    localTask.paced(false);
     rows = 0;
     bytes = 0;
   }

@@ -32,6 +32,7 @@ final class ReaderPool implements AutoCloseable {
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private volatile int slots;
   private volatile long bytesPerSecond;
+  private final RateCap cap = new RateCap(() -> bytesPerSecond);
   private boolean ticking;
   private boolean closed;
 
@@ -47,7 +48,8 @@ final class ReaderPool implements AutoCloseable {
 
   synchronized void resize(int share, long readBytesPerSecond) {
     slots = closed ? 0 : share;
-    bytesPerSecond = readBytesPerSecond;
+    // A slot that has been taken away may still be reading.
+    bytesPerSecond = readBytesPerSecond * Math.max(1, slots);
     List<Worker> active = new ArrayList<>(workers);
     active.removeIf(worker -> worker.retired);
     if (active.size() > slots) {
@@ -65,6 +67,10 @@ final class ReaderPool implements AutoCloseable {
 
   void wake() {
     workers.forEach(worker -> LockSupport.unpark(worker.thread));
+  }
+
+  boolean isCapped() {
+    return cap.isHolding();
   }
 
   int activeReads() {
@@ -123,8 +129,7 @@ final class ReaderPool implements AutoCloseable {
     volatile boolean retired;
 
     Worker() {
-      RateCap cap = new RateCap(() -> bytesPerSecond);
-      slot = new Slot(ports, taskQueue, () -> limits.sharedBy(slots), cap, ASIDE);
+      slot = new Slot(ports, taskQueue, () -> limits.sharedBy(slots), cap.newReader(), ASIDE);
     }
 
     void retire() {

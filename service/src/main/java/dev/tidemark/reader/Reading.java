@@ -74,6 +74,11 @@ public final class Reading implements AutoCloseable {
     return pool.activeReads();
   }
 
+  /** Whether the cap on reading holds this node back. */
+  public boolean isCapped() {
+    return pool.isCapped();
+  }
+
   public long rowsRead() {
     return taskQueue.rowsRead();
   }

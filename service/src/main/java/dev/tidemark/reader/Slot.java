@@ -172,6 +172,13 @@ public final class Slot implements AutoCloseable {
         && taskQueue.take(this::closeSessionAside).map(Errand::new).map(errands::add).isPresent();
   }
 
+  /** A task that is aside waits for the connection too, and must not seem stalled meanwhile. */
+  private void keepPace(long bytes) {
+    errands.forEach(errand -> errand.localTask.paced(true));
+    pace.accept(bytes);
+    errands.forEach(errand -> errand.localTask.paced(false));
+  }
+
   private Job job(Errand errand) {
     if (errand.job == null) {
       errand.job =
@@ -182,7 +189,7 @@ public final class Slot implements AutoCloseable {
                   limits.get(),
                   session(),
                   errand.localTask,
-                  pace,
+                  this::keepPace,
                   aside,
                   () -> retiring));
     }

@@ -7,6 +7,7 @@ import dev.tidemark.cluster.Vitals.Fitness;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -205,15 +206,24 @@ class MembershipTest {
   }
 
   @Test
-  void theReadCapIsSharedOutAndFollowsTheThrottle() {
+  void theReadCapGoesToTheNodesThatUseItAndFollowsTheBrake() {
     SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 15, 1000));
     cluster.run(6000);
     assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(100);
+    Map<String, Integer> readers = cluster.assignment().readers();
+    List<String> nodes = List.copyOf(readers.keySet());
+    cluster.peer(nodes.get(0)).capped = true;
+    cluster.peer(nodes.get(1)).readBytesPerSecond = 40;
+    cluster.run(1000);
+    assertThat(cluster.assignment().readBytesPerSecond() * readers.get(nodes.get(0)))
+        .isEqualTo(960);
+
+    nodes.forEach(node -> cluster.peer(node).capped = true);
     Peer coordinator = cluster.peer(cluster.assignment().coordinator());
-    coordinator.membership.bulletin().orElseThrow().setReaderSlots(2);
-    cluster.run(10_000);
-    assertThat(slots(cluster.assignment())).isEqualTo(2);
-    assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(500);
+    coordinator.membership.bulletin().orElseThrow().setBrakeBytesPerSecond(200);
+    cluster.run(1000);
+    assertThat(cluster.assignment().readers()).isEqualTo(readers);
+    assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(20);
   }
 
   @RepeatedTest(50)

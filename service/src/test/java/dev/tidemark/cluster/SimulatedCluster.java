@@ -46,6 +46,8 @@ final class SimulatedCluster {
     boolean reachesSource = true;
     Fitness fitness = Fitness.FIT;
     boolean cold;
+    long readBytesPerSecond;
+    boolean capped;
     int sessions;
     long written;
     long read;
@@ -139,7 +141,7 @@ final class SimulatedCluster {
           lost ? Reach.LOST : reach,
           probes,
           sessions,
-          8,
+          8, readBytesPerSecond, capped,
           Map.copyOf(shardLoads),
           0,
           fitness,

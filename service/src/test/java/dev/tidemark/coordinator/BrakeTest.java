@@ -2,80 +2,187 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.cluster.Bulletin;
 import dev.tidemark.source.Session.Writing;
-import java.util.DoubleSummaryStatistics;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.Random;
+import java.util.function.DoublePredicate;
 import java.util.function.DoubleUnaryOperator;
-import org.junit.jupiter.api.Test;
+import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
+/** A model of a source with 2,000 transactions a second, whose signs depend on the MB/s read. */
 class BrakeTest {
-  private static final double FULL_MB_S = 600;
+  private static final double FULL = 600;
+  private static final int SEEDS = 10;
+  private static final int STEP_MILLIS = 50;
 
-  private final Bulletin bulletin = new Bulletin(11, true);
-  private final Random random = new Random(1);
-  private Brake brake = new Brake(10, bulletin);
+  private final Random random = new Random();
+  private Strain strain = new Strain(10);
+  private Brake brake = new Brake(strain);
   private long nowMillis;
 
-  /** The copy's rates in MB/s, at 2,000 transactions a second whose milliseconds depend on it. */
-  private DoubleSummaryStatistics run(int seconds, boolean copying, DoubleUnaryOperator millis) {
-    DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
-    bulletin.setReaderSessions(copying ? 11 : 0);
-    for (int step = 0; step < 5 * seconds; step++, nowMillis += 200) {
-      long cap = bulletin.brakeBytesPerSecond() >> 20;
-      double rate = cap == 0 ? FULL_MB_S : Math.min(FULL_MB_S, (double) cap);
-      double writers = 2 * millis.applyAsDouble(copying ? rate : 0);
-      double sampled = Math.max(0, writers + random.nextGaussian() * Math.sqrt(writers / 8));
-      brake.add(new Writing(0.2, 8, 0.2 * sampled, 400), nowMillis);
-      rates.accept(rate);
-    }
-    return rates;
+  /** A cap takes 300 ms to reach the readers. */
+  private final Deque<Long> caps = new ArrayDeque<>(Collections.nCopies(6, 0L));
+
+  private DoubleUnaryOperator writeMillis = _ -> 0;
+  private DoubleUnaryOperator commitMillis = _ -> 1;
+  private DoubleUnaryOperator working = _ -> 4;
+
+  @BeforeEach
+  void seed(RepetitionInfo repetition) {
+    random.setSeed(repetition.getCurrentRepetition());
   }
 
-  @Test
-  void aSourceWithNoWritersIsReadAtFullSpeedFromTheStart() {
-    assertThat(run(30, true, _ -> 0).getMin()).isEqualTo(FULL_MB_S);
+  @RepeatedTest(SEEDS)
+  void aSourceWithNoWritersIsReadAtFullSpeedThroughout() {
+    commitMillis = rate -> 1 + rate / 500;
+    assertThat(copy(300).min()).hasValue(FULL);
   }
 
-  @Test
-  void aSourceThatCopesIsSoonReadAtFullSpeed() {
-    run(30, true, _ -> 2);
-    assertThat(run(300, true, _ -> 2).getAverage()).isGreaterThan(0.9 * FULL_MB_S);
+  @RepeatedTest(SEEDS)
+  void aSourceThatCopesIsReadAtFullSpeedWithinSeconds() {
+    writeMillis = _ -> 2;
+    assertThat(copy(2).skip(10).max().orElseThrow()).isLessThanOrEqualTo(40);
+    assertThat(copy(15).max()).hasValue(FULL);
+    assertThat(mean(copy(300))).isGreaterThan(0.9 * FULL);
   }
 
-  @Test
+  @RepeatedTest(SEEDS)
   void theRateSettlesWhereWritesBeginToSlow() {
-    run(30, false, _ -> 2);
-    assertThat(run(300, true, rate -> 2 + rate / 1000).getAverage()).isBetween(50.0, 200.0);
+    writeMillis = rate -> 2 + rate / 1000;
+    rest(30);
+    assertThat(mean(copy(600))).isBetween(50.0, 300.0);
   }
 
-  @Test
+  @RepeatedTest(SEEDS)
+  void aLongCopyUsesMostOfTheRoomAndSeldomMore() {
+    writeMillis = rate -> rate > 200 ? 6 : 2;
+    copy(60);
+    assertThat(mean(copy(600))).isGreaterThan(130);
+    assertThat(share(copy(600), rate -> rate > 200)).isLessThan(0.1);
+  }
+
+  @RepeatedTest(SEEDS)
+  void checkpointsCostTheCopyLittle() {
+    writeMillis = _ -> nowMillis % 100_000 > 70_000 ? 5 : nowMillis % 7_000 < 400 ? 8 : 2;
+    copy(30);
+    assertThat(mean(copy(600))).isGreaterThan(0.8 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
   void strainThatTheCopyDoesNotCauseDoesNotStarveIt() {
-    run(30, false, _ -> 2);
-    run(60, true, _ -> 10);
-    assertThat(run(120, true, _ -> 10).getAverage()).isGreaterThan(0.8 * FULL_MB_S);
+    writeMillis = _ -> 2;
+    rest(30);
+    writeMillis = _ -> 10;
+    commitMillis = _ -> 80;
+    working = _ -> 50;
+    assertThat(mean(copy(120))).isGreaterThan(0.8 * FULL);
   }
 
-  @Test
+  @RepeatedTest(SEEDS)
   void aBadMomentBeforeTheCopyDoesNotExcuseItForGood() {
-    run(30, false, _ -> 20);
-    run(300, true, _ -> 2);
-    run(10, true, rate -> 2 + rate / 100);
-    assertThat(run(60, true, rate -> 2 + rate / 100).getAverage()).isLessThan(100);
+    writeMillis = _ -> 20;
+    rest(30);
+    writeMillis = rate -> 2 + rate / 100;
+    copy(120);
+    assertThat(mean(copy(60))).isLessThan(100);
   }
 
-  @Test
-  void aCopyBesideWritersBeginsWithOneReadAndNeverLosesOne() {
-    run(30, false, _ -> 2);
-    assertThat(bulletin.brakeSlots()).isOne();
-    run(60, true, _ -> 2);
-    assertThat(run(20, true, rate -> 2 + rate / 10).getMin()).isLessThan(64);
-    assertThat(bulletin.brakeSlots()).isEqualTo(11);
+  @RepeatedTest(SEEDS)
+  void aMarginOfZeroLeavesOnlyTheCoarseSigns() {
+    strain = new Strain(0);
+    brake = new Brake(strain);
+    writeMillis = rate -> 2 + rate;
+    rest(5);
+    assertThat(copy(120).min()).hasValue(FULL);
+    working = rate -> rate > 200 ? 60 : 4;
+    copy(20);
+    assertThat(share(copy(300), rate -> rate > 200)).isLessThan(0.1);
   }
 
-  @Test
-  void zeroTurnsItOff() {
-    brake = new Brake(0, bulletin);
-    assertThat(run(30, true, rate -> 2 + rate).getMin()).isEqualTo(FULL_MB_S);
+  @RepeatedTest(SEEDS)
+  void slowCommitsCutTheRateUntilTheSourceRecovers() {
+    rest(5);
+    commitMillis = rate -> rate > 200 ? 50 : 1;
+    copy(20);
+    assertThat(share(copy(300), rate -> rate > 200)).isLessThan(0.1);
+    assertThat(mean(copy(300))).isGreaterThan(130);
+    commitMillis = _ -> 1;
+    copy(60);
+    assertThat(copy(60).min()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void writersThatComeInBurstsAreNoStrain() {
+    rest(5);
+    working = _ -> nowMillis % 600 == 0 ? 4 : 80;
+    assertThat(copy(30).min()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aSourceThatWandersByItselfLeavesTheCopyMostOfItsRate() {
+    rest(5);
+    double[] eachFourSeconds = random.doubles(200, 1, 40).toArray();
+    commitMillis = _ -> eachFourSeconds[(int) (nowMillis / 4000)];
+    assertThat(mean(copy(600))).isGreaterThan(0.85 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void slowCommitsOnceDoNotExcuseTheCopyForGood() {
+    rest(5);
+    commitMillis = _ -> 80;
+    copy(10);
+    commitMillis = rate -> rate > 200 ? 50 : 1;
+    copy(80);
+    assertThat(share(copy(300), rate -> rate > 200)).isLessThan(0.1);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aSourceThatBearsNothingIsReadSlowlyButNotNever() {
+    rest(5);
+    commitMillis = rate -> rate > 10 ? 50 : 1;
+    copy(40);
+    assertThat(mean(copy(120))).isBetween(4.0, 16.0);
+  }
+
+  private void rest(int seconds) {
+    run(seconds, 0);
+  }
+
+  private DoubleStream copy(int seconds) {
+    return run(seconds, FULL);
+  }
+
+  /** Returns the rate at each step. */
+  private DoubleStream run(int seconds, double demand) {
+    double[] rates = new double[seconds * 1000 / STEP_MILLIS];
+    for (int step = 0; step < rates.length; step++, nowMillis += STEP_MILLIS) {
+      long cap = caps.remove() >> 20;
+      double rate = cap == 0 ? demand : Math.min(demand, (double) cap);
+      double writers = 2 * writeMillis.applyAsDouble(rate);
+      double sampled = Math.max(0, writers + random.nextGaussian() * Math.sqrt(writers));
+      strain.addWriting(new Writing(0.05, 1, 0.05 * sampled, 100));
+      if (nowMillis % 100 == 0) {
+        strain.addCommit((long) (1000 * commitMillis.applyAsDouble(rate)));
+      }
+      if (nowMillis % 200 == 0) {
+        strain.addWorking((int) working.applyAsDouble(rate));
+      }
+      caps.add(brake.step((long) rate << 20, nowMillis));
+      rates[step] = rate;
+    }
+    return DoubleStream.of(rates);
+  }
+
+  private static double mean(DoubleStream rates) {
+    return rates.average().orElseThrow();
+  }
+
+  private static double share(DoubleStream rates, DoublePredicate test) {
+    return mean(rates.map(rate -> test.test(rate) ? 1 : 0));
   }
 }

@@ -12,7 +12,7 @@ import dev.tidemark.coordinator.Activity;
 import dev.tidemark.coordinator.Brake;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
-import dev.tidemark.coordinator.Throttle;
+import dev.tidemark.coordinator.Strain;
 import dev.tidemark.coordinator.tables.TableKeeper;
 import dev.tidemark.coordinator.tables.TableTopics;
 import dev.tidemark.journal.JournalWriter;
@@ -130,7 +130,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
               Vitals.Reach.REACHED,
               0,
               reading.slots(),
-              8,
+              8, 0, false,
               Map.of(),
               0,
               Vitals.Fitness.FIT,
@@ -173,7 +173,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     world.count("term");
     bulletin.setPrepared(true);
     BooleanSupplier leads = () -> membership.bulletin().equals(Optional.of(bulletin));
-    Throttle throttle = new Throttle(bulletin.readerSlots(), bulletin);
+    Strain strain = new Strain(0);
     employ(
         List.of(bulletin, "guard"),
         2 * Guard.INTERVAL_MILLIS,
@@ -184,10 +184,10 @@ final class SimulatedNode implements Mailbox, TableTopics {
               new Heartbeats(
                   session,
                   bulletin,
-                  throttle,
+                  strain,
                   new Activity(pipeline, broker.shards.size()),
                   () -> world.now() * 1_000_000);
-          Guard guard = new Guard(session, bulletin, throttle, new Brake(0, bulletin), beats);
+          Guard guard = new Guard(session, bulletin, strain, new Brake(strain), beats);
           return new Run(guard::step, guard::close);
         });
     employ(

@@ -1,0 +1,48 @@
+package dev.tidemark.cluster;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Shares out a cap on reading by max-min fairness: what some nodes leave unused goes to those that
+ * the cap holds back. So the cap is reached even if all the work is on one node.
+ */
+final class ReadShares {
+  private ReadShares() {}
+
+  private record Demand(int slots, double bytesPerSecond) {
+    double perSlot() {
+      return bytesPerSecond / slots;
+    }
+  }
+
+  /** The bytes a second that a node may read for each of its slots. A cap of zero is none. */
+  static long perSlot(long cap, List<Presence> nodes, Map<String, Integer> granted) {
+    if (cap == 0) {
+      return 0;
+    }
+    List<Demand> demands =
+        nodes.stream()
+            .map(node ->
+                new Demand(
+                    Math.max(granted.getOrDefault(node.id(), 0), node.readerSessions()),
+                    node.capped() ? Double.POSITIVE_INFINITY : (double) node.readBytesPerSecond()))
+            .filter(demand -> demand.slots() > 0)
+            .sorted(Comparator.comparingDouble(Demand::perSlot))
+            .toList();
+    int allSlots = demands.stream().mapToInt(Demand::slots).sum();
+    int slotsLeft = allSlots;
+    double left = (double) cap;
+    double highest = 0;
+    for (Demand demand : demands) {
+      if (demand.perSlot() > left / slotsLeft) {
+        return Math.max(1, (long) (left / slotsLeft));
+      }
+      left -= demand.bytesPerSecond();
+      slotsLeft -= demand.slots();
+      highest = demand.perSlot();
+    }
+    return Math.max(1, (long) (highest + left / Math.max(1, allSlots)));
+  }
+}

@@ -1,0 +1,94 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.source.Session.Writing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Turns samples of a server into a reading of each {@link Gauge} for each round.
+ *
+ * <p>The fine sign is how long the application's writes take. By Little's law, that is the number of
+ * writers in a transaction over the rate of transactions, whether the application keeps its pace or
+ * waits for each commit. Two coarse signs hold on any source and with any margin: the time that a
+ * mark takes to commit, and the number of the application's connections that are at work.
+ */
+public final class Strain {
+  private static final long COMMIT_SLACK_MICROS = 10_000;
+  private static final long WORKING_SLACK = 8;
+
+  private final boolean hasMargin;
+  private final Gauge writes;
+  private final Gauge commits = new Gauge(2, COMMIT_SLACK_MICROS);
+  private final Gauge working = new Gauge(2, WORKING_SLACK);
+  private final List<Long> commitMicros = new ArrayList<>();
+  private final List<Integer> workingCounts = new ArrayList<>();
+  private Writing writing = Writing.NONE;
+
+  /** The slowest writes lose about twice what the mean does, so the mean may lose half as much. */
+  public Strain(int slowdownPercent) {
+    hasMargin = slowdownPercent > 0;
+    writes = new Gauge(1 + slowdownPercent / 200.0, 0);
+  }
+
+  void addWriting(Writing sample) {
+    writing = hasMargin ? writing.plus(sample) : Writing.NONE;
+  }
+
+  void addCommit(long micros) {
+    commitMicros.add(micros);
+  }
+
+  void addWorking(int connections) {
+    workingCounts.add(connections);
+  }
+
+  /** Whether this round has met a writer whose margin is to be kept. */
+  boolean hasWriters() {
+    return writing.writerSeconds() > 0;
+  }
+
+  void endRound(boolean copying) {
+    if (writing.transactions() > 0) {
+      writes.read(writing.secondsEach(), copying);
+    }
+    if (!commitMicros.isEmpty()) {
+      Collections.sort(commitMicros);
+      commits.read(commitMicros.get(commitMicros.size() / 2).doubleValue(), copying);
+    }
+    if (!workingCounts.isEmpty()) {
+      // Commits in groups make writers come in bursts. They pile up only if they never drain.
+      working.read(Collections.min(workingCounts), copying);
+    }
+    writing = Writing.NONE;
+    commitMicros.clear();
+    workingCounts.clear();
+  }
+
+  boolean rising() {
+    return any(Gauge::rising);
+  }
+
+  boolean high() {
+    return any(Gauge::high);
+  }
+
+  boolean lenient() {
+    return commits.lenient() || working.lenient();
+  }
+
+  /** Whether a sign that was high fell while the copy stood still. */
+  boolean endControl() {
+    return any(Gauge::endControl);
+  }
+
+  /** Asks every gauge, as {@link Gauge#endControl} must reach them all. */
+  private boolean any(Predicate<Gauge> test) {
+    boolean found = false;
+    for (Gauge gauge : List.of(writes, commits, working)) {
+      found |= test.test(gauge);
+    }
+    return found;
+  }
+}
