@@ -14,7 +14,7 @@ With no stream the p99 wandered between 3.2 and 3.9 ms.
 | p99, ms | 3.4, 3.8 | 3.7, 4.2 | 4.5 | 3.7, 4.7 | 5.6 | 3.7 | 37 |
 
 So 10% allows a few reads. A copy at nearly its idle speed cannot have that too, which is why the margin
-is a setting, and is off for a user who names a budget of connections.
+is a setting.
 
 ## The sign
 - **How late a sleep in the server wakes.** Its median hardly moved even when writers queued for seconds.
@@ -35,6 +35,4 @@ we take the tail to come from eleven reads filling their sockets at once. That v
 50 MB/s and grew faster, and its floor was 10 MB/s. On another machine its two runs did not end in 300 s,
 probably because they sat at that floor; the chosen one was not run there.
 
-## Open
-Reads are not taken away during a copy, so a long one that has once sped up is back to the second row
-whenever it is braked. A limit on how many reads are inside `COPY` at once would close that.
+[One controller](brake.md) has since replaced this one.

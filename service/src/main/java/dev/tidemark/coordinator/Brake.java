@@ -7,10 +7,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the rate at which one server can be read without {@link Strain}, and holds the copy to it.
  *
- * <p>A server also has bad moments of its own, such as checkpoints. So strain first brings a control
- * period, in which the copy all but stops. If that brings no relief, the strain is the new usual. If
- * it does twice, the rate is cut. It then grows along a cubic curve, as in TCP: slowly while it is
- * near the rate that did harm, and ever faster once it has passed that unharmed.
+ * <p>A server also has bad moments of its own, such as checkpoints. So strain first brings a
+ * control period, in which the copy all but stops. If that brings no relief, the strain is the new
+ * usual. If it does twice, the rate is cut. It then grows along a cubic curve, as in TCP: slowly
+ * while it is near the rate that did harm, and ever faster once it has passed that unharmed.
  *
  * <p>Reads are only made to wait, never ended, as one may be hours into a scan. For one thread.
  */
@@ -36,7 +36,9 @@ public final class Brake {
   private static final double FASTEST_GROWTH = 0.25;
   private static final double PEAK_MEMORY = 0.97;
 
-  /** Growth in a round is the square of the rounds since the cut over this. It undoes one in 30 s. */
+  /**
+   * Growth in a round is the square of the rounds since the cut over this. It undoes one in 30 s.
+   */
   private static final double GROWTH_ROUNDS = 500;
 
   /** The rate has grown tenfold by then. */
@@ -100,7 +102,8 @@ public final class Brake {
         blame(nowMillis);
       }
     }
-    LOG.debug("read {} MiB/s of {}, control {}", (long) rate >> 20, (long) allowedRate >> 20, inControl);
+    LOG.debug(
+        "read {} MiB/s of {}, control {}", (long) rate >> 20, (long) allowedRate >> 20, inControl);
   }
 
   /** A cap far above what is read has not been put to the test, so it goes no higher. */

@@ -2,8 +2,8 @@ package dev.tidemark.coordinator;
 
 /**
  * One sign of strain on a source, read once a round, and what it usually shows without the copy.
- * Single rounds vary widely, so their excess over the tolerance is summed in standard deviations, as
- * in a CUSUM chart.
+ * Single rounds vary widely, so their excess over the tolerance is summed in standard deviations,
+ * as in a CUSUM chart.
  */
 final class Gauge {
   private static final double PROOF = 5;

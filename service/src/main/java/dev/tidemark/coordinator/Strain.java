@@ -9,10 +9,10 @@ import java.util.function.Predicate;
 /**
  * Turns samples of a server into a reading of each {@link Gauge} for each round.
  *
- * <p>The fine sign is how long the application's writes take. By Little's law, that is the number of
- * writers in a transaction over the rate of transactions, whether the application keeps its pace or
- * waits for each commit. Two coarse signs hold on any source and with any margin: the time that a
- * mark takes to commit, and the number of the application's connections that are at work.
+ * <p>The fine sign is how long the application's writes take. By Little's law, that is the number
+ * of writers in a transaction over the rate of transactions, whether the application keeps its pace
+ * or waits for each commit. Two coarse signs hold on any source and with any margin: the time that
+ * a mark takes to commit, and the number of the application's connections that are at work.
  */
 public final class Strain {
   private static final long COMMIT_SLACK_MICROS = 10_000;

@@ -5,9 +5,9 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Holds the reading of several threads to one rate, by making them sleep. They take turns of up to a
- * chunk each. If they shared the rate evenly, reads that began together would end together, and the
- * source would get all their successors in one burst.
+ * Holds the reading of several threads to one rate, by making them sleep. They take turns of up to
+ * a chunk each. If they shared the rate evenly, reads that began together would end together, and
+ * the source would get all their successors in one burst.
  */
 public final class RateCap {
   /** Time that went to staging and marks may be made up for, up to this much. */

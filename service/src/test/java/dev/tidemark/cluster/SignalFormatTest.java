@@ -30,7 +30,17 @@ class SignalFormatTest {
   void aBeat() {
     Vitals vitals =
         new Vitals(
-            Vitals.Reach.LOST, 1, 2, 3, 0, false, Map.of(7, 250), 40, Vitals.Fitness.STUCK, false, "why");
+            Vitals.Reach.LOST,
+            1,
+            2,
+            3,
+            0,
+            false,
+            Map.of(7, 250),
+            40,
+            Vitals.Fitness.STUCK,
+            false,
+            "why");
     check(
         new Beat(new Identity("a", "h", 9, null), 5, 6, Signal.Phase.LEAVING, vitals),
         """

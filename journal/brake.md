@@ -1,0 +1,40 @@
+# One controller for the source's room
+
+## The problem
+Beside 15,000 writes/s the [main trial](../docs/trial.md) stayed at 25 to 40 MB/s, at or under the brake's floor,
+and the writers' p99 still went from 13 to 2,275 ms. Three things were wrong.
+
+- The brake took every bad moment for the copy's doing, and learnt otherwise only after six cuts. On a
+  source whose p99 wanders between 6 and 90 ms by itself, it lived at its floor.
+- It also withheld connections, one for each 64 MB/s. On a real network a connection spends most of its time
+  waiting for Kafka, so one connection did not reach even the floor.
+- The throttle watched the same source for the same aim, with another baseline and another lever. That
+  lever ended reads, scans included.
+
+## Telling the copy's harm from the source's own
+| | |
+|---|---|
+| Cut at once, and regrow fast | The old brake. Every checkpoint costs the rate. |
+| Stop the copy for a moment, and cut if that helps | Not built alone: a bad moment that ends by itself during the stop looks the same as relief. |
+| The same, but cut only at the second finding (chosen) | A bad moment costs one control period of about 3 s. Real harm lasts some seconds longer. |
+
+A control period is also the only way to learn what the source does without the copy in the middle of a
+long one. So there is one each minute while writers are seen, which costs the copy 4%.
+
+The first version never cut at all. The round in which the copy was being stopped lowered the evidence
+again, so the verdict found nothing to judge. The evidence now stands still once it is proof.
+
+`BrakeTest` holds the controller to a model with sampling noise and a delay of 300 ms, over ten seeds. At a cliff it uses
+over 65% of the room and is above it for under 10% of the time. With checkpoints for 30 s in every 100 it keeps over 80% of the rate.
+
+## The lever
+Only the rate. [The first brake](postgresql-writers-latency.md) found that a cap alone left the tail high, as eleven reads filled
+their sockets at once. Reads that share a rate evenly stay in step, so they now take turns of about a chunk.
+
+A cap was divided among all connections, so a copy that used one of eleven got an eleventh of it. A node's
+readers now share one cap, and the coordinator gives what some nodes leave to those that are held back.
+
+## What it cannot see
+Writers are sampled 20 times a second. With three in a transaction on average, a round of half a second is
+uncertain by a fifth, and a rise of the mean by less than about 15% is seldom proved. Tidemark's own marks
+count as transactions, which hides some more on a source with few writes.
