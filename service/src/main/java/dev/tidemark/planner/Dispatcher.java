@@ -98,7 +98,11 @@ final class Dispatcher {
     List<String> nodes = new ArrayList<>(readers.keySet());
     Collections.rotate(nodes, random.nextInt(nodes.size()));
     String node = Collections.min(nodes, Comparator.comparingDouble(this::load));
-    Task task = new Task(random.nextLong(), table.capture(), table.generation(), urgency, work);
+    long leftBytes =
+        Math.max(
+            0, table.estimatedBytes() / table.capture().placement().lanes() - table.copiedBytes());
+    Task task =
+        new Task(random.nextLong(), table.capture(), table.generation(), urgency, work, leftBytes);
     send(node, new Message.Order(task));
     return adopt(node, TaskStatus.queued(task));
   }

@@ -21,12 +21,15 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
 /** Keeps the cluster's reader slots busy with one shard's tables. */
 public final class Planner implements Planning {
   /** Bounds what is staged, and so how long live changes can wait behind chunks. */
   private static final int MAX_TASKS_PER_LANE = 32;
+
+  private static final int MAX_TINY_TASKS = 32;
 
   private static final long PASS_MILLIS = 20;
 
@@ -86,13 +89,10 @@ public final class Planner implements Planning {
     dispatcher.begin(nowMillis);
     see(copies);
     readInbox(caughtUp);
-    int inFlight = 0;
-    for (TablePlan table : tables.values()) {
-      inFlight += table.review(pos, unwatchedMillis);
-    }
+    tables.values().forEach(table -> table.review(pos, unwatchedMillis));
     Optional<TablePlan> scanner = scanner();
     if (dispatcher.slots() > 0) {
-      issue(inFlight, scanner);
+      issue(scanner);
     }
     if (scanner.isPresent()) {
       mayHoldRuns = true;
@@ -151,28 +151,45 @@ public final class Planner implements Planning {
   }
 
   /**
-   * The largest table decides when the copy ends, so it is never left idle. The rest go by size.
+   * The largest table decides when the copy ends, so it shares its allowance with no other. Tiny
+   * tables have their own too, as it takes many of them to weigh as much as one chunk.
    */
-  private void issue(int inFlight, Optional<TablePlan> scanner) {
-    List<TablePlan> bySize = new ArrayList<>(tables.values());
-    bySize.sort(Comparator.comparingLong(Planner::size));
-    int issued = inFlight;
-    for (TablePlan table : bySize.reversed()) {
-      if (table.table().readable()) {
-        if (!table.small() && table.idle()) {
-          issued += table.issue(Urgency.EARLY, 1, limit(table), false);
-        }
-        break;
-      }
+  private void issue(Optional<TablePlan> scanner) {
+    List<TablePlan> others = new ArrayList<>(tables.values());
+    others.removeIf(table -> !table.table().readable());
+    others.sort(Comparator.comparingLong(Planner::size).reversed());
+    if (!others.isEmpty() && !others.getFirst().small()) {
+      TablePlan largest = others.removeFirst();
+      // Another table's scan leaves its slots only for such a read.
+      int first = largest.idle() ? largest.issue(Urgency.EARLY, 1, limit(largest), false) : 0;
+      issue(List.of(largest), first, this::room, scanner);
     }
-    for (TablePlan table : bySize) {
-      int room = Math.min(unmergedLimit(table), limit(table)) - issued;
+    List<TablePlan> tiny = others.stream().filter(TablePlan::tiny).toList();
+    others.removeIf(TablePlan::tiny);
+    others.sort(Comparator.comparing(table -> !table.small()));
+    issue(tiny, 0, _ -> MAX_TINY_TASKS, scanner);
+    issue(others, 0, this::room, scanner);
+  }
+
+  /** These tables share one allowance, which the earlier ones use first. */
+  private void issue(
+      List<TablePlan> group,
+      int begun,
+      ToIntFunction<TablePlan> most,
+      Optional<TablePlan> scanner) {
+    int issued = begun + group.stream().mapToInt(TablePlan::unmerged).sum();
+    for (TablePlan table : group) {
+      int room = most.applyAsInt(table) - issued;
       boolean mayScan = scanner.equals(Optional.of(table));
       if (room > 0 || mayScan) {
         issued +=
             table.issue(table.small() ? Urgency.EARLY : Urgency.BULK, room, limit(table), mayScan);
       }
     }
+  }
+
+  private int room(TablePlan table) {
+    return Math.min(unmergedLimit(table), limit(table));
   }
 
   /** Each slot has two tasks in hand, and one that is queued or waits for the merger. */

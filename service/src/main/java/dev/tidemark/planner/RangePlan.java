@@ -75,6 +75,11 @@ final class RangePlan {
     return ranges.size();
   }
 
+  /** How many reads have been issued. */
+  int issued() {
+    return issued;
+  }
+
   /** Such rows can exceed a slot's share of memory, so they must be read by one slot at a time. */
   boolean hasHugeRows(CopyView table) {
     return rowBytes(table) > HUGE_ROW_BYTES;

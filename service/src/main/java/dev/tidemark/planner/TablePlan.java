@@ -26,6 +26,15 @@ final class TablePlan {
 
   private static final int SMALL_CHUNKS = 4;
 
+  /** A tiny table is at most this part of a chunk. */
+  private static final int TINY_PER_CHUNK = 4;
+
+  /** Reading a longer history back would keep the rest of a batch waiting. */
+  private static final long BATCH_RECORDS = 20_000;
+
+  /** A batch that fails does not say which of its tables was to blame. */
+  private static final int BATCH_ATTEMPTS = 2;
+
   /** How long readers get to report a task before its window is taken for abandoned. */
   private static final long ORPHAN_MILLIS = 3_000;
 
@@ -43,6 +52,7 @@ final class TablePlan {
   private final Map<Long, Long> orphanedMillis = new HashMap<>();
   private CopyView table;
   private long mergedPos;
+  private int unmerged;
 
   TablePlan(
       CopyView table, Dispatcher dispatcher, ProgressView progress, long chunkBytes, Pace pace) {
@@ -85,8 +95,8 @@ final class TablePlan {
     claims.dropIf(_ -> true);
   }
 
-  /** Ends what is no longer of use, and returns how many tasks still weigh on this shard. */
-  int review(long pos, long unwatchedMillis) {
+  /** Ends what is no longer of use. */
+  void review(long pos, long unwatchedMillis) {
     List<Integer> shards = table.capture().placement().shards();
     mergedPos = pos;
     // Reports also tell how far this shard's commits trail its merger. A small table adds little.
@@ -101,7 +111,16 @@ final class TablePlan {
     }
     claims.dropIf(claim -> claim.raced() && overtaken(claim));
     closeOrphans(windows);
-    return claims.inFlight(pos);
+    unmerged = claims.inFlight(pos);
+  }
+
+  /** How many tasks weighed on this shard at the last review. */
+  int unmerged() {
+    return unmerged;
+  }
+
+  boolean tiny() {
+    return table.copiedBytes() == 0 && table.estimatedBytes() <= chunkBytes / TINY_PER_CHUNK;
   }
 
   boolean small() {
@@ -169,7 +188,22 @@ final class TablePlan {
       return 0;
     }
     scans.reset();
-    return ranges.issue(table, table.uncovered(), repair.orElse(null), urgency, allowed);
+    Urgency kind = fitsBatch(repair) ? Urgency.BATCH : urgency;
+    return ranges.issue(table, table.uncovered(), repair.orElse(null), kind, allowed);
+  }
+
+  private boolean fitsBatch(Optional<Repair> repair) {
+    long records =
+        repair.stream()
+            .flatMap(earlier -> earlier.lanes().stream())
+            .mapToLong(lane -> lane.lastSeq() - lane.firstSeq())
+            .sum();
+    return tiny()
+        && !table.retracting()
+        && records < BATCH_RECORDS
+        && ranges.issued() < BATCH_ATTEMPTS
+        && claims.all().findAny().isEmpty()
+        && table.uncovered().equals(List.of(Chunk.of(Range.ALL)));
   }
 
   /** A retraction is for this shard's lane alone. */

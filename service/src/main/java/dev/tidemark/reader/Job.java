@@ -25,7 +25,11 @@ interface Job extends AutoCloseable {
 
   static Job of(JobContext context) {
     return switch (context.localTask().task().work()) {
-      case Work.Read read -> new ReadJob(context, read);
+      case Work.Read read -> {
+        List<LocalTask> others =
+            context.taskQueue().takeBeside(context.localTask(), context.limits().chunkBytes());
+        yield others.isEmpty() ? new ReadJob(context, read) : new BatchJob(context, others);
+      }
       case Work.Scan _ -> new ScanJob(context);
       case Work.Fold fold -> new FoldJob(context, fold);
       case Work.Survey(int parts) -> _ -> survey(context, parts);

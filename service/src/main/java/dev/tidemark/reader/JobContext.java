@@ -62,10 +62,21 @@ record JobContext(
   }
 
   long openWindow(LongFunction<Mark> opening) {
-    long read = ports.random().nextLong(1, Long.MAX_VALUE);
-    localTask.opened(read);
+    long read = newRead();
     mark(opening.apply(read));
     return read;
+  }
+
+  /** Draws the id of a window that is about to be opened. */
+  long newRead() {
+    long read = ports.random().nextLong(1, Long.MAX_VALUE);
+    localTask.opened(read);
+    return read;
+  }
+
+  /** For another task that shares this one's session. */
+  JobContext forTask(LocalTask other, LongConsumer otherPace) {
+    return new JobContext(ports, taskQueue, limits, session, other, otherPace, aside, retiring);
   }
 
   /** Tells the planner now, as it has more to hand out once it knows. */

@@ -77,6 +77,14 @@ final class LocalTask {
     phase = TaskStatus.Phase.RUNNING;
   }
 
+  synchronized void queueAgain(Task.Urgency urgency) {
+    task = task.withUrgency(urgency);
+    phase = TaskStatus.Phase.QUEUED;
+    read = 0;
+    rows = 0;
+    bytes = 0;
+  }
+
   synchronized void end(TaskStatus.Phase outcome) {
     abort = () -> {};
     phase = outcome;

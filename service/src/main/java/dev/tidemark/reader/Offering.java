@@ -1,17 +1,12 @@
 package dev.tidemark.reader;
 
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Chunk;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.ProgressView;
 import dev.tidemark.row.RowCursor;
-import dev.tidemark.row.RowHasher;
-import dev.tidemark.row.Segment;
 import dev.tidemark.source.Token;
 import dev.tidemark.table.Placement;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,46 +66,35 @@ final class Offering {
 
   private Mark.High stageNext() {
     Placement placement = context.placement();
-    List<List<Segment>> lanes = new ArrayList<>();
-    Segment.Builder[] builders = new Segment.Builder[placement.lanes()];
-    for (int lane = 0; lane < builders.length; lane++) {
-      lanes.add(new ArrayList<>());
-      builders[lane] = new Segment.Builder(lanes.getLast()::add);
-    }
+    LaneSegments lanes = new LaneSegments(context.capture(), placement.lanes());
     Chunk wanted = left.removeFirst();
-    long toHash = fill(builders, wanted);
+    long toHash = fill(lanes, wanted);
     if (toHash < wanted.toHash()) {
       left.addFirst(new Chunk(wanted.range(), toHash, wanted.toHash()));
     }
-    Arrays.stream(builders).forEach(Segment.Builder::flush);
     return new Mark.High(
         placement,
         context.generation(),
         terms.read(),
         terms.token(),
         new Chunk(wanted.range(), wanted.fromHash(), toHash),
-        context.ports().staging().stage(placement, lanes),
+        context.ports().staging().stage(placement, lanes.finish()),
         terms.repair(),
         left.isEmpty());
   }
 
   /** Returns the hash at which the bucket ends. */
-  private long fill(Segment.Builder[] lanes, Chunk wanted) {
+  private long fill(LaneSegments lanes, Chunk wanted) {
     // The slack keeps a read that is a little above its aim in one piece.
     long roomBytes = context.limits().chunkBytes() * 3 / 2;
-    boolean counts = context.capture().settings().format().hasCounts();
     long lastHash = -1;
     for (; hasRow && rows.hash() < wanted.toHash(); hasRow = rows.next()) {
       long hash = rows.hash();
       if (hash >= wanted.fromHash()) {
-        if (roomBytes <= 0 && hash != lastHash) {
+        if (lanes.bytes() >= roomBytes && hash != lastHash) {
           return hash;
         }
-        Slice image = rows.image();
-        int lane = lanes.length == 1 ? 0 : RowHasher.lane(hash, lanes.length);
-        lanes[lane].add(hash, image, rows.count());
-        roomBytes -=
-            (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * (counts ? 1 : Math.abs(rows.count()));
+        lanes.add(rows);
         lastHash = hash;
       }
     }

@@ -7,8 +7,12 @@ import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.task.Message;
 import dev.tidemark.task.Task;
 import dev.tidemark.task.Task.Urgency;
+import dev.tidemark.task.TaskStatus;
 import dev.tidemark.task.Work;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,11 +32,16 @@ public final class TaskQueue {
   /** A scan holds its snapshot until it is told to stop, so it must not outlive all planners. */
   private static final long LEASE_MILLIS = 60_000;
 
+  /** Large tables get every other turn, so neither they nor the small ones wait for the others. */
+  private static final List<Urgency> TURNS =
+      List.of(Urgency.BULK, Urgency.BATCH, Urgency.BULK, Urgency.EARLY);
+
   private final Mailbox mailbox;
   private final Map<Integer, ShardTasks> shards = new TreeMap<>();
   private final Map<Urgency, Set<LocalTask>> queues = new TreeMap<>();
   private final LongAdder rowsRead = new LongAdder();
   private final LongAdder bytesRead = new LongAdder();
+  private int turn;
   private long sequence;
   private long reportedMillis;
 
@@ -88,15 +97,46 @@ public final class TaskQueue {
   }
 
   synchronized Optional<LocalTask> take(Runnable abort) {
-    for (Set<LocalTask> waiting : queues.values()) {
-      if (!waiting.isEmpty()) {
-        LocalTask localTask = waiting.iterator().next();
-        waiting.remove(localTask);
-        localTask.start(abort);
-        return Optional.of(localTask);
-      }
+    Set<LocalTask> waiting = queueOf(Urgency.CHORE);
+    for (int tries = 0; waiting.isEmpty() && tries < TURNS.size(); tries++) {
+      turn = (turn + 1) % TURNS.size();
+      waiting = queueOf(TURNS.get(turn));
     }
-    return Optional.empty();
+    Optional<LocalTask> taken = waiting.stream().max(Comparator.comparingLong(TaskQueue::rank));
+    taken.ifPresent(waiting::remove);
+    taken.ifPresent(localTask -> localTask.start(abort));
+    return taken;
+  }
+
+  /** The tasks that can share a batch with this one. Cancelling them leaves its session alone. */
+  synchronized List<LocalTask> takeBeside(LocalTask first, long mostBytes) {
+    List<LocalTask> others = new ArrayList<>();
+    long bytes = first.task().leftBytes();
+    Iterator<LocalTask> waiting = queueOf(Urgency.BATCH).iterator();
+    while (first.task().urgency() == Urgency.BATCH
+        && waiting.hasNext()
+        && bytes < mostBytes
+        && others.size() + 1 < BatchJob.MAX_TABLES) {
+      LocalTask next = waiting.next();
+      waiting.remove();
+      next.start(() -> {});
+      others.add(next);
+      bytes += next.task().leftBytes();
+    }
+    return others;
+  }
+
+  /** For a task that a batch has not read. If {@code alone}, it is to join no other. */
+  synchronized void giveBack(LocalTask localTask, boolean alone) {
+    if (!localTask.cancelled()) {
+      localTask.queueAgain(alone ? Urgency.EARLY : Urgency.BATCH);
+      queueOf(localTask).add(localTask);
+    }
+  }
+
+  synchronized void end(List<LocalTask> tasks, TaskStatus.Phase outcome) {
+    tasks.forEach(localTask -> localTask.end(outcome));
+    tasks.stream().map(LocalTask::shard).distinct().forEach(this::report);
   }
 
   synchronized boolean hasUrgentWork() {
@@ -128,6 +168,22 @@ public final class TaskQueue {
   }
 
   private Set<LocalTask> queueOf(LocalTask localTask) {
-    return requireNonNull(queues.get(localTask.task().urgency()));
+    return queueOf(localTask.task().urgency());
+  }
+
+  private Set<LocalTask> queueOf(Urgency urgency) {
+    return requireNonNull(queues.get(urgency));
+  }
+
+  /**
+   * The table with the most left decides when the copy ends. A scan comes before even that, as it
+   * holds a snapshot or a window until it is done. Of equals, the first to come is taken.
+   */
+  private static long rank(LocalTask localTask) {
+    Task task = localTask.task();
+    if (task.urgency() != Urgency.BULK) {
+      return 0;
+    }
+    return task.work() instanceof Work.Read ? task.leftBytes() : Long.MAX_VALUE;
   }
 }

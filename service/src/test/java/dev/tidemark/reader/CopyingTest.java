@@ -293,7 +293,7 @@ class CopyingTest {
   private static void order(Crew crew, Crew.Node node, int id) {
     Range range = new Range(List.of(id + "0"), List.of(id + "9"));
     Work work = new Work.Read(List.of(Chunk.of(range)), false, 50, null);
-    Task task = new Task(id, crew.copy.capture(), FakeCopy.GENERATION, Task.Urgency.BULK, work);
+    Task task = new Task(id, crew.copy.capture(), FakeCopy.GENERATION, Task.Urgency.BULK, work, 0);
     node.taskQueue.accept(0, new Message.Order(task), 0);
   }
 }

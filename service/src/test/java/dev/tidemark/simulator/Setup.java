@@ -33,7 +33,9 @@ record Setup(
             """
                 .formatted(shards, debezium ? "debezium" : "json"));
     List<TableName> names = new ArrayList<>();
-    for (int count = 1 + world.random.nextInt(3); count > 0; count--) {
+    // Only tables that are far smaller than a chunk, and wait together, are read in batches.
+    boolean manyTiny = world.chance(0.15);
+    for (int count = manyTiny ? 6 : 1 + world.random.nextInt(3); count > 0; count--) {
       names.add(new TableName("public", "t" + count));
       if (world.chance(0.3)) {
         toml.append("[tables.\"%s\"]\npartitions = %d\n".formatted(names.getLast(), shards));
@@ -46,7 +48,7 @@ record Setup(
         names,
         1 + world.random.nextInt(3),
         world.pick(List.of(6, 20, 60)),
-        world.pick(List.of(60L, 200L, 1000L)),
+        manyTiny ? 3000 : world.pick(List.of(60L, 200L, 1000L)),
         world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
         world.pick(List.of(40, 1 << 20)),
         !debezium);

@@ -131,6 +131,12 @@ final class SimulatedSession implements Session {
   }
 
   @Override
+  public void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    database.world.count("batch of tables");
+    Session.super.readWhole(shapes, images, ends);
+  }
+
+  @Override
   public Optional<Snapshot> join(Shape shape, String shared) {
     return connection.call(() -> {
       for (Connection other : database.connections) {

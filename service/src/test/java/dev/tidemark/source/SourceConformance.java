@@ -15,6 +15,7 @@ import dev.tidemark.source.LogRecorder.Truncated;
 import dev.tidemark.table.Column;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -93,6 +94,24 @@ public abstract class SourceConformance {
     assertThat(commits.get(1).events())
         .containsExactly(change(row, null), change(row, image(1L, "é\t\\N\n")));
     assertThat(commits.get(2).events()).containsExactly(new Truncated(shape.relation()));
+  }
+
+  @Test
+  void readsWholeTablesInTurnAndStopsAtOneThatHasChanged() {
+    List<Shape> shapes = new ArrayList<>(List.of(shape));
+    for (String name : List.of("empty", "changed", "later")) {
+      TableName more = database.createTable(name);
+      shapes.add(((Description.Usable) session.capture(List.of(more)).getFirst()).shape());
+    }
+    long txid = database.begin().insert(table, 1L, "é\t", 2).commit();
+    database.addColumn(shapes.get(2).name(), "extra");
+    List<Object> seen = new ArrayList<>();
+
+    session.readWhole(
+        shapes, row -> seen.add(Slice.of(row.toArray())), token -> seen.add(token.sees(txid)));
+
+    assertThat(seen).containsExactly(image(1L, "é\t"), image(1L, "é\t"), true, true);
+    assertThat(session.mark(List.of(new byte[] {1}))).isPositive();
   }
 
   @Test

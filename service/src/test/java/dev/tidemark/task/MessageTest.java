@@ -65,7 +65,7 @@ class MessageTest {
             new Work.Fold(
                 new Mark.Scanned(placement, 4, 5, TOKEN, 4, List.of(RUN), true), 1, chunks),
             new Work.GiveUp(5))) {
-      messages.add(new Message.Order(new Task(6, capture, 4, Task.Urgency.BULK, work)));
+      messages.add(new Message.Order(new Task(6, capture, 4, Task.Urgency.BULK, work, 0)));
     }
     ScanState state = new ScanState(LAYOUT, OPENED, "id", 0, List.of(PIECE));
     TaskStatus status =

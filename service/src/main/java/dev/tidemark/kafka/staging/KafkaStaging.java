@@ -1,5 +1,7 @@
 package dev.tidemark.kafka.staging;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.PipelineException;
@@ -25,8 +27,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
-/** Staging: one record for each lane of a chunk, in the partition of the lane's shard. */
+/** Staging: each lane of a chunk goes into the partition of the lane's shard. */
 public final class KafkaStaging implements StagingWriter {
   /**
    * A broker writes a partition's batches one by one, and each that waits ties up one of its eight
@@ -34,6 +37,9 @@ public final class KafkaStaging implements StagingWriter {
    */
   private static final int WRITES_PER_SHARD = 2;
 
+  private record Part(TopicPartition partition, long hash) {}
+
+  private final Bundles bundles = new Bundles();
   private final Map<Integer, Semaphore> writes = new ConcurrentHashMap<>();
   private final Links links;
   private final Topics topics;
@@ -45,22 +51,37 @@ public final class KafkaStaging implements StagingWriter {
 
   @Override
   public List<Staged> stage(Placement placement, List<List<Segment>> lanes) {
-    Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
-    long[] hashes = new long[lanes.size()];
-    for (int lane = 0; lane < lanes.size(); lane++) {
-      if (!lanes.get(lane).isEmpty()) {
-        Slice record = Slice.of(StagingCodec.encode(lanes.get(lane)));
-        hashes[lane] = StagingCodec.hash(record);
-        batches.put(partition(placement.shards().get(lane)), EncodedBatch.of(record).seal());
+    return stage(List.of(new Rows(placement, lanes))).getFirst();
+  }
+
+  @Override
+  public List<List<Staged>> stage(List<Rows> chunks) {
+    Map<TopicPartition, List<Slice>> parts = new HashMap<>();
+    List<List<@Nullable Part>> encoded = new ArrayList<>();
+    for (Rows chunk : chunks) {
+      encoded.add(new ArrayList<>());
+      for (int lane = 0; lane < chunk.lanes().size(); lane++) {
+        Part part = null;
+        if (!chunk.lanes().get(lane).isEmpty()) {
+          Slice bytes = Slice.of(StagingCodec.encode(chunk.lanes().get(lane)));
+          part =
+              new Part(partition(chunk.placement().shards().get(lane)), StagingCodec.hash(bytes));
+          parts.computeIfAbsent(part.partition(), _ -> new ArrayList<>()).add(bytes);
+        }
+        encoded.getLast().add(part);
       }
     }
-    Map<TopicPartition, Long> offsets = append(placement.shards().getFirst(), batches);
-    List<Staged> staged = new ArrayList<>();
-    for (int lane = 0; lane < lanes.size(); lane++) {
-      Long offset = offsets.get(partition(placement.shards().get(lane)));
-      staged.add(offset == null ? Staged.NOTHING : new Staged(offset, hashes[lane]));
-    }
-    return staged;
+    Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
+    parts.forEach(
+        (partition, some) -> batches.put(partition, EncodedBatch.of(Bundles.join(some)).seal()));
+    parts.clear();
+    Map<TopicPartition, Long> offsets =
+        batches.isEmpty()
+            ? Map.of()
+            : append(chunks.getFirst().placement().shards().getFirst(), batches);
+    return encoded.stream()
+        .map(lanes -> lanes.stream().map(part -> staged(part, offsets)).toList())
+        .toList();
   }
 
   /** As {@link StagingReader#fetch}. In a topic made anew the hash tells another chunk apart. */
@@ -69,14 +90,24 @@ public final class KafkaStaging implements StagingWriter {
       return Optional.of(List.of());
     }
     try {
-      return links.use(link -> fetch(link, partition(shard), staged.offset())).stream()
-          .findFirst()
-          .map(Fetches.Fetched::value)
-          .filter(record -> StagingCodec.hash(record) == staged.hash())
+      return bundles
+          .find(
+              shard,
+              staged,
+              () ->
+                  links.use(link -> fetch(link, partition(shard), staged.offset())).stream()
+                      .findFirst()
+                      .map(Fetches.Fetched::value))
           .map(StagingCodec::decode);
     } catch (DamagedDataException e) {
       return Optional.empty();
     }
+  }
+
+  private static Staged staged(@Nullable Part part, Map<TopicPartition, Long> offsets) {
+    return part == null
+        ? Staged.NOTHING
+        : new Staged(requireNonNull(offsets.get(part.partition())), part.hash());
   }
 
   private Map<TopicPartition, Long> append(int shard, Map<TopicPartition, MemoryRecords> batches) {

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.FailoverOutlook;
 import dev.tidemark.source.Session;
@@ -18,6 +19,7 @@ import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.read.Copier;
 import dev.tidemark.source.postgres.read.Snapshots;
+import dev.tidemark.source.postgres.read.WholeTables;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.Publication;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +169,11 @@ final class PostgresSession implements Session {
   @Override
   public Snapshot snapshot(Shape shape) {
     return standbyReads.snapshot(shape).orElseGet(() -> snapshots().begin(shape, ""));
+  }
+
+  @Override
+  public void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    new WholeTables(database, copier(), names, options).read(shapes, images, ends);
   }
 
   @Override

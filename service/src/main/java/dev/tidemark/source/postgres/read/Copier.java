@@ -10,7 +10,10 @@ import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.table.TableName;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a query through COPY and gives its rows as images. */
 public final class Copier {
@@ -34,25 +37,37 @@ public final class Copier {
     wire.pauseBy(() -> copiedBytes > STREAM_BYTES ? PAUSE_MICROS : 0);
   }
 
+  /** What to do with the rows of one COPY, and after the last of them. */
+  record Answer(TableName table, int columns, Consumer<Slice> images, Runnable end) {}
+
   void copy(String query, TableName table, int columns, Consumer<Slice> images) {
-    watchdog.ensure();
-    CopyText text = new CopyText(columns);
-    wire.sendQuery("COPY (" + query + ") TO STDOUT");
-    try {
-      for (int type = wire.next(); type != 'Z'; type = wire.next()) {
-        if (type == 'd') {
-          int length = wire.bodyBytesLeft();
-          Slice image = length > MAX_LINE_BYTES ? null : text.image(wire.read(length));
-          if (image == null || image.length() > Image.MAX_BYTES) {
-            throw new TableException(Obstacles.reason(Obstacles.rowTooLarge(table)));
-          }
-          images.accept(image);
-          copiedBytes += length;
-        } else if (type == 'E') {
-          throw blame(wire.readError(), table);
-        }
+    Answer answer = new Answer(table, columns, images, () -> {});
+    SourceException error = run("COPY (" + query + ") TO STDOUT", List.of(answer)).orElse(null);
+    if (error != null) {
+      RuntimeException blamed = blame(error, table);
+      if (blamed instanceof SourceException) {
+        database.close();
       }
-      wire.skip(wire.bodyBytesLeft());
+      throw blamed;
+    }
+  }
+
+  /** The script has one COPY for each answer. Returns the error at which the server gave it up. */
+  Optional<SourceException> run(String script, List<Answer> answers) {
+    watchdog.ensure();
+    wire.sendQuery(script);
+    try {
+      SourceException error = null;
+      for (int index = 0; error == null && index < answers.size(); index++) {
+        error = receive(answers.get(index));
+      }
+      try {
+        wire.awaitReady();
+      } catch (SourceException e) {
+        // A server that ends the connection has said why first.
+        throw error == null ? e : error;
+      }
+      return Optional.ofNullable(error);
     } catch (SourceException e) {
       database.close();
       throw e;
@@ -62,6 +77,25 @@ public final class Copier {
     } finally {
       copiedBytes = 0;
     }
+  }
+
+  private @Nullable SourceException receive(Answer answer) {
+    CopyText text = new CopyText(answer.columns());
+    for (int type = wire.next(); type != 'c'; type = wire.next()) {
+      if (type == 'd') {
+        int length = wire.bodyBytesLeft();
+        Slice image = length > MAX_LINE_BYTES ? null : text.image(wire.read(length));
+        if (image == null || image.length() > Image.MAX_BYTES) {
+          throw new TableException(Obstacles.reason(Obstacles.rowTooLarge(answer.table())));
+        }
+        answer.images().accept(image);
+        copiedBytes += length;
+      } else if (type == 'E') {
+        return wire.readError();
+      }
+    }
+    answer.end().run();
+    return null;
   }
 
   private static RuntimeException blame(SourceException error, TableName table) {

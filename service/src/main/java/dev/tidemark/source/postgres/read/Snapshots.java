@@ -139,7 +139,7 @@ public record Snapshots(
     return new Token(Long.parseLong(parts[1]), running);
   }
 
-  private static boolean readsAlike(Shape now, Shape wanted) {
+  static boolean readsAlike(Shape now, Shape wanted) {
     return now.name().equals(wanted.name())
         && now.relation() == wanted.relation()
         && now.layout() == wanted.layout()

@@ -1,0 +1,158 @@
+package dev.tidemark.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.chunk.Chunk;
+import dev.tidemark.chunk.Range;
+import dev.tidemark.mark.Mark;
+import dev.tidemark.row.RowCursor;
+import dev.tidemark.row.RowHasher;
+import dev.tidemark.row.Segment;
+import dev.tidemark.row.Tally;
+import dev.tidemark.source.Token;
+import dev.tidemark.staging.Staged;
+import dev.tidemark.staging.StagingWriter;
+import dev.tidemark.task.Repair;
+import dev.tidemark.task.Work;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One table's part in a {@link BatchJob}. It becomes a single chunk, or nothing. */
+final class SmallRead {
+  final JobContext context;
+  private final @Nullable Repair repair;
+
+  /** For each lane: first the earlier output, negated, and after the read the chunk. */
+  private List<List<Segment>> lanes = List.of();
+
+  private long read;
+  private long bytes;
+  private long readBytes;
+  private boolean subtracted;
+  private @Nullable Tally tally;
+  private @Nullable Intake intake;
+  private @Nullable Token token;
+
+  SmallRead(JobContext context) {
+    this.context = context;
+    repair = ((Work.Read) context.localTask().task().work()).repair();
+  }
+
+  boolean isRepair() {
+    return repair != null;
+  }
+
+  boolean isRead() {
+    return token != null;
+  }
+
+  boolean isSubtracted() {
+    return subtracted;
+  }
+
+  /** The size of the rows that have been packed. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** The size of the rows that the source has given. */
+  long readBytes() {
+    return readBytes;
+  }
+
+  /** False if the earlier output is large, late or wrong. A read of its own sorts that out. */
+  boolean subtract() {
+    context.localTask().checkCancelled();
+    Repair earlier = requireNonNull(repair);
+    try (Tally emitted = newTally()) {
+      Subtraction subtraction = new Subtraction(context, emitted, earlier.lanes());
+      Slot.Step step = Slot.Step.BUSY;
+      while (step == Slot.Step.BUSY) {
+        step = subtraction.step(0);
+      }
+      if (step != Slot.Step.IDLE
+          || emitted.spilled()
+          || !earlier.digest().equals(subtraction.digest())) {
+        return false;
+      }
+      pack(emitted);
+      subtracted = true;
+      return true;
+    }
+  }
+
+  Mark open() {
+    read = context.newRead();
+    return new Mark.Low(context.placement(), context.generation(), read, Range.ALL);
+  }
+
+  void accept(Slice image) {
+    readBytes += image.length() + ReadJob.ROW_OVERHEAD_BYTES;
+    intake().accept(image);
+  }
+
+  void finish(Token seen) {
+    intake().close();
+    try (Tally rows = requireNonNull(tally)) {
+      lanes.forEach(lane -> lane.forEach(segment -> segment.forEach(rows::add)));
+      pack(rows);
+    }
+    tally = null;
+    intake = null;
+    token = seen;
+  }
+
+  StagingWriter.Rows rows() {
+    return new StagingWriter.Rows(context.placement(), lanes);
+  }
+
+  Mark offer(List<Staged> staged) {
+    return new Mark.High(
+        context.placement(),
+        context.generation(),
+        read,
+        requireNonNull(token),
+        Chunk.of(Range.ALL),
+        staged,
+        isRepair(),
+        true);
+  }
+
+  /** Closes the window, if one was opened. */
+  Stream<Mark> giveUp() {
+    return read == 0 ? Stream.of() : Stream.of(new Mark.GiveUp(context.placement(), read));
+  }
+
+  void dropRows() {
+    if (tally != null) {
+      tally.close();
+    }
+    tally = null;
+    intake = null;
+    lanes = List.of();
+  }
+
+  private Intake intake() {
+    if (intake == null) {
+      tally = context.limits().newTally(context.capture());
+      intake = new Intake(context, tally);
+    }
+    return intake;
+  }
+
+  private Tally newTally() {
+    RowHasher hasher = new RowHasher(context.capture().shape().key());
+    return new Tally(hasher, context.limits().chunkBytes() / 2, context.limits().spillDirectory());
+  }
+
+  private void pack(Tally rows) {
+    LaneSegments packed = new LaneSegments(context.capture(), context.placement().lanes());
+    for (RowCursor cursor = rows.sorted(); cursor.next(); ) {
+      packed.add(cursor);
+    }
+    lanes = packed.finish();
+    bytes = packed.bytes();
+  }
+}

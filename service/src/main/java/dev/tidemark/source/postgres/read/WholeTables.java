@@ -1,0 +1,84 @@
+package dev.tidemark.source.postgres.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.row.Image;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableException;
+import dev.tidemark.source.Token;
+import dev.tidemark.source.postgres.catalog.Definition;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.table.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Reads many tables in one round trip. Each has a transaction of its own, so the read holds one
+ * lock at a time and waits for none, and cannot take part in a deadlock with a migration.
+ */
+public record WholeTables(Database database, Copier copier, Names names, SourceOptions options) {
+  /** The token, the definition, and whether rows may be hidden. */
+  private static final int HEADER_COLUMNS = 3;
+
+  /** As {@link dev.tidemark.source.Session#readWhole}. */
+  public void read(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    List<Copier.Answer> answers = new ArrayList<>();
+    for (Shape shape : shapes) {
+      List<Token> token = new ArrayList<>(1);
+      answers.add(
+          new Copier.Answer(
+              shape.name(), HEADER_COLUMNS, header -> token.add(admit(shape, header)), () -> {}));
+      answers.add(
+          new Copier.Answer(
+              shape.name(), shape.columns().size(), images, () -> ends.accept(token.getFirst())));
+    }
+    boolean whole = false;
+    try {
+      String script = shapes.stream().map(this::statements).collect(Collectors.joining());
+      whole = copier.run(script, answers).isEmpty();
+    } catch (ShapeChangedException | TableException e) {
+      // A read of that table alone finds the cause, and reports it.
+    } finally {
+      if (!whole) {
+        PostgresSnapshot.rollBack(database);
+      }
+    }
+  }
+
+  /** LOCK takes no snapshot. One taken before the lock could see a rewritten table as empty. */
+  private String statements(Shape shape) {
+    String table = Names.quote(shape.name());
+    return """
+    BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+    LOCK TABLE ONLY %1$s IN ACCESS SHARE MODE NOWAIT;
+    COPY (SELECT pg_current_snapshot(), %2$s(%3$s::oid), row_security_active(%3$s::oid)) TO STDOUT;
+    COPY (SELECT %4$s FROM ONLY %1$s) TO STDOUT;
+    COMMIT;
+    """
+        .formatted(
+            table,
+            names.sql("@name@.describe"),
+            Long.toString(shape.relation()),
+            shape.columns().stream()
+                .map(column -> Names.quote(column.name()))
+                .collect(Collectors.joining(", ")));
+  }
+
+  private Token admit(Shape shape, Slice header) {
+    var cells = Image.values(header, HEADER_COLUMNS);
+    String definition = cells.get(1);
+    if (definition != null
+        && "f".equals(cells.get(2))
+        && Definition.parse(definition).describe(options) instanceof Description.Usable(Shape now)
+        && Snapshots.readsAlike(now, shape)) {
+      return Snapshots.parseToken(requireNonNull(cells.getFirst()));
+    }
+    throw new ShapeChangedException(shape.name());
+  }
+}
