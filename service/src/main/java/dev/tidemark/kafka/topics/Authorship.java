@@ -4,23 +4,29 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Futures;
-import java.time.Duration;
+import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.StoredRecords;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Tells by their records whether topics are another program's. Every record of Tidemark's has a
@@ -28,9 +34,8 @@ import org.apache.kafka.common.TopicPartition;
  * read.
  */
 final class Authorship {
-  private static final int FETCH_BYTES = 256 << 10;
-  private static final Duration POLL = Duration.ofMillis(20);
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  /** Each partition takes a round trip, and an upgrade waits for thousands of them. */
+  private static final int LINKS = 4;
 
   /** Transactions' markers take offsets too, so the last record may be a few from the end. */
   private static final int TAIL_OFFSETS = 4;
@@ -43,16 +48,10 @@ final class Authorship {
 
   /** Those that have ever held a record. */
   Set<String> written(Collection<TopicDescription> topics) {
-    Map<TopicPartition, OffsetSpec> wanted = new HashMap<>();
-    partitions(topics).forEach(partition -> wanted.put(partition, OffsetSpec.latest()));
-    Set<String> written = new HashSet<>();
-    Futures.await("read the ends of topics", clients.admin().listOffsets(wanted).all())
-        .forEach((partition, end) -> {
-          if (end.offset() > 0) {
-            written.add(partition.topic());
-          }
-        });
-    return written;
+    return offsets(partitions(topics), OffsetSpec.latest()).entrySet().stream()
+        .filter(end -> end.getValue() > 0)
+        .map(end -> end.getKey().topic())
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Those in which a partition's oldest record is another program's. */
@@ -65,58 +64,82 @@ final class Authorship {
     return sample(topics, TAIL_OFFSETS, TAIL_OFFSETS);
   }
 
-  private Set<String> sample(Collection<TopicDescription> topics, long beforeEnd, int records) {
-    Set<String> foreign = new HashSet<>();
-    if (topics.isEmpty()) {
-      return foreign;
-    }
-    var consumer = clients.consumer("authorship", FETCH_BYTES, POLL);
-    try {
-      Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions(topics));
-      Map<TopicPartition, Long> ends = consumer.endOffsets(starts.keySet());
-      for (TopicPartition partition : starts.keySet()) {
-        long end = requireNonNull(ends.get(partition));
-        long from = Math.max(requireNonNull(starts.get(partition)), end - beforeEnd);
-        if (from < end && hasForeign(consumer, partition, new Topics.Extent(from, end), records)) {
-          foreign.add(partition.topic());
-        }
-      }
-      return foreign;
-    } catch (KafkaException e) {
-      throw PipelineException.of("read what topics hold", e);
-    } finally {
-      Clients.close(consumer);
+  private Set<String> sample(Collection<TopicDescription> topics, long beforeEnd, int batches) {
+    List<TopicPartition> partitions = partitions(topics);
+    Map<TopicPartition, Long> starts = offsets(partitions, OffsetSpec.earliest());
+    Map<TopicPartition, Topics.Extent> wanted = new HashMap<>();
+    offsets(partitions, OffsetSpec.latest())
+        .forEach((partition, end) ->
+            wanted.put(
+                partition,
+                new Topics.Extent(
+                    Math.max(requireNonNull(starts.get(partition)), end - beforeEnd), end)));
+    wanted.values().removeIf(extent -> extent.start() >= extent.end());
+    return wanted.keySet().stream()
+        .gather(Gatherers.windowFixed(wanted.size() / LINKS + 1))
+        .gather(Gatherers.mapConcurrent(LINKS, some -> foreignAmong(some, wanted, batches)))
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
+  }
+
+  /** On a link of its own, as a shared one would ask after all these topics from then on. */
+  private List<String> foreignAmong(
+      List<TopicPartition> partitions, Map<TopicPartition, Topics.Extent> extents, int batches) {
+    try (Link link = clients.link("authorship")) {
+      link.leaders(partitions);
+      Fetches fetches = new Fetches(link, () -> {});
+      return partitions.stream()
+          .filter(one -> hasForeign(fetches, one, requireNonNull(extents.get(one)), batches))
+          .map(TopicPartition::topic)
+          .toList();
     }
   }
 
+  /** A batch has one author, so its first record speaks for it. */
   private static boolean hasForeign(
-      KafkaConsumer<byte[], byte[]> consumer,
-      TopicPartition partition,
-      Topics.Extent extent,
-      int records) {
-    consumer.assign(List.of(partition));
-    consumer.seek(partition, extent.start());
-    long startNanos = System.nanoTime();
-    for (int seen = 0; seen < records && consumer.position(partition) < extent.end(); ) {
-      for (var record : consumer.poll(POLL)) {
-        if (!isTidemarks(record)) {
-          return true;
-        }
+      Fetches fetches, TopicPartition partition, Topics.Extent extent, int batches) {
+    boolean[] foreign = {false};
+    long offset = extent.start();
+    for (int seen = 0; seen < batches && offset < extent.end() && !foreign[0]; ) {
+      RecordBatch batch =
+          fetches
+              .settled(partition, offset, 1)
+              .map(answer -> FetchResponse.recordsOrFail(answer).batchIterator())
+              .filter(Iterator::hasNext)
+              .map(Iterator::next)
+              .orElse(null);
+      if (batch == null) {
+        // The rest has just been trimmed, or is in an open transaction.
+        return false;
+      }
+      if (!batch.isControlBatch()) {
         seen++;
+        StoredRecords.visit(
+            batch,
+            first -> {
+              foreign[0] = !isTidemarks(first);
+              return false;
+            });
       }
-
-      if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
-        throw new PipelineException("cannot read " + partition + ": Kafka does not answer");
-      }
+      offset = batch.nextOffset();
     }
-    return false;
+    return foreign[0];
   }
 
-  private static boolean isTidemarks(ConsumerRecord<byte[], byte[]> record) {
-    byte[] value = record.value();
+  private static boolean isTidemarks(Record record) {
     // An empty value is what a merger writes to staging to find its leader.
-    return record.headers().lastHeader(Headers.POS.text()) != null
-        || (value != null && (value.length == 0 || Envelope.isIntact(Slice.of(value))));
+    return Stream.of(record.headers()).anyMatch(header -> header.key().equals(Headers.POS.text()))
+        || record.valueSize() == 0
+        || (record.hasValue() && Envelope.isIntact(Slice.of(Utils.toArray(record.value()))));
+  }
+
+  private Map<TopicPartition, Long> offsets(List<TopicPartition> partitions, OffsetSpec which) {
+    Map<TopicPartition, OffsetSpec> wanted = new HashMap<>();
+    partitions.forEach(partition -> wanted.put(partition, which));
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    Futures.await("read the ends of topics", clients.admin().listOffsets(wanted).all())
+        .forEach((partition, found) -> offsets.put(partition, found.offset()));
+    return offsets;
   }
 
   private static List<TopicPartition> partitions(Collection<TopicDescription> topics) {
