@@ -23,7 +23,7 @@ class ArchitectureTest {
   private static final String[] VALUES =
       own("failure", "bytes", "table", "row", "chunk", "mark", "journal", "progress");
   private static final String[] ROLES =
-      own("merger", "shard", "relay", "planner", "coordinator", "cluster");
+      own("merger", "shard", "delivery", "relay", "planner", "coordinator", "cluster");
 
   @Test
   void onlyTheAdapterAndTheToolsKnowKafka() {

@@ -87,7 +87,8 @@ public record Config(
       boolean sharedTopics,
       boolean debeziumSchemas,
       boolean tombstones,
-      boolean decimalStrings) {}
+      boolean decimalStrings,
+      boolean alwaysTransactions) {}
 
   public record Copy(long chunkBytes, int addedLagMillis) {}
 

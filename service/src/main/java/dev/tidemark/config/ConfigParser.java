@@ -121,13 +121,15 @@ final class ConfigParser {
   }
 
   private static Config.Output output(Section section) {
-    section.allowing("format", "topics", "debezium_schemas", "tombstones", "decimal_strings");
+    section.allowing(
+        "format", "topics", "debezium_schemas", "tombstones", "decimal_strings", "transactions");
     return new Config.Output(
         format(section),
         section.choice("topics", "per-table", "shared").equals("shared"),
         section.flag("debezium_schemas", false),
         section.flag("tombstones", false),
-        section.flag("decimal_strings", false));
+        section.flag("decimal_strings", false),
+        section.choice("transactions", "always", "auto").equals("always"));
   }
 
   private static Config.Node node(Section section, Path folder) {

@@ -9,15 +9,26 @@ import java.util.Map;
  * @param properties passed to every client
  * @param shards used only when the pipeline is created
  * @param sharedTopics whether new tables go into one topic
+ * @param alwaysTransactions whether all output goes in transactions, whatever the broker
  */
 public record KafkaOptions(
     String name,
     String bootstrap,
     Map<String, String> properties,
     int shards,
-    boolean sharedTopics) {
+    boolean sharedTopics,
+    boolean alwaysTransactions) {
   /** Properties with this prefix are settings for tables' topics and the early topic. */
   public static final String TOPIC_PREFIX = "topic.";
+
+  public KafkaOptions(
+      String name,
+      String bootstrap,
+      Map<String, String> properties,
+      int shards,
+      boolean sharedTopics) {
+    this(name, bootstrap, properties, shards, sharedTopics, false);
+  }
 
   /** The properties that have {@link #TOPIC_PREFIX}, without it. */
   public Map<String, String> topicSettings() {

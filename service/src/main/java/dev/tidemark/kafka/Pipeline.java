@@ -83,7 +83,8 @@ public final class Pipeline implements AutoCloseable {
             config.kafka().bootstrap(),
             config.kafka().properties(),
             config.shards(),
-            config.output().sharedTopics()));
+            config.output().sharedTopics(),
+            config.output().alwaysTransactions()));
   }
 
   public String name() {

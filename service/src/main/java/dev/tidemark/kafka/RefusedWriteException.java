@@ -22,6 +22,10 @@ public final class RefusedWriteException extends PipelineException {
     this.error = error;
   }
 
+  public String topic() {
+    return topic;
+  }
+
   /** Whether this table's records cannot be written. */
   public boolean concerns(Placement placement) {
     return table == null

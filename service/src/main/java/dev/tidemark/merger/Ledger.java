@@ -97,7 +97,9 @@ final class Ledger {
     firstSeq = seq + 1;
   }
 
+  /** A consumer must be able to find the schema of any record that it gets. */
   void schema(Lane lane) {
+    shard.output.withhold();
     shard.output.schema(lane, seq + 1, shard.pos());
   }
 
@@ -106,6 +108,8 @@ final class Ledger {
    * is left says how far those went, so it goes by the time, which nothing else in the merge does.
    */
   void jump(long wallMillis) {
+    // No replay would make the next records again, and a deposed owner also sees data as lost.
+    shard.output.withhold();
     long byTime = (wallMillis - JUMP_EPOCH_MILLIS) * SEQS_PER_MILLI;
     seq = Math.max(seq, byTime);
     earlySeq = Math.max(earlySeq, byTime);

@@ -16,6 +16,7 @@ import dev.tidemark.table.Placement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -36,6 +37,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private boolean damaged = true;
   private boolean hasDamagedNewcomer;
   private boolean replaying;
+  private boolean catchingUp;
   private boolean eventful;
   private boolean reshaped;
   private boolean replayable = true;
@@ -62,6 +64,23 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void setOutput(Output output, boolean isReplaying) {
     shard.output = output;
     replaying = isReplaying;
+  }
+
+  /** Earlier owners' records may lie ahead, so lost data is still not answered. */
+  public void beginCatchingUp() {
+    catchingUp = true;
+  }
+
+  /** The changes to these tables above {@code pos} may not have reached their topics. */
+  public void endCatchingUp(Set<String> brokenTables, long pos) {
+    catchingUp = false;
+    for (LaneState lane : lanes.all()) {
+      if (brokenTables.contains(lane.placement.table().toString())) {
+        lane.ledger.release(Ending.LAST);
+        lane.interrupt(Math.max(0, Math.min(pos, shard.pos() - 1)), LaneState.Damage.LOST);
+        damaged = true;
+      }
+    }
   }
 
   @Override
@@ -118,6 +137,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   @Override
   public void restart(int epoch, long pos) {
+    // Positions may fall now, and a successor goes by the highest that it finds.
+    shard.output.withhold();
     refusals.clear();
     shard.epoch = epoch;
     interrupt(pos, pos, LaneState.Damage.RESTORED);
@@ -334,7 +355,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     damaged = false;
     hasDamagedNewcomer = false;
     for (LaneState lane : lanes.all()) {
-      if (lane.damage() == LaneState.Damage.LOST && replaying) {
+      if (lane.damage() == LaneState.Damage.LOST && (replaying || catchingUp)) {
         damaged = true;
       } else if (lane.damage() != LaneState.Damage.NONE) {
         touch(lane);

@@ -2,7 +2,9 @@ package dev.tidemark.output;
 
 import dev.tidemark.row.Segment;
 
-/** Takes one shard's records in order. They reach consumers when the shard next commits. */
+/**
+ * Takes one shard's records in order. They reach consumers by the time that the shard next commits.
+ */
 public interface Output {
   void change(Lane lane, Change change, Ending ending);
 
@@ -17,6 +19,9 @@ public interface Output {
 
   /** The lane's records from {@code seq} on have this shape. */
   void schema(Lane lane, long seq, long pos);
+
+  /** No record from here on may be seen unless the next commit is made. */
+  default void withhold() {}
 
   /** For records that an earlier owner of the shard has been given. None of them is written. */
   default Output muted() {

@@ -1,10 +1,12 @@
 package dev.tidemark.shard;
 
 import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.delivery.Tails;
 import dev.tidemark.journal.Batch;
 import dev.tidemark.journal.BatchParser;
 import dev.tidemark.journal.Cursor;
 import dev.tidemark.journal.Entry;
+import dev.tidemark.journal.Epochs;
 import dev.tidemark.journal.Sequencer;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.merger.Merger;
@@ -17,18 +19,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Feeds a shard's journal to its merger. After a takeover it first refills the windows, then
- * replays up to the last commit with the output muted, and only then emits.
+ * replays up to the last commit with the output muted, and only then emits. At first the output
+ * leaves out what earlier owners wrote after that commit, and until then nothing is committed.
  *
  * <pre>
- * ── windowsFrom ── refill ── checkpoint ── replay ── last commit ── emit ──►
+ * windowsFrom ─ refill ─ checkpoint ─ replay ─ last commit ─ catch up ─ end of tails ─ emit ─►
  * </pre>
  */
 final class Playback implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Playback.class);
 
+  /** Far more than an owner writes on one lease. A longer catching up could never be committed. */
+  private static final long MAX_TAIL_SEQS = 200_000_000;
+
   private enum Phase {
     REFILL,
     REPLAY,
+    CATCH_UP,
     EMIT
   }
 
@@ -40,6 +47,7 @@ final class Playback implements AutoCloseable {
   private final ShardLog log;
   private final Bookmark checkpoint;
   private final Checkpoint.Place committed;
+  private final Tails tails;
   private final Sequencer.Listener refill;
 
   /** Places from which windows could be refilled, oldest first. */
@@ -49,8 +57,16 @@ final class Playback implements AutoCloseable {
   private Sequencer sequencer;
   private long offset;
 
-  Playback(int shard, ShardLog log, Merger merger, Checkpoint saved, Checkpoint.Place committed) {
+  Playback(
+      int shard,
+      ShardLog log,
+      Merger merger,
+      Checkpoint saved,
+      Checkpoint.Place committed,
+      Tails tails) {
     this.shard = shard;
+    this.tails = tails;
+    tails.beginAfter(committed.at().cursor());
     this.log = log;
     this.merger = merger;
     this.checkpoint = saved.at();
@@ -183,12 +199,27 @@ final class Playback implements AutoCloseable {
     }
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
       if (new Checkpoint.Place(here(), merger.emitted()).equals(committed)) {
-        phase = Phase.EMIT;
+        phase = Phase.CATCH_UP;
         merger.setOutput(log.output(), false);
+        merger.beginCatchingUp();
       } else {
         diverged();
       }
     }
+    if (phase == Phase.CATCH_UP
+        && (tails.arePassed(offset, sequencer.cursor())
+            || merger.emitted() > committed.emitted() + MAX_TAIL_SEQS)) {
+      for (String table : tails.broken()) {
+        LOG.warn("The last records of {} cannot be found or made again; it is copied again", table);
+      }
+      endCatchingUp();
+    }
+  }
+
+  private void endCatchingUp() {
+    phase = Phase.EMIT;
+    merger.endCatchingUp(tails.broken(), committed.at().cursor().pos() - 1);
+    tails.close();
   }
 
   private void diverged() {
@@ -207,16 +238,19 @@ final class Playback implements AutoCloseable {
 
   /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
   private void giveUpHistory() {
-
+    // A record that is held back is not known to be the last at its position.
+    merger.setOutput(log.output().muted(), true);
+    endCatchingUp();
     Bookmark last = committed.at();
     boolean behind =
         sequencer.epoch() != last.epoch()
             ? sequencer.epoch() < last.epoch()
             : sequencer.cursor().compareTo(last.cursor()) < 0;
     Bookmark from = behind ? last : here();
-    sequencer = new Sequencer(from.epoch(), from.boot(), Cursor.after(from.cursor().pos()));
+    long tailsPos = Epochs.shareHistory(from.epoch(), last.epoch()) ? tails.lastPos() : 0;
+    Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));
+    sequencer = new Sequencer(from.epoch(), from.boot(), furthest);
     merger.journalLost(sequencer.epoch());
-    phase = Phase.EMIT;
     merger.setOutput(log.output(), false);
     bookmarks.clear();
     bookmarks.add(here());

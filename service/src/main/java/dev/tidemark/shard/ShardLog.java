@@ -1,6 +1,7 @@
 package dev.tidemark.shard;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.delivery.Tails;
 import dev.tidemark.output.Output;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.staging.StagingReader;
@@ -17,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 public interface ShardLog extends AutoCloseable {
   /** The latest saved state and the latest commit's place; empty if they are not both there. */
   Optional<Saved> recover();
+
+  /**
+   * Shuts earlier owners out of the output, and has it leave out what they wrote after their last
+   * commit. Call it once, after {@link #recover}. Without it, all output goes in transactions.
+   */
+  default Tails readTails() {
+    return Tails.none();
+  }
 
   /**
    * What the shard's reports add up to, for when nothing can be recovered. Empty only if there is
@@ -48,12 +57,19 @@ public interface ShardLog extends AutoCloseable {
 
   StagingReader staging();
 
-  /** Writes into the open transaction. */
   Output output();
 
+  /** Whether output reaches consumers without a commit, unless it is withheld. */
+  default boolean isPlain() {
+    return false;
+  }
+
+  /** Sends the output so far on its way. */
+  default void flush() {}
+
   /**
-   * Commits everything since the last commit, or nothing. It may return before the commit is
-   * complete; if that then fails, a later call throws.
+   * Commits, once all output so far is stored. It may return before the commit is complete; if that
+   * then fails, a later call throws.
    *
    * @param place opaque and small
    * @param state opaque; null to keep the last one
@@ -66,7 +82,10 @@ public interface ShardLog extends AutoCloseable {
    */
   void commitPart(byte[] place, byte @Nullable [] state);
 
-  /** How far apart commits should be, for them to cost little beside the output that they carry. */
+  /**
+   * How far apart commits and flushes should be, for them to cost little beside the output that
+   * they carry.
+   */
   int commitGapMillis();
 
   /** How long output may stay uncommitted, with time to spare before Kafka would abort it. */

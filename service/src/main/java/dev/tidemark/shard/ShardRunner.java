@@ -1,5 +1,6 @@
 package dev.tidemark.shard;
 
+import dev.tidemark.delivery.Tails;
 import dev.tidemark.merger.Merger;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.table.Placement;
@@ -16,6 +17,7 @@ public final class ShardRunner implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
   private static final int IDLE_WAIT_MILLIS = 50;
   private static final int COMMIT_MILLIS = 20;
+  private static final int FLUSH_MILLIS = 5;
   private static final int PROGRESS_MILLIS = 200;
   private static final int PLAN_MILLIS = 20;
 
@@ -33,6 +35,7 @@ public final class ShardRunner implements AutoCloseable {
 
   private Bookmark reported;
   private long committedEmitted;
+  private long sentEmitted;
   private long uncommittedMillis;
   private boolean hasState;
   private boolean partlyCommitted;
@@ -40,6 +43,7 @@ public final class ShardRunner implements AutoCloseable {
   private long savedEmitted;
   private long plannedEmitted;
   private long fullMillis = Long.MIN_VALUE;
+  private long sentMillis = Long.MIN_VALUE;
   private long committedMillis = Long.MIN_VALUE;
   private long reportedMillis = Long.MIN_VALUE;
   private long savedMillis = Long.MIN_VALUE;
@@ -64,6 +68,7 @@ public final class ShardRunner implements AutoCloseable {
     try {
       Optional<ShardLog.Saved> saved = log.recover();
       hasState = saved.isPresent();
+      Tails tails = log.readTails();
       Checkpoint checkpoint =
           saved.map(found -> Checkpoint.decode(found.state())).orElseGet(() -> afresh(log));
       Checkpoint.Place place =
@@ -79,7 +84,7 @@ public final class ShardRunner implements AutoCloseable {
               budgetBytes,
               spillDirectory,
               wallMillis);
-      playback = new Playback(shard, log, merger, checkpoint, place);
+      playback = new Playback(shard, log, merger, checkpoint, place, tails);
       reported = Bookmark.START;
     } catch (RuntimeException e) {
       log.close();
@@ -97,14 +102,19 @@ public final class ShardRunner implements AutoCloseable {
   /** Does a slice of work, waiting briefly if there is none. */
   public void step(long nowMillis) {
     planIfDue(nowMillis);
-    int gapMillis = Math.max(COMMIT_MILLIS, log.commitGapMillis());
+    int gapMillis = Math.max(log.isPlain() ? FLUSH_MILLIS : COMMIT_MILLIS, log.commitGapMillis());
+    boolean sendIsDue = nowMillis >= sentMillis + gapMillis;
     if (playback.isAtRest()
         && !merger.isDamaged()
-        && (nowMillis >= committedMillis + gapMillis || playback.awaitsSave())) {
+        && ((sendIsDue && nowMillis >= committedMillis + COMMIT_MILLIS) || playback.awaitsSave())) {
       commit(playback.here(), nowMillis);
     }
+    if (sendIsDue && log.isPlain() && merger.emitted() != sentEmitted) {
+      log.flush();
+      noteSent(nowMillis);
+    }
     commitPartIfDue(nowMillis);
-    long dueMillis = committedMillis + gapMillis;
+    long dueMillis = sentMillis + gapMillis;
     playback.advance(
         nowMillis < dueMillis
             ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS)
@@ -136,12 +146,17 @@ public final class ShardRunner implements AutoCloseable {
     return merger.spilledBytes();
   }
 
-  /** Drops what is not committed; the next owner emits it. */
+  /** Drops what is not sent; the next owner emits it. */
   @Override
   public void close() {
     try (log) {
       playback.close();
     }
+  }
+
+  private void noteSent(long nowMillis) {
+    sentEmitted = merger.emitted();
+    sentMillis = nowMillis;
   }
 
   private void planIfDue(long nowMillis) {
@@ -185,7 +200,8 @@ public final class ShardRunner implements AutoCloseable {
     boolean full = save && nowMillis >= fullMillis + SAVE_MILLIS;
     boolean report =
         full || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
-    if (!save && !report && merger.emitted() == committedEmitted && !partlyCommitted) {
+    boolean awaited = partlyCommitted || (!log.isPlain() && merger.emitted() != committedEmitted);
+    if (!save && !report && !awaited) {
       return;
     }
     Checkpoint checkpoint = save ? playback.checkpoint() : null;
@@ -195,6 +211,7 @@ public final class ShardRunner implements AutoCloseable {
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();
     committedMillis = nowMillis;
+    noteSent(nowMillis);
     partlyCommitted = false;
     stateIsPartial = false;
     if (report) {

@@ -3,6 +3,7 @@ package dev.tidemark.kafka;
 import static dev.tidemark.output.Samples.placement;
 
 import dev.tidemark.journal.Catalog;
+import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
 import dev.tidemark.output.Lane;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,6 +42,12 @@ abstract class OnOneBroker {
   @AfterAll
   static void stopBroker() {
     broker.close();
+  }
+
+  long endOffset(String topic) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    var result = admin.listOffsets(Map.of(partition, OffsetSpec.latest()));
+    return Futures.await("list offsets", result.partitionResult(partition)).offset();
   }
 
   /** Places a table in shard 0, and creates its topic. */

@@ -32,12 +32,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -292,12 +290,6 @@ class ShardLogIT extends OnOneBroker {
       return read.size() >= batches;
     });
     return read;
-  }
-
-  private long endOffset(String topic) {
-    TopicPartition partition = new TopicPartition(topic, 0);
-    var result = admin.listOffsets(Map.of(partition, OffsetSpec.latest()));
-    return Futures.await("list offsets", result.partitionResult(partition)).offset();
   }
 
   private static void assertLost(ShardLog log) {

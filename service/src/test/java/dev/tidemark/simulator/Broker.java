@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.delivery.Destination;
 import dev.tidemark.failure.Retryable;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.progress.LaneProgress;
@@ -35,11 +36,23 @@ final class Broker {
     final Partition<byte[]> runs = new Partition<>();
     final Map<TableName, LaneProgress> lanes = new TreeMap<>();
     final Map<String, ShardLog.LastRecord> lastRecords = new TreeMap<>();
+    final Map<Destination, OutputPartition> output = new TreeMap<>();
     ShardProgress report;
     byte[] state;
     byte[] place;
+    byte[] offsets;
     int owner;
+    long producerId;
+
+    /** As when the transactional id has expired, or has run out of epochs. */
+    boolean nextOwnerGetsNewId;
   }
+
+  /** Longer than a message can be under way. */
+  static final long LEASE_MILLIS = 1600;
+
+  /** A partition that forgets an epoch has known it for at least this long. */
+  static final long MEMORY_MILLIS = 2 * LEASE_MILLIS;
 
   final World world;
   final Oracle oracle;
@@ -49,6 +62,14 @@ final class Broker {
   Catalog.Binding binding;
   long downUntil;
 
+  /** Whether a shard's tables share one partition. */
+  final boolean sharedTopic;
+
+  /** Whether owners write plain batches, as they do on Apache Kafka. */
+  final boolean plain;
+
+  final double markerLossRate;
+
   /** How many of each lane's first records have expired. */
   final Map<Oracle.LaneId, Integer> expiredRecords = new HashMap<>();
 
@@ -56,9 +77,30 @@ final class Broker {
     this.world = world;
     this.oracle = oracle;
     journaled = world.new Bell();
+    sharedTopic = world.chance(0.3);
+    plain = world.chance(0.9);
+    markerLossRate = world.pick(List.of(0.0, 0.3));
     while (shards.size() < shardCount) {
       shards.add(new Topics());
     }
+  }
+
+  OutputPartition partition(Destination destination) {
+    Topics topics = shards.get(destination.partition());
+    return topics.output.computeIfAbsent(
+        destination, _ -> new OutputPartition(world, sent -> store(topics, sent)));
+  }
+
+  Destination destination(TableName table, boolean early, int shard) {
+    return new Destination(early ? "early" : sharedTopic ? "tables" : table.toString(), shard);
+  }
+
+  private void store(Topics topics, Oracle.Sent sent) {
+    oracle.committed(sent);
+    String table = sent.id().table().toString();
+    topics.lastRecords.put(
+        sent.early() ? "early" : table,
+        new ShardLog.LastRecord(table, sent.early(), sent.row().seq(), sent.row().pos()));
   }
 
   boolean reachable(Host host) {

@@ -1,6 +1,8 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.delivery.Destination;
+import dev.tidemark.delivery.Offsets;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.Epochs;
 import dev.tidemark.mark.Mark;
@@ -34,6 +36,9 @@ final class Faults {
     LOSE_CHECKPOINTS,
     LOSE_CHECKPOINTS_AND_JOURNAL,
     LOSE_BINDING,
+    FORGET_EPOCHS,
+    NEW_PRODUCER_ID,
+    DELETE_TAIL,
     RENAME_OR_REFUSE
   }
 
@@ -43,8 +48,13 @@ final class Faults {
           Kind.LOSE_JOURNAL,
           Kind.LOSE_STAGING,
           Kind.LOSE_OUTPUT,
+          Kind.DELETE_TAIL,
           Kind.LOSE_CHECKPOINTS,
           Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
+
+  /** Only a checkpoint names the predecessor's producer id, so these never meet a change of it. */
+  private static final Set<Kind> LOSE_NOTE =
+      Set.of(Kind.LOSE_CHECKPOINTS, Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
   private final Simulation simulation;
   private final World world;
@@ -107,6 +117,7 @@ final class Faults {
       case RESTORE -> restore();
       case LOSE_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
+        broker.oracle.journalWasLost = true;
         broker.oracle.kafkaLostData = true;
       }
       case LOSE_CHECKPOINTS -> {
@@ -116,9 +127,23 @@ final class Faults {
       }
       case LOSE_CHECKPOINTS_AND_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
+        broker.oracle.journalWasLost = true;
         shard.state = null;
         broker.oracle.kafkaLostData = true;
         inject(Kind.KILL_ALL);
+      }
+      case FORGET_EPOCHS -> {
+        long millis = Broker.MEMORY_MILLIS + world.random.nextInt(3000);
+        host.pausedUntil = world.now() + millis;
+        world.after(millis - 1, this::forgetEpochs);
+      }
+      case NEW_PRODUCER_ID -> {
+        shard.nextOwnerGetsNewId = kinds.stream().noneMatch(LOSE_NOTE::contains);
+        host.pausedUntil = world.now() + world.random.nextInt((int) Broker.LEASE_MILLIS);
+      }
+      case DELETE_TAIL -> {
+        shard.output.forEach((destination, partition) -> deleteTail(shard, destination, partition));
+        inject(world.pick(List.of(Kind.KILL, Kind.PAUSE)));
       }
       case LOSE_BINDING -> loseBinding();
       case RENAME_OR_REFUSE -> {
@@ -162,6 +187,25 @@ final class Faults {
           .filter(one -> one.tailing)
           .forEach(Connection::kill);
       world.after(20_000, this::restartRelayUntilBound);
+    }
+  }
+
+  private void forgetEpochs() {
+    broker.shards.forEach(shard -> shard.output.values().forEach(OutputPartition::forgetEpochs));
+  }
+
+  /** A topic can be known for another only once a commit has named its id. */
+  private void deleteTail(Broker.Topics shard, Destination destination, OutputPartition partition) {
+    broker.oracle.kafkaLostData = true;
+    broker.oracle.outputWasDeleted = true;
+    Offsets.Next saved =
+        shard.offsets == null
+            ? null
+            : Offsets.decode(Slice.of(shard.offsets)).next().get(destination);
+    if (saved != null && world.chance(0.3)) {
+      partition.recreate();
+    } else {
+      partition.log.trim(partition.log.end() - world.random.nextInt(3));
     }
   }
 

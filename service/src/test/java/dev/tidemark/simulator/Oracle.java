@@ -34,6 +34,19 @@ final class Oracle {
     long pos;
     boolean closed = true;
     LaneProgress progress;
+
+    void apply(Sent sent) {
+      Emission row = sent.row();
+      records.add(sent);
+      seq = row.seq();
+      pos = row.pos();
+      closed = sent.ending() != Ending.MORE;
+      if (row.op() == Op.TRUNCATE) {
+        counts.clear();
+      }
+      add(this, row.before(), -row.count());
+      add(this, row.after(), row.count());
+    }
   }
 
   private record RecordId(LaneId lane, boolean early, long seq) {}
@@ -43,9 +56,18 @@ final class Oracle {
   private final Map<RecordId, Sent> everSent = new HashMap<>();
   private final Map<LaneId, Mirror> mirrors = new LinkedHashMap<>();
 
+  /** The same, for a consumer that takes only the records that a report has counted. */
+  private final Map<LaneId, Mirror> counted = new LinkedHashMap<>();
+
+  private final Map<LaneId, Long> earlySeqs = new HashMap<>();
   private final EventOracle events;
 
   boolean kafkaLostData;
+
+  /** Whether records were deleted from a partition's end, so that no owner can learn of them. */
+  boolean outputWasDeleted;
+
+  boolean journalWasLost;
 
   Oracle(World world, Database database) {
     this.world = world;
@@ -72,6 +94,9 @@ final class Oracle {
     events.committed(sent);
     if (sent.early()) {
       world.count("early");
+      long last = earlySeqs.getOrDefault(sent.id(), 0L);
+      require(row.seq() == last + 1 || (kafkaLostData && row.seq() > last), "early seq: %s", sent);
+      earlySeqs.put(sent.id(), row.seq());
       return;
     }
     world.trace(sent);
@@ -84,7 +109,9 @@ final class Oracle {
         (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
             || (truncate && restored)
             // The rest of a transaction that was committed in part has been given up after a loss.
-            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData)),
+            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData))
+            // Only the journal could tell how far deleted records went.
+            || (jump && outputWasDeleted && journalWasLost),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
@@ -95,17 +122,9 @@ final class Oracle {
     if (jump) {
       world.count("seq jump");
     }
-    mirror.records.add(sent);
-    mirror.seq = row.seq();
-    mirror.pos = row.pos();
-    mirror.closed = sent.ending() != Ending.MORE;
-    if (truncate) {
-      mirror.counts.clear();
-    }
-    add(mirror, row.before(), -row.count());
-    add(mirror, row.after(), row.count());
+    mirror.apply(sent);
     if (sent.ending() == Ending.EXACT) {
-      compare(sent.id(), sent.lanes(), row.pos(), true);
+      compare(sent.id(), mirror, sent.lanes(), row.pos(), true);
     }
   }
 
@@ -114,11 +133,22 @@ final class Oracle {
     world.trace(report);
     events.reported(report);
     for (LaneProgress lane : report.lanes()) {
-      Mirror mirror = mirror(new LaneId(lane.placement().table(), lane.lane()));
+      LaneId id = new LaneId(lane.placement().table(), lane.lane());
+      Mirror mirror = counted.computeIfAbsent(id, _ -> new Mirror());
       mirror.progress = lane;
+      while (next(id) != null && next(id).row().seq() <= lane.seq()) {
+        mirror.apply(next(id));
+      }
+      require(
+          kafkaLostData || lane.earlySeq() <= earlySeqs.getOrDefault(id, 0L),
+          "progress is ahead of early: %s",
+          lane);
       // A lane that has only ever been emptied can be forgotten when Kafka loses data.
       boolean forgotten = kafkaLostData && lane.settings() == null && mirror.counts.isEmpty();
-      require(lane.seq() >= mirror.seq || forgotten, "progress has gone back: %s", lane);
+      require(
+          (lane.seq() >= mirror.seq && countsAll(id, report)) || forgotten,
+          "progress has gone back: %s",
+          lane);
       world.count("state " + lane.state());
       if (lane.gap() != null) {
         world.count("gap");
@@ -126,20 +156,36 @@ final class Oracle {
       require(
           lane.state() != TableState.FAILED || lane.retry(), "a table failed: %s", lane.error());
     }
-    mirrors.forEach((id, mirror) -> {
+    counted.forEach((id, mirror) -> {
       LaneProgress lane = mirror.progress;
       if (lane != null
           && lane.placement().shards().get(id.lane()) == report.shard()
           && (lane.state() == TableState.LIVE || lane.state() == TableState.COPYING)) {
-        require(lane.seq() == mirror.seq && mirror.closed, "progress is off: %s", lane);
+        require(
+            lane.seq() == mirror.seq && mirror.closed && countsAll(id, report),
+            "progress is off: %s",
+            lane);
         require(lane.digest().equals(digest(mirror)), "the digest is off: %s", lane);
-        compare(id, lane.placement().lanes(), report.pos(), lane.state() == TableState.LIVE);
+        compare(
+            id, mirror, lane.placement().lanes(), report.pos(), lane.state() == TableState.LIVE);
       }
     });
   }
 
-  private void compare(LaneId id, int lanes, long pos, boolean whole) {
-    Map<Slice, Long> output = mirror(id).counts;
+  /** The lane's first record that no report has counted, if there is one. */
+  private Sent next(LaneId id) {
+    List<Sent> all = mirror(id).records;
+    int index = counted.get(id).records.size();
+    return index < all.size() ? all.get(index) : null;
+  }
+
+  /** Output may run ahead of a report, but only to later positions. */
+  private boolean countsAll(LaneId id, ShardProgress report) {
+    return next(id) == null || next(id).row().pos() > report.pos();
+  }
+
+  private void compare(LaneId id, Mirror mirror, int lanes, long pos, boolean whole) {
+    Map<Slice, Long> output = mirror.counts;
     Map<Slice, Long> expected = Map.of();
     for (Database.Truth truth : database.truths(id.table(), pos)) {
       RowHasher hasher = new RowHasher(truth.key());

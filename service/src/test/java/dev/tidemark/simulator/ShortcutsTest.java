@@ -54,7 +54,46 @@ class ShortcutsTest {
         "true",
         "merger/Follower",
         "copy.repair() && !high.repair()",
-        "false");
+        "false"),
+    COMMIT_BEFORE_BATCHES_ARE_STORED(
+        "delivery/Delivery",
+        "next.putAll(turn.writePlain(",
+        "if (turn.commits()) { turn.commit(offsets(), () -> {}); } next.putAll(turn.writePlain("),
+    PLAIN_BEFORE_WITHHELD_IS_COMMITTED(
+        "delivery/Delivery", "next.putAll(turn.awaitCommits());", ""),
+    NO_LEASE(
+        "delivery/Delivery",
+        "nowMillis() - provenMillis.get()",
+        "provenMillis.get() == NEVER ? Long.MAX_VALUE : 0"),
+    NO_WAIT_UNDER_A_NEW_ID("delivery/Takeover", "partitions.pause(delivery.lingerMillis());", ""),
+    READ_BEFORE_FENCING(
+        "delivery/Takeover",
+        "fenceAndRead(scans, hasCheckpoint ? start : null);",
+        "partitions.read(scans); partitions.commitOver(all, hasCheckpoint ? start : null);",
+        "delivery/TailScan",
+        "whole && fenced",
+        "whole"),
+    TRUST_THAT_MARKERS_ARRIVE(
+        "delivery/Takeover",
+        "scan.isFenced() || !scan.hasBegun()",
+        "true",
+        "delivery/TailScan",
+        "whole && fenced",
+        "whole"),
+    IGNORE_TAILS("delivery/Tails", "awaited.isEmpty() && doubted.isEmpty()", "true"),
+    TRUST_A_TRIMMED_TAIL("delivery/TailScan", "whole &= offset == next;", ""),
+    TRUST_A_TOPIC_MADE_AGAIN("delivery/TailScan", "presentId != topicId", "false"),
+    COMMIT_WHILE_CATCHING_UP(
+        "shard/Playback",
+        "phase == Phase.EMIT && sequencer",
+        "phase.compareTo(Phase.CATCH_UP) >= 0 && sequencer"),
+    ANSWER_A_LOSS_WHILE_CATCHING_UP("shard/Playback", "merger.beginCatchingUp();", ""),
+    GO_ON_BELOW_THE_TAILS("shard/Playback", "? tails.lastPos() : 0", "? 0 : 0"),
+    PUBLISH_A_LOSS_AT_ONCE("merger/Ledger", "as lost.\n    shard.output.withhold();", "as lost.\n"),
+    RECORDS_BEFORE_THEIR_SCHEMA(
+        "merger/Ledger",
+        "shard.output.withhold();\n    shard.output.schema(",
+        "shard.output.schema(");
 
     private final List<String> edits;
 

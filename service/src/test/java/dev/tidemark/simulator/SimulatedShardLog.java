@@ -1,6 +1,10 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.delivery.Destination;
+import dev.tidemark.delivery.Offsets;
+import dev.tidemark.delivery.Tails;
+import dev.tidemark.delivery.Takeover;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Ending;
@@ -26,28 +30,47 @@ final class SimulatedShardLog implements ShardLog, Output {
   private final Broker broker;
   private final Host host;
   private final Broker.Topics topics;
-  private final int owner;
+  private final int shard;
+  private final SimulatedProducer producer;
+  private final SimulatedSender sender;
   private final int patienceMillis;
   private final int commitGapMillis;
-  private final List<Oracle.Sent> transaction = new ArrayList<>();
+  private Tails tails = Tails.none();
+  private boolean hasCheckpoint;
+  private Offsets savedOffsets;
+  private Runnable trim = () -> {};
   private long offset;
 
   SimulatedShardLog(Broker broker, Host host, int shard) {
     this.broker = broker;
     this.host = host;
+    this.shard = shard;
     topics = broker.shards.get(shard);
     patienceMillis = broker.world.pick(List.of(0, 100, 225_000));
     commitGapMillis = broker.world.pick(List.of(0, 0, 100, 250));
-    owner = broker.call(host, () -> ++topics.owner);
+    producer = new SimulatedProducer(broker, host, shard);
+    sender = new SimulatedSender(broker, host, shard, producer);
   }
 
   @Override
   public Optional<Saved> recover() {
     return broker.call(
         host,
-        () ->
-            Optional.ofNullable(topics.state)
-                .map(state -> new Saved(Slice.of(state), Slice.of(topics.place))));
+        () -> {
+          hasCheckpoint = topics.state != null;
+          if (hasCheckpoint && topics.offsets != null) {
+            savedOffsets = Offsets.decode(Slice.of(topics.offsets));
+          }
+          return Optional.ofNullable(topics.state)
+              .map(state -> new Saved(Slice.of(state), Slice.of(topics.place)));
+        });
+  }
+
+  @Override
+  public Tails readTails() {
+    tails =
+        new Takeover(producer, sender.delivery()).run(hasCheckpoint, savedOffsets, broker.plain);
+    return tails;
   }
 
   @Override
@@ -76,6 +99,7 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public List<Stored> poll(int waitMillis) {
+    sender.check();
     Partition<byte[]> journal = topics.journal;
     broker.journaled.await(() -> journal.end() != Math.max(offset, 0), waitMillis);
     broker.travel(host);
@@ -112,22 +136,24 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public void commit(byte[] place, byte[] state, ShardProgress progress) {
-    broker.call(
-        host,
-        () -> {
-          checkOwner();
-          transaction.forEach(broker.oracle::committed);
-          transaction.forEach(this::store);
-          transaction.clear();
-          topics.place = place;
-          topics.state = state == null ? topics.state : state;
-          if (progress != null) {
-            topics.report = progress;
-            progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().table(), lane));
-            broker.oracle.reported(progress);
-          }
-          return null;
-        });
+    sender.check();
+    sender.commit(new SimulatedSender.Commit(place, state, progress, trim));
+    trim = () -> {};
+  }
+
+  @Override
+  public boolean isPlain() {
+    return broker.plain;
+  }
+
+  @Override
+  public void flush() {
+    sender.flush();
+  }
+
+  @Override
+  public void withhold() {
+    sender.withhold();
   }
 
   @Override
@@ -148,12 +174,17 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public void trim(long journalOffset, long stagingOffset) {
-    topics.journal.trim(journalOffset);
-    topics.staging.trim(stagingOffset);
+    trim =
+        () -> {
+          topics.journal.trim(journalOffset);
+          topics.staging.trim(stagingOffset);
+        };
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    sender.close();
+  }
 
   @Override
   public void change(Lane lane, Change change, Ending ending) {
@@ -189,17 +220,11 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public void schema(Lane lane, long seq, long pos) {}
-
-  private void store(Oracle.Sent sent) {
-    String table = sent.id().table().toString();
-    topics.lastRecords.put(
-        sent.early() ? "early" : table,
-        new LastRecord(table, sent.early(), sent.row().seq(), sent.row().pos()));
+  public void schema(Lane lane, long seq, long pos) {
+    sender.schema(lane.capture().name());
   }
 
   private void send(Lane lane, boolean early, Emission row, Ending ending) {
-    checkOwner();
     Capture capture = lane.capture();
     if (row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
       throw new AssertionError("a truncate in a format that has none");
@@ -207,16 +232,21 @@ final class SimulatedShardLog implements ShardLog, Output {
 
     Oracle.LaneId id = new Oracle.LaneId(capture.name(), lane.index());
     Oracle.Sent sent = new Oracle.Sent(id, capture.placement().lanes(), early, row, ending);
-    broker.oracle.sent(sent);
-    transaction.add(sent);
+    Destination destination = broker.destination(capture.name(), early, shard);
+    // What a deposed owner withholds reaches nobody, so it need not be alike.
+    if (producer.isOwner()) {
+      broker.oracle.sent(sent);
+    }
+    if (tails.admits(destination, lane, row.seq(), row.pos())) {
+      sender.write(destination, sent);
+    } else {
+      broker.world.count("left out");
+    }
   }
 
   @Override
   public void checkOwner() {
-    if (topics.owner != owner) {
-      broker.world.count("fenced");
-      throw new Broker.Unreachable("fenced");
-    }
+    producer.checkOwner();
   }
 
   private static Emission emission(Change change) {

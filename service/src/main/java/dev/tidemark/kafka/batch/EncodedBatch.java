@@ -18,12 +18,13 @@ public record EncodedBatch(ByteBuffer bytes, int records, CompressionType compre
     return builder.build();
   }
 
-  /** For a write outside any transaction. */
+  /** For a write that may be stored twice. */
   public MemoryRecords seal() {
-    return seal(RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE);
+    return seal(
+        RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE, false);
   }
 
-  public MemoryRecords seal(long producerId, short epoch, int sequence) {
+  public MemoryRecords seal(long producerId, short epoch, int sequence, boolean transactional) {
     long nowMillis = System.currentTimeMillis();
     DefaultRecordBatch.writeHeader(
         bytes.duplicate(),
@@ -38,7 +39,7 @@ public record EncodedBatch(ByteBuffer bytes, int records, CompressionType compre
         producerId,
         epoch,
         sequence,
-        /* isTransactional= */ producerId != RecordBatch.NO_PRODUCER_ID,
+        transactional,
         /* isControlBatch= */ false,
         /* isDeleteHorizonSet= */ false,
         RecordBatch.NO_PARTITION_LEADER_EPOCH,

@@ -39,12 +39,19 @@ public final class Appends {
   private final Link link;
   private final @Nullable String transactionalId;
   private final Runnable recreateTopics;
+  private Runnable guard = () -> {};
 
-  /** Without a transactional id, a batch whose answer was lost may be stored twice. */
+  /** Without a producer id, a batch whose answer was lost may be stored twice. */
   public Appends(Link link, @Nullable String transactionalId, Runnable recreateTopics) {
     this.link = link;
     this.transactionalId = transactionalId;
     this.recreateTopics = recreateTopics;
+  }
+
+  /** Has this run before each request, which it may forbid by throwing. */
+  public Appends guardedBy(Runnable check) {
+    guard = check;
+    return this;
   }
 
   /**
@@ -87,6 +94,7 @@ public final class Appends {
     }
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
     requests.forEach((leader, request) -> builders.put(leader, request.builder()));
+    guard.run();
     Map<Node, AbstractResponse> answers = link.call(builders);
     for (AbstractResponse answer : answers.values()) {
       for (var topic : ((ProduceResponse) answer).data().responses()) {

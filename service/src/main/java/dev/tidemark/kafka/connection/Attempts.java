@@ -34,7 +34,7 @@ public final class Attempts {
   }
 
   /** Starts the clock anew, as part of the operation has succeeded. */
-  void progressed() {
+  public void progressed() {
     startMillis = Time.SYSTEM.hiResClockMs();
   }
 

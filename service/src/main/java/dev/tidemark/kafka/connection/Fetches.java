@@ -1,12 +1,17 @@
 package dev.tidemark.kafka.connection;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
@@ -36,7 +41,7 @@ public final class Fetches {
    * The last version that only a leader answers. A follower that is behind would say that it has no
    * such offset, which passes for lost data.
    */
-  private static final short FETCH_VERSION = 10;
+  public static final short FETCH_VERSION = 10;
 
   /** A compressed answer is opened only this far, and the rest is fetched again. */
   private static final int OPENED_BYTES = 1 << 20;
@@ -79,31 +84,65 @@ public final class Fetches {
     }
   }
 
+  /** As {@link #end}, with one request to each leader. */
+  public Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
+    return offsets(
+        partitions, ListOffsetsRequest.LATEST_TIMESTAMP, link.attempts("read the ends of topics"));
+  }
+
   private long offset(TopicPartition partition, long timestamp) {
-    var topic =
-        new ListOffsetsRequestData.ListOffsetsTopic()
-            .setName(partition.topic())
-            .setPartitions(
-                List.of(
-                    new ListOffsetsRequestData.ListOffsetsPartition()
-                        .setPartitionIndex(partition.partition())
-                        .setTimestamp(timestamp)));
-    Attempts attempts = attempts(partition);
-    while (true) {
-      var request =
-          ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
-              .setTargetTimes(List.of(topic));
-      var result =
-          ((ListOffsetsResponse) call(partition, request, attempts))
-              .topics()
-              .getFirst()
-              .partitions()
-              .getFirst();
-      if (result.errorCode() == Errors.NONE.code()) {
-        return result.offset();
+    return requireNonNull(
+        offsets(Set.of(partition), timestamp, attempts(partition)).get(partition));
+  }
+
+  private Map<TopicPartition, Long> offsets(
+      Set<TopicPartition> partitions, long timestamp, Attempts attempts) {
+    Map<TopicPartition, Long> found = new HashMap<>();
+    Set<TopicPartition> left = new HashSet<>(partitions);
+    while (!left.isEmpty()) {
+      Errors error = Errors.NETWORK_EXCEPTION;
+      Map<TopicPartition, Node> leaders = link.leaders(left);
+      Map<Node, List<ListOffsetsRequestData.ListOffsetsTopic>> questions = new HashMap<>();
+      for (TopicPartition partition : left) {
+        Node leader = leaders.get(partition);
+        if (leader == null) {
+          error = link.absence(partition);
+          continue;
+        }
+        var wanted =
+            new ListOffsetsRequestData.ListOffsetsPartition()
+                .setPartitionIndex(partition.partition())
+                .setTimestamp(timestamp);
+        questions
+            .computeIfAbsent(leader, _ -> new ArrayList<>())
+            .add(
+                new ListOffsetsRequestData.ListOffsetsTopic()
+                    .setName(partition.topic())
+                    .setPartitions(List.of(wanted)));
       }
-      attempts.failed(Errors.forCode(result.errorCode()));
+      Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+      questions.forEach((leader, topics) ->
+          requests.put(
+              leader,
+              ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+                  .setTargetTimes(topics)));
+      for (AbstractResponse answer : link.call(requests).values()) {
+        for (var topic : ((ListOffsetsResponse) answer).topics()) {
+          var result = topic.partitions().getFirst();
+          TopicPartition partition = new TopicPartition(topic.name(), result.partitionIndex());
+          if (result.errorCode() == Errors.NONE.code()) {
+            found.put(partition, result.offset());
+            left.remove(partition);
+          } else {
+            error = Errors.forCode(result.errorCode());
+          }
+        }
+      }
+      if (!left.isEmpty()) {
+        attempts.failed(error);
+      }
     }
+    return found;
   }
 
   /**

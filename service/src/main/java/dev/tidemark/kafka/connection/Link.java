@@ -20,6 +20,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
@@ -112,6 +113,11 @@ public final class Link implements AutoCloseable {
   /** The smallest batch that each topic has refused as too large on this link. */
   Map<String, Integer> refusedBytes() {
     return refusedBytes;
+  }
+
+  /** A hash of the topic's id as it was last heard of, or zero. */
+  public int topicId(String topic) {
+    return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID).hashCode();
   }
 
   /** Why {@link #leaders} left this partition out. */

@@ -14,7 +14,8 @@ import org.apache.kafka.common.compress.Compression;
 public final class Drafts {
   private static final int BYTES_PER_GAP_MILLI = 40 << 10;
   private static final int BULK_GAP_MILLIS = 100;
-  private static final int BACKLOG_GAP_MILLIS = 250;
+  private static final int LONGEST_GAP_MILLIS = Integer.getInteger("gap", 250);
+  private static final int GAP_MICROS_PER_PARTITION = Integer.getInteger("per", 1000);
 
   private final Outlet sender;
   private final Compression compression;
@@ -22,7 +23,7 @@ public final class Drafts {
   private final long batchBytes;
   private final Map<TopicPartition, Draft> open = new LinkedHashMap<>();
   private long openBytes;
-  private long uncommittedBytes;
+  private long recentBytes;
 
   /** Where drafts go: a {@link Sender}, or a {@link Shredder}. */
   public interface Outlet {
@@ -31,7 +32,10 @@ public final class Drafts {
 
     void awaitRoom();
 
-    void write(Draft draft);
+    void write(Collection<Draft> drafts);
+
+    /** The drafts from here on must not be seen unless the next commit is made. */
+    default void withhold() {}
 
     void commit(Collection<Draft> drafts, Runnable then);
   }
@@ -47,33 +51,43 @@ public final class Drafts {
   public Draft add(
       TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
     if (openBytes > 0 && openBytes + bytes > batchBytes) {
-      seal().forEach(sender::write);
+      sender.write(seal());
     }
     Draft draft = open.computeIfAbsent(partition, _ -> new Draft(partition, compression, encoders));
     draft.add(bytes, compressible, part);
     openBytes += bytes;
-    uncommittedBytes += bytes;
+    recentBytes += bytes;
     return draft;
+  }
+
+  /** As {@link Outlet#withhold}, for the open drafts too. */
+  public void withhold() {
+    sender.withhold();
   }
 
   /** Hands everything over, and waits until the sender has room again. */
   public void flush() {
-    seal().forEach(sender::write);
+    recentBytes = 0;
+    sender.write(seal());
     sender.awaitRoom();
   }
 
   /**
-   * A commit costs as much CPU as a megabyte of rows. It also cuts a batch short, and its
-   * partitions take none until it is complete.
+   * A hand-over cuts a batch short, and a commit costs as much CPU as a megabyte of rows. A
+   * broker's work goes by batches and not by records, so output to many partitions must gather for
+   * longer.
    */
   public int commitGapMillis() {
-    return sender.hasBacklog()
-        ? BACKLOG_GAP_MILLIS
-        : (int) Math.min(uncommittedBytes / BYTES_PER_GAP_MILLI, BULK_GAP_MILLIS);
+    if (sender.hasBacklog()) {
+      return LONGEST_GAP_MILLIS;
+    }
+    int byBytes = (int) Math.min(recentBytes / BYTES_PER_GAP_MILLI, BULK_GAP_MILLIS);
+    return Math.clamp(
+        (long) (open.size() - 1) * GAP_MICROS_PER_PARTITION / 1000, byBytes, LONGEST_GAP_MILLIS);
   }
 
   public void commit(Runnable then) {
-    uncommittedBytes = 0;
+    recentBytes = 0;
     sender.commit(seal(), then);
   }
 

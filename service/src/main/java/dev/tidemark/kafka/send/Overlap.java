@@ -2,6 +2,7 @@ package dev.tidemark.kafka.send;
 
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,8 +13,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -22,9 +23,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  * Writes a run of one partition's batches two at a time. A broker takes one request at a time from
  * a connection, so a second connection lets the next batch travel while the last is being stored.
  *
- * <p>The batches are numbered, and the partition must already hold one of the open transaction. The
- * broker then refuses a batch that overtakes another, so the order is safe whatever the timing. A
- * refused batch is sent again once nothing else is in flight.
+ * <p>The batches are numbered, and the partition must already hold one of their run. The broker
+ * then refuses a batch that overtakes another, so the order is safe whatever the timing. A refused
+ * batch is sent again once nothing else is in flight.
  */
 final class Overlap implements AutoCloseable {
   /** {@code stored} is given the batch's offset, on the caller's thread and in order. */
@@ -35,15 +36,13 @@ final class Overlap implements AutoCloseable {
   private static final int WIDTH = 2;
 
   private final Links links;
-  private final Supplier<String> transactionalId;
-  private final Runnable recreateTopics;
+  private final Function<Link, Appends> appends;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
 
-  Overlap(Links links, Supplier<String> transactionalId, Runnable recreateTopics) {
+  Overlap(Links links, Function<Link, Appends> appends) {
     this.links = links;
-    this.transactionalId = transactionalId;
-    this.recreateTopics = recreateTopics;
+    this.appends = appends;
   }
 
   /** Returns once all are stored. Each batch's head start keeps the next from passing it. */
@@ -85,10 +84,6 @@ final class Overlap implements AutoCloseable {
 
   private long append(TopicPartition partition, Batch batch) {
     Map<TopicPartition, MemoryRecords> one = Map.of(partition, batch.records());
-    return links
-        .use(link -> new Appends(link, transactionalId.get(), recreateTopics).append(one))
-        .values()
-        .iterator()
-        .next();
+    return links.use(link -> appends.apply(link).append(one)).values().iterator().next();
   }
 }

@@ -13,12 +13,14 @@ public final class Shredder implements Drafts.Outlet {
   public void awaitRoom() {}
 
   @Override
-  public void write(Draft draft) {
-    var _ = draft.batch().seal();
+  public void write(Collection<Draft> drafts) {
+    for (Draft draft : drafts) {
+      var _ = draft.batch().seal();
+    }
   }
 
   @Override
   public void commit(Collection<Draft> drafts, Runnable then) {
-    drafts.forEach(this::write);
+    write(drafts);
   }
 }

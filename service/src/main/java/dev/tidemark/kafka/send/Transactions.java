@@ -11,15 +11,12 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
@@ -48,8 +45,11 @@ public final class Transactions {
   /** A commit that takes longer than this to complete may never, or only much later. */
   private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Kafka forgets an id that has been idle for a week, and only a new run has a spare again. */
-  private static final Duration RUN = Duration.ofDays(1);
+  /**
+   * A partition forgets an epoch that has been idle there for a day, and the coordinator forgets
+   * the spare id after a week. A new run renews both.
+   */
+  private static final Duration RUN = Duration.ofHours(12);
 
   private static final Duration RUN_ON_SPARE = Duration.ofMinutes(1);
   private static final long MAX_MARKER_MILLIS = 20;
@@ -60,7 +60,9 @@ public final class Transactions {
   private final Link link;
   private final Markers markers;
   private final Set<TopicPartition> joined = new HashSet<>();
-  private final Map<TopicPartition, Integer> sequences = new HashMap<>();
+  private final ProducerEpoch main;
+  private final Numbering mainNumbering;
+  private Numbering numbering;
   private volatile ProducerEpoch own;
   private @Nullable ProducerEpoch spare;
   private long renewNanos = System.nanoTime() + RUN.toNanos();
@@ -79,7 +81,10 @@ public final class Transactions {
   public Transactions(Link link, String id, int timeoutMillis, Fence.Past past) {
     this.link = link;
     markers = new Markers(link);
-    own = new Fence(link, id, past).raise(timeoutMillis);
+    main = new Fence(link, id, past).raise(timeoutMillis);
+    own = main;
+    mainNumbering = new Numbering(main);
+    numbering = mainNumbering;
     spare = new Fence(link, id + SPARE, past).raise(timeoutMillis);
   }
 
@@ -127,11 +132,29 @@ public final class Transactions {
     }
   }
 
-  /** Gives the batch its place in its partition, by which the broker knows a resend. */
+  /** For a batch of the open transaction. */
   MemoryRecords number(TopicPartition partition, EncodedBatch batch) {
-    int sequence = sequences.getOrDefault(partition, 0);
-    sequences.put(partition, DefaultRecordBatch.incrementSequence(sequence, batch.records()));
-    return batch.seal(own.producerId(), own.epoch(), sequence);
+    return numbering.number(partition, batch, true);
+  }
+
+  /**
+   * Plain batches stay under the main id, as that is the one whose markers a successor writes. May
+   * be called from any thread.
+   */
+  MemoryRecords numberPlain(TopicPartition partition, EncodedBatch batch) {
+    return mainNumbering.number(partition, batch, false);
+  }
+
+  public long mainProducerId() {
+    return main.producerId();
+  }
+
+  public int mainEpoch() {
+    return main.epoch();
+  }
+
+  boolean isOnSpare() {
+    return spare == null;
   }
 
   /** Call only when every batch has been acknowledged. */
@@ -223,7 +246,7 @@ public final class Transactions {
     own = requireNonNull(spare);
     spare = null;
     unsettled = List.of();
-    sequences.clear();
+    numbering = new Numbering(own);
     renewNanos = System.nanoTime() + RUN_ON_SPARE.toNanos();
   }
 }

@@ -1,9 +1,10 @@
 /**
- * Ordered writes on a thread of their own, and the transactions around them.
+ * Ordered writes on threads of their own, and the transactions around them.
  *
  * <pre>
- * Drafts ─► Sender ─► Transactions ─► Fence, Markers
- *             └─► Overlap
+ * Drafts ─► Sender ─► Dispatcher ─► Writes: plain batches
+ *                         └─► Sender ─► Committer ─► Writes
+ *                                           └─► Transactions ─► Fence, Markers
  * </pre>
  *
  * <p>A transaction's batches are numbered, so the broker drops a resend and refuses one that

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.delivery.Offsets;
 import dev.tidemark.kafka.batch.BatchBuilder;
 import dev.tidemark.kafka.readback.CommittedReads;
 import dev.tidemark.shard.ShardLog;
@@ -12,34 +13,44 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's saved state and place, in its partition of the checkpoint topic. The key says which of
- * the two a record is. Its value is an envelope around the id of the journal topic, 16 bytes, and
- * the caller's bytes: offsets mean nothing in a journal that has been created anew.
+ * A shard's saved state, place and {@link Offsets}, in its partition of the checkpoint topic. The
+ * key says which a record is. The value of the first two is an envelope around the id of the
+ * journal topic, 16 bytes, and the caller's bytes: offsets mean nothing in a journal that has been
+ * created anew.
  */
 final class Checkpoints {
   private static final int VERSION = 1;
 
-  /** Version 2, which 0.2.0 gave some places, has the same bytes. */
-  private static final int LATEST_READ = 2;
+  /**
+   * Marks a place whose commit has offsets too. A release that knows nothing of tails must refuse
+   * it. The bytes are those of version 1, as are those of version 2, which 0.2.0 gave some places.
+   */
+  private static final int WITH_OFFSETS = 3;
 
+  private static final Slice OFFSETS = Slice.utf8("offsets");
   private static final Slice STATE = Slice.utf8("state");
   private static final Slice PLACE = Slice.utf8("place");
 
   /** {@code journal} is zero if the state and the place refer to different journals. */
-  record Found(ShardLog.Saved saved, Uuid journal) {}
+  record Found(ShardLog.Saved saved, Uuid journal, Uuid placeJournal, @Nullable Offsets offsets) {}
 
   private record Opened(Uuid journal, Slice body) {}
 
   private Checkpoints() {}
 
   static void writeState(BatchBuilder batch, Uuid journal, byte[] state) {
-    batch.add(STATE, seal(journal, state));
+    batch.add(STATE, seal(VERSION, journal, state));
   }
 
-  static void writePlace(BatchBuilder batch, Uuid journal, byte[] place) {
-    batch.add(PLACE, seal(journal, place));
+  static void writePlace(BatchBuilder batch, Uuid journal, byte[] place, boolean withOffsets) {
+    batch.add(PLACE, seal(withOffsets ? WITH_OFFSETS : VERSION, journal, place));
+  }
+
+  static void writeOffsets(BatchBuilder batch, Offsets offsets) {
+    batch.add(OFFSETS, Slice.of(offsets.encode()));
   }
 
   /** Call only after fencing, as an open transaction would be waited for. */
@@ -59,21 +70,28 @@ final class Checkpoints {
     }
     Opened state = open(sealedState);
     Opened place = open(sealedPlace);
+    boolean hasOffsets = new ByteReader(sealedPlace).readByte() == WITH_OFFSETS;
+    Slice offsets = latest.get(OFFSETS);
+    if (hasOffsets && offsets == null) {
+      return Optional.empty();
+    }
     return Optional.of(
         new Found(
             new ShardLog.Saved(state.body(), place.body()),
-            state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID));
+            state.journal().equals(place.journal()) ? state.journal() : Uuid.ZERO_UUID,
+            place.journal(),
+            hasOffsets && offsets != null ? Offsets.decode(offsets) : null));
   }
 
-  private static Slice seal(Uuid journal, byte[] body) {
+  private static Slice seal(int version, Uuid journal, byte[] body) {
     ByteWriter id = new ByteWriter(2 * Long.BYTES);
     id.writeLong(journal.getMostSignificantBits());
     id.writeLong(journal.getLeastSignificantBits());
-    return Slice.of(Envelope.seal(VERSION, id.slice(), Slice.of(body)));
+    return Slice.of(Envelope.seal(version, id.slice(), Slice.of(body)));
   }
 
   private static Opened open(Slice sealed) {
-    ByteReader in = new ByteReader(Envelope.open("a checkpoint", LATEST_READ, sealed));
+    ByteReader in = new ByteReader(Envelope.open("a checkpoint", WITH_OFFSETS, sealed));
     return new Opened(new Uuid(in.readLong(), in.readLong()), in.rest());
   }
 }

@@ -39,7 +39,11 @@ final class Commits {
   }
 
   void commit(
-      Uuid journalId, byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
+      Uuid journalId,
+      boolean withOffsets,
+      byte[] place,
+      byte @Nullable [] state,
+      @Nullable ShardProgress progress) {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {
       drafts
@@ -54,7 +58,7 @@ final class Commits {
         checkpoints,
         place.length + 64L,
         true,
-        batch -> Checkpoints.writePlace(batch, journalId, place));
+        batch -> Checkpoints.writePlace(batch, journalId, place, withOffsets));
     if (progress != null) {
       report(progress);
     }

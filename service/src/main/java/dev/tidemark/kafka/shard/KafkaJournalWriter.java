@@ -8,6 +8,7 @@ import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.send.Draft;
 import dev.tidemark.kafka.send.Sender;
+import dev.tidemark.kafka.send.Writes;
 import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import java.util.List;
@@ -41,10 +42,7 @@ public final class KafkaJournalWriter implements JournalWriter {
     sender =
         new Sender(
             "sender-journal",
-            clients.link("relay"),
-            clients.links(),
-            null,
-            topics::createFixed,
+            new Writes(clients.link("relay"), topics::createFixed),
             clients.buffers());
   }
 

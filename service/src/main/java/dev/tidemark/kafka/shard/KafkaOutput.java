@@ -1,6 +1,8 @@
 package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.delivery.Destination;
+import dev.tidemark.delivery.Tails;
 import dev.tidemark.kafka.batch.BatchBuilder;
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.send.Drafts;
@@ -10,6 +12,7 @@ import dev.tidemark.output.Ending;
 import dev.tidemark.output.Framer;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.row.Segment;
 import dev.tidemark.table.Capture;
@@ -39,6 +42,7 @@ final class KafkaOutput implements Output {
   /** Also read by the sender's thread, when a topic has gone missing. */
   private final Map<TableName, Writer> writers = new ConcurrentHashMap<>();
 
+  private Tails tails = Tails.none();
   private boolean muted;
 
   private record Writer(Lane lane, Headers.Fixed headers, Framer framer, Codec earlyCodec) {}
@@ -47,6 +51,15 @@ final class KafkaOutput implements Output {
     this.drafts = drafts;
     this.early = early;
     this.schemas = schemas;
+  }
+
+  void leaveOut(Tails earlier) {
+    tails = earlier;
+  }
+
+  @Override
+  public void withhold() {
+    drafts.withhold();
   }
 
   @Override
@@ -67,6 +80,9 @@ final class KafkaOutput implements Output {
   @Override
   public void early(Lane lane, Change change) {
     Writer writer = writer(lane);
+    if (!tails.admits(destination(early), lane, change.seq(), change.pos())) {
+      return;
+    }
     add(
         early,
         writer.framer().weightOf(change),
@@ -136,6 +152,10 @@ final class KafkaOutput implements Output {
     return writers.values().stream().map(writer -> writer.lane().capture().placement()).toList();
   }
 
+  static Destination destination(TopicPartition partition) {
+    return new Destination(partition.topic(), partition.partition());
+  }
+
   private void note(Framer framer) {
     if (framer.isHolding()) {
       holding.add(framer);
@@ -159,16 +179,25 @@ final class KafkaOutput implements Output {
     TopicPartition partition =
         new TopicPartition(placement.topic(), placement.partition(lane.index()));
     Headers.Fixed headers = Headers.of(lane);
+    Destination destination = destination(partition);
     boolean packs = capture.settings().format() == Format.ARROW;
     Framer framer =
         new Framer(
             capture,
-            (bytes, piece) ->
+            (bytes, whole) -> {
+              Consumer<RecordSink> piece =
+                  muted || !tails.open(destination, lane)
+                      ? whole
+                      : LeftOut.trim(
+                          whole, (seq, pos) -> tails.admits(destination, lane, seq, pos));
+              if (piece != null) {
                 add(
                     partition,
                     bytes,
                     !packs || bytes < PACKED_BYTES,
-                    batch -> piece.accept(batch.about(headers))));
+                    batch -> piece.accept(batch.about(headers)));
+              }
+            });
     Writer writer = new Writer(lane, headers, framer, Codec.early(capture.shape()));
     writers.put(capture.name(), writer);
     return writer;

@@ -3,13 +3,21 @@ package dev.tidemark.kafka.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.delivery.Delivery;
+import dev.tidemark.delivery.Offsets;
+import dev.tidemark.delivery.Tails;
+import dev.tidemark.delivery.Takeover;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.connection.Brand;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.readback.CommittedReads;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
+import dev.tidemark.kafka.send.Committer;
+import dev.tidemark.kafka.send.Dispatcher;
+import dev.tidemark.kafka.send.Draft;
 import dev.tidemark.kafka.send.Drafts;
 import dev.tidemark.kafka.send.Fence;
 import dev.tidemark.kafka.send.Sender;
@@ -34,11 +42,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** One owner's hold on a shard: a transactional sender, and readers of its journal and staging. */
+/** One owner's hold on a shard: its senders, and readers of its journal and staging. */
 public final class KafkaShardLog implements ShardLog {
+
+  /** Outlasts a broker's failover, and is far below the day after which Kafka forgets an epoch. */
+  private static final long LEASE_MILLIS = 30_000;
 
   private final int shard;
   private final int patienceMillis;
@@ -47,12 +59,19 @@ public final class KafkaShardLog implements ShardLog {
   private final CommittedReads reads;
   private final Links links;
   private final Transactions transactions;
+  private final Clients clients;
+  private final Catalog catalog;
+  private final Link link;
+  private final Committer committer;
+  private final Delivery delivery = new Delivery(() -> System.nanoTime() / 1_000_000, LEASE_MILLIS);
   private final Sender sender;
   private final Drafts drafts;
   private final Commits commits;
   private final KafkaOutput output;
   private final JournalReader journal;
   private final Prefetcher staging;
+  private Checkpoints.@Nullable Found found;
+  private boolean plain;
 
   public KafkaShardLog(
       int shard,
@@ -69,7 +88,10 @@ public final class KafkaShardLog implements ShardLog {
     this.reads = reads;
     links = clients.links();
     patienceMillis = clients.settings().transactionTimeoutMillis() / 4;
-    Link link = clients.link(node);
+    this.clients = clients;
+    this.catalog = catalog;
+    link = clients.link(node);
+    Link outputLink = clients.link(node);
     try {
       transactions =
           new Transactions(
@@ -79,16 +101,24 @@ public final class KafkaShardLog implements ShardLog {
               new Fence.Past(
                   () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
-      sender =
-          new Sender(
-              "sender-" + shard,
-              link,
-              clients.links(),
+      committer = new Committer(link, links, transactions, this::recreateTopics);
+      var bookkeeping =
+          new Dispatcher.Bookkeeping(
+              partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
+              this::draftOf);
+      var dispatcher =
+          new Dispatcher(
+              delivery,
+              bookkeeping,
+              committer,
               transactions,
-              this::recreateTopics,
-              clients.buffers());
+              outputLink,
+              clients,
+              this::recreateTopics);
+      sender = new Sender("sender-" + shard, dispatcher, clients.buffers());
     } catch (RuntimeException e) {
       link.close();
+      outputLink.close();
       throw PipelineException.of("open shard " + shard, e);
     }
     drafts =
@@ -110,9 +140,64 @@ public final class KafkaShardLog implements ShardLog {
   public Optional<Saved> recover() {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     topics.id(checkpoints.topic()); // Makes the topic anew if it has been deleted.
-    Optional<Checkpoints.Found> found = Checkpoints.read(reads, checkpoints);
-    found.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
-    return found.map(Checkpoints.Found::saved);
+    Optional<Checkpoints.Found> read = Checkpoints.read(reads, checkpoints);
+    read.ifPresent(checkpoint -> journal.resume(checkpoint.journal()));
+    found = read.orElse(null);
+    return read.map(Checkpoints.Found::saved);
+  }
+
+  @Override
+  public Tails readTails() {
+    Checkpoints.Found last = found;
+    found = null;
+    Function<Offsets, Draft> save =
+        offsets -> {
+          Draft draft = draftOf(offsets);
+          byte[] place = requireNonNull(last).saved().place().toArray();
+          draft.add(
+              place.length,
+              true,
+              batch -> Checkpoints.writePlace(batch, last.placeJournal(), place, true));
+          return draft;
+        };
+    try {
+      plain = clients.settings().allowsPlainBatches() && Brand.isApacheKafka(link);
+      var partitions =
+          new KafkaPartitions(
+              link,
+              topics,
+              transactions,
+              committer,
+              partitions(placements(catalog), Topic.EARLY),
+              partition(Topic.JOURNAL),
+              save);
+      Tails tails =
+          new Takeover(partitions, delivery)
+              .run(last != null, last == null ? null : last.offsets(), plain);
+      output.leaveOut(tails);
+      return tails;
+    } catch (RuntimeException e) {
+      throw PipelineException.of("take over shard " + shard, e);
+    }
+  }
+
+  private Draft draftOf(Offsets offsets) {
+    Draft draft =
+        new Draft(
+            partition(Topic.CHECKPOINTS), clients.settings().compression(), clients.encoders());
+    draft.add(
+        64 + 48L * offsets.next().size(), true, batch -> Checkpoints.writeOffsets(batch, offsets));
+    return draft;
+  }
+
+  @Override
+  public boolean isPlain() {
+    return plain;
+  }
+
+  @Override
+  public void flush() {
+    drafts.flush();
   }
 
   @Override
@@ -139,16 +224,16 @@ public final class KafkaShardLog implements ShardLog {
   public List<LastRecord> lastRecords(List<Placement> tables) {
     KafkaTopicReader reader = new KafkaTopicReader(reads, topics);
     TopicPartition early = partition(Topic.EARLY);
-    List<LastRecord> found = new ArrayList<>();
+    List<LastRecord> lasts = new ArrayList<>();
     for (TopicPartition partition : partitions(tables, Topic.EARLY)) {
       reader
           .last(partition)
           .ifPresent(last -> {
             String table = requireNonNull(last.table()).text();
-            found.add(new LastRecord(table, partition.equals(early), last.lastSeq(), last.pos()));
+            lasts.add(new LastRecord(table, partition.equals(early), last.lastSeq(), last.pos()));
           });
     }
-    return found;
+    return lasts;
   }
 
   private boolean journalHas(long offset) {
@@ -160,10 +245,9 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   private boolean hasRun() {
-    AtomicBoolean found =
-        new AtomicBoolean(topics.extent(partition(Topic.CHECKPOINTS)).start() > 0);
-    reads.committed(partition(Topic.SCHEMAS), 0, _ -> found.compareAndSet(false, true));
-    return found.get();
+    AtomicBoolean any = new AtomicBoolean(topics.extent(partition(Topic.CHECKPOINTS)).start() > 0);
+    reads.committed(partition(Topic.SCHEMAS), 0, _ -> any.compareAndSet(false, true));
+    return any.get();
   }
 
   @Override
@@ -198,12 +282,12 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
-    commits.commit(journal.journal(), place, state, progress);
+    commits.commit(journal.journal(), plain, place, state, progress);
   }
 
   @Override
   public void commitPart(byte[] place, byte @Nullable [] state) {
-    commits.commit(journal.journal(), place, state, null);
+    commits.commit(journal.journal(), plain, place, state, null);
   }
 
   @Override
@@ -231,8 +315,12 @@ public final class KafkaShardLog implements ShardLog {
 
   /** Every partition that an owner of this shard can have written to. */
   private Set<TopicPartition> written(Catalog catalog) {
-    List<Placement> tables = catalog.routes().stream().map(Catalog.Route::placement).toList();
-    return partitions(tables, Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY);
+    return partitions(
+        placements(catalog), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY);
+  }
+
+  private static List<Placement> placements(Catalog catalog) {
+    return catalog.routes().stream().map(Catalog.Route::placement).toList();
   }
 
   /**

@@ -52,12 +52,12 @@ class DraftsTest implements Drafts.Outlet {
   public void awaitRoom() {}
 
   @Override
-  public void write(Draft draft) {
-    writtenBytes.add(draft.bytes());
+  public void write(Collection<Draft> sealed) {
+    sealed.forEach(draft -> writtenBytes.add(draft.bytes()));
   }
 
   @Override
   public void commit(Collection<Draft> sealed, Runnable then) {
-    sealed.forEach(this::write);
+    write(sealed);
   }
 }

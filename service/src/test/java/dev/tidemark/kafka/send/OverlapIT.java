@@ -35,7 +35,7 @@ class OverlapIT {
         Clients clients =
             new Clients(new KafkaOptions("overlap", broker.bootstrap(), Map.of(), 2, false));
         Link link = clients.link("test");
-        Overlap overlap = new Overlap(clients.links(), () -> "id", () -> {})) {
+        Overlap overlap = new Overlap(clients.links(), on -> new Appends(on, "id", () -> {}))) {
       TopicPartition partition = new TopicPartition("overlap.early", 0);
       Transactions transactions =
           new Transactions(link, "id", 60_000, new Fence.Past(Set::of, Assertions::fail));

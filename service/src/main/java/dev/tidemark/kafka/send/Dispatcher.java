@@ -1,0 +1,160 @@
+package dev.tidemark.kafka.send;
+
+import dev.tidemark.delivery.Delivery;
+import dev.tidemark.delivery.Destination;
+import dev.tidemark.delivery.Offsets;
+import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Link;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a shard's turns out as {@link Delivery} decides. It stores plain batches itself, and
+ * hands all else to a second sender, so that a commit holds up no later batch.
+ */
+public final class Dispatcher implements Sender.Worker {
+  /**
+   * What a shard commits besides its output.
+   *
+   * @param partitions those of checkpoints, reports and schemas, which take no plain batches
+   * @param offsets makes the draft that saves them
+   */
+  public record Bookkeeping(Set<TopicPartition> partitions, Function<Offsets, Draft> offsets) {}
+
+  private final Delivery delivery;
+  private final Bookkeeping bookkeeping;
+  private final Committer committer;
+  private final Sender commits;
+  private final Link link;
+  private final Writes writes;
+  private volatile Runnable guard = () -> {};
+
+  /** Takes over the link and the committer. */
+  public Dispatcher(
+      Delivery delivery,
+      Bookkeeping bookkeeping,
+      Committer committer,
+      Transactions transactions,
+      Link link,
+      Clients clients,
+      Runnable recreateTopics) {
+    this.delivery = delivery;
+    this.bookkeeping = bookkeeping;
+    this.committer = committer;
+    this.link = link;
+    commits = new Sender("committer", committer, clients.buffers());
+    writes =
+        new Writes(
+            link,
+            clients.links(),
+            on -> new Appends(on, null, recreateTopics).guardedBy(() -> guard.run()),
+            transactions::numberPlain);
+  }
+
+  @Override
+  public void work(Sender.Turn turn) {
+    Steps steps = new Steps(turn);
+    delivery.deliver(steps);
+    if (!turn.commits()) {
+      steps.handOver(List.of(), null);
+    }
+  }
+
+  @Override
+  public void check() {
+    commits.check();
+  }
+
+  @Override
+  public void close() {
+    commits.close();
+    writes.close();
+  }
+
+  private Map<Destination, Offsets.Next> next(Map<TopicPartition, Long> ends) {
+    Map<Destination, Offsets.Next> next = new HashMap<>();
+    ends.forEach((partition, end) -> {
+      if (!bookkeeping.partitions().contains(partition)) {
+        next.put(
+            new Destination(partition.topic(), partition.partition()),
+            new Offsets.Next(link.topicId(partition.topic()), end));
+      }
+    });
+    return next;
+  }
+
+  /** What stays in the turn's queues goes to the second sender at its end, all at once. */
+  private final class Steps implements Delivery.Turn {
+    private final Sender.Turn turn;
+
+    Steps(Sender.Turn turn) {
+      this.turn = turn;
+    }
+
+    @Override
+    public boolean isWithheld() {
+      return turn.withheld();
+    }
+
+    @Override
+    public boolean commits() {
+      return turn.commits();
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> writePlain(Runnable leaseGuard) {
+      guard =
+          () -> {
+            commits.check();
+            leaseGuard.run();
+          };
+      Map<TopicPartition, Deque<Draft>> output = new HashMap<>(turn.queues());
+      output.keySet().removeAll(bookkeeping.partitions());
+      turn.queues().keySet().retainAll(bookkeeping.partitions());
+      return next(writes.store(output, turn.release()));
+    }
+
+    @Override
+    public void writeInTransaction() {}
+
+    @Override
+    public void commit(@Nullable Offsets offsets, Runnable then) {
+      handOver(
+          offsets == null ? List.of() : List.of(bookkeeping.offsets().apply(offsets)),
+          () -> {
+            then.run();
+            turn.afterCommit().forEach(Runnable::run);
+          });
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> awaitCommits() {
+      commits.awaitIdle();
+      return next(committer.takeEnds());
+    }
+
+    void handOver(List<Draft> more, @Nullable Runnable afterCommit) {
+      List<Draft> drafts = new ArrayList<>();
+      turn.queues().values().forEach(drafts::addAll);
+      turn.queues().clear();
+      long bytes = drafts.stream().mapToLong(Draft::bytes).sum();
+      drafts.addAll(more);
+      if (afterCommit == null) {
+        commits.write(drafts);
+      } else {
+        commits.commit(drafts, afterCommit);
+      }
+      drafts.clear();
+      commits.awaitRoom();
+      turn.release().accept(bytes);
+    }
+  }
+}

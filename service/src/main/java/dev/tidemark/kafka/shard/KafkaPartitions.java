@@ -1,0 +1,128 @@
+package dev.tidemark.kafka.shard;
+
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import dev.tidemark.delivery.Destination;
+import dev.tidemark.delivery.Offsets;
+import dev.tidemark.delivery.TailScan;
+import dev.tidemark.delivery.Takeover;
+import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.send.Committer;
+import dev.tidemark.kafka.send.Draft;
+import dev.tidemark.kafka.send.Transactions;
+import dev.tidemark.kafka.topics.Topics;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's partitions of output, for a takeover. It borrows the link and the committer from their
+ * senders, which have had no turn yet.
+ *
+ * @param save makes the draft that saves offsets with the last commit's place
+ */
+record KafkaPartitions(
+    Link link,
+    Topics topics,
+    Transactions transactions,
+    Committer committer,
+    Set<TopicPartition> all,
+    TopicPartition journal,
+    Function<Offsets, Draft> save)
+    implements Takeover.Partitions {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaPartitions.class);
+
+  @Override
+  public long producerId() {
+    return transactions.mainProducerId();
+  }
+
+  @Override
+  public int epoch() {
+    return transactions.mainEpoch();
+  }
+
+  @Override
+  public Set<Destination> destinations() {
+    return destinations(all);
+  }
+
+  @Override
+  public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
+    link.leaders(partitions(destinations));
+    link.refresh();
+    return destinations.stream().collect(toMap(one -> one, one -> link.topicId(one.topic())));
+  }
+
+  @Override
+  public Map<Destination, Long> ends(Set<Destination> destinations) {
+    Map<Destination, Long> ends = new HashMap<>();
+    new Fetches(link, () -> {})
+        .ends(existing(destinations))
+        .forEach((partition, end) -> ends.put(KafkaOutput.destination(partition), end));
+    return ends;
+  }
+
+  @Override
+  public Set<Destination> commitOver(Set<Destination> destinations, @Nullable Offsets offsets) {
+    Draft draft = offsets == null ? null : save.apply(offsets);
+    return destinations(committer.commitOver(existing(destinations), draft));
+  }
+
+  @Override
+  public void read(Map<Destination, TailScan> scans) {
+    Map<TopicPartition, TailScan> byPartition = new HashMap<>();
+    scans.forEach((destination, scan) -> byPartition.put(partition(destination), scan));
+    new TailReader(link, topics, byPartition).read();
+  }
+
+  @Override
+  public long journalEnd() {
+    return topics.fromLeader(journal, fetches -> fetches.end(journal));
+  }
+
+  @Override
+  public void pause(long millis) {
+    LOG.warn(
+        "Shard {} has a new producer id, and waits {} s for the last one's batches",
+        journal.partition(),
+        millis / 1000);
+    link.pause(millis);
+  }
+
+  /** One broker may not have heard of a fresh topic, so a missing one takes the word of two. */
+  private Set<TopicPartition> existing(Set<Destination> destinations) {
+    Set<TopicPartition> found = partitions(destinations);
+    Set<TopicPartition> absent = new HashSet<>(found);
+    absent.removeAll(link.leaders(found).keySet());
+    for (TopicPartition partition : absent) {
+      Errors error = link.absence(partition);
+      if (error == Errors.TOPIC_AUTHORIZATION_FAILED
+          || (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && !topics.exists(partition.topic()))) {
+        found.remove(partition);
+      }
+    }
+    return found;
+  }
+
+  private static Set<Destination> destinations(Set<TopicPartition> partitions) {
+    return partitions.stream().map(KafkaOutput::destination).collect(toSet());
+  }
+
+  private static Set<TopicPartition> partitions(Set<Destination> destinations) {
+    return new HashSet<>(destinations.stream().map(KafkaPartitions::partition).toList());
+  }
+
+  private static TopicPartition partition(Destination destination) {
+    return new TopicPartition(destination.topic(), destination.partition());
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tidemark.simulator;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * A simulated partition of output. Like Kafka's, it knows nothing of the transaction coordinator:
+ * it refuses an old epoch only while it remembers a batch or a marker of a later one.
+ */
+final class OutputPartition {
+  record Producer(long id, int epoch) {}
+
+  /** What one offset holds. A marker has no record. */
+  record Stored(Producer producer, boolean transactional, Oracle.Sent record) {}
+
+  /** The producer's latest epoch, and how many plain batches of that epoch have come. */
+  private record Memory(int epoch, int batches, long end, long learntAt) {}
+
+  final Partition<Stored> log = new Partition<>();
+
+  /** Differs in a topic that was made again. */
+  int topicId = 1;
+
+  private final World world;
+  private final Consumer<Oracle.Sent> consumer;
+  private final Map<Long, Memory> memories = new HashMap<>();
+
+  OutputPartition(World world, Consumer<Oracle.Sent> consumer) {
+    this.world = world;
+    this.consumer = consumer;
+  }
+
+  /** Returns the offset after the batch, unless it is refused. Batches are numbered from zero. */
+  OptionalLong appendPlain(Producer producer, int number, List<Oracle.Sent> records) {
+    Memory memory = memories.get(producer.id());
+    if (memory != null && memory.epoch() > producer.epoch()) {
+      world.count("plain batch fenced");
+      return OptionalLong.empty();
+    }
+    boolean known = memory != null && memory.epoch() == producer.epoch();
+    if (known && number < memory.batches()) {
+      world.count("plain batch came again");
+      return OptionalLong.of(memory.end());
+    }
+    world.count("plain batch");
+    append(producer, false, records);
+    memories.put(producer.id(), new Memory(producer.epoch(), number + 1, log.end(), world.now()));
+    return OptionalLong.of(log.end());
+  }
+
+  /** Stores a committed transaction's records, if it has any here, and its marker. */
+  long commit(Producer producer, List<Oracle.Sent> records) {
+    append(producer, true, records);
+    log.append(new Stored(producer, true, null));
+    Memory memory = memories.get(producer.id());
+    if (memory == null || memory.epoch() < producer.epoch()) {
+      memories.put(producer.id(), new Memory(producer.epoch(), 0, log.end(), world.now()));
+    }
+    return log.end();
+  }
+
+  /**
+   * As when producer ids expire, or a replica leads that began after a trim. Neither happens to
+   * what a partition has only just learnt.
+   */
+  void forgetEpochs() {
+    memories.values().removeIf(memory -> memory.learntAt() < world.now() - Broker.MEMORY_MILLIS);
+  }
+
+  /** As when the topic is deleted and made again. */
+  void recreate() {
+    log.recreate();
+    topicId++;
+    forgetEpochs();
+  }
+
+  private void append(Producer producer, boolean transactional, List<Oracle.Sent> records) {
+    for (Oracle.Sent record : records) {
+      consumer.accept(record);
+      log.append(new Stored(producer, transactional, record));
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.delivery.Destination;
+import dev.tidemark.delivery.Offsets;
+import dev.tidemark.delivery.TailScan;
+import dev.tidemark.delivery.Takeover;
+import dev.tidemark.journal.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** One epoch of a shard's transactional id, and its requests to the partitions of output. */
+final class SimulatedProducer implements Takeover.Partitions {
+  private static final int TRIES = 4;
+
+  private final Broker broker;
+  private final World world;
+  private final Host host;
+  private final int shard;
+  private final Broker.Topics topics;
+  private final OutputPartition.Producer own;
+  private final Map<Destination, Integer> batches = new HashMap<>();
+
+  /** Tells only the coordinator, as Kafka does. */
+  SimulatedProducer(Broker broker, Host host, int shard) {
+    this.broker = broker;
+    this.host = host;
+    this.shard = shard;
+    world = broker.world;
+    topics = broker.shards.get(shard);
+    own =
+        broker.call(
+            host,
+            () -> {
+              topics.producerId += topics.nextOwnerGetsNewId ? 1 : 0;
+              topics.nextOwnerGetsNewId = false;
+              return new OutputPartition.Producer(topics.producerId, ++topics.owner);
+            });
+  }
+
+  boolean isOwner() {
+    return topics.owner == own.epoch();
+  }
+
+  void checkOwner() {
+    if (!isOwner()) {
+      world.count("fenced");
+      throw new Broker.Unreachable("fenced");
+    }
+  }
+
+  /**
+   * A request is under way whatever becomes of its sender. It may arrive long after it was sent
+   * again, and its answer may be lost.
+   */
+  Offsets.Next write(Destination destination, List<Oracle.Sent> records, Runnable guard) {
+    OutputPartition partition = broker.partition(destination);
+    int number = batches.merge(destination, 1, Integer::sum) - 1;
+    for (int attempt = 0; attempt < TRIES; attempt++) {
+      guard.run();
+      Offsets.Next[] answer = {null};
+      long latency = world.latency();
+      boolean reachable = broker.reachable(host);
+      if (reachable) {
+        world.after(
+            latency,
+            () ->
+                partition
+                    .appendPlain(own, number, records)
+                    .ifPresent(end -> answer[0] = new Offsets.Next(partition.topicId, end)));
+      }
+      world.sleep(reachable ? Math.min(latency, 300) + 1 : 300);
+      if (answer[0] != null && !(world.stormy && world.chance(10 * world.failureRate))) {
+        return answer[0];
+      }
+    }
+    throw new Broker.Unreachable("a batch was not acknowledged");
+  }
+
+  Offsets.Next commit(Destination destination, List<Oracle.Sent> records) {
+    OutputPartition partition = broker.partition(destination);
+    return new Offsets.Next(partition.topicId, partition.commit(own, records));
+  }
+
+  @Override
+  public long producerId() {
+    return own.id();
+  }
+
+  @Override
+  public int epoch() {
+    return own.epoch();
+  }
+
+  @Override
+  public Set<Destination> destinations() {
+    Set<Destination> all = new TreeSet<>();
+    for (Catalog.Route route : broker.call(host, () -> List.copyOf(broker.routes))) {
+      all.add(broker.destination(route.placement().table(), false, shard));
+    }
+    all.add(broker.destination(null, true, shard));
+    return all;
+  }
+
+  @Override
+  public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
+    Map<Destination, Integer> ids = new TreeMap<>();
+    broker.travel(host);
+    destinations.forEach(one -> ids.put(one, broker.partition(one).topicId));
+    return ids;
+  }
+
+  @Override
+  public Map<Destination, Long> ends(Set<Destination> destinations) {
+    Map<Destination, Long> ends = new TreeMap<>();
+    broker.travel(host);
+    destinations.forEach(one -> ends.put(one, broker.partition(one).log.end()));
+    return ends;
+  }
+
+  @Override
+  public Set<Destination> commitOver(Set<Destination> destinations, Offsets offsets) {
+    return broker.call(
+        host,
+        () -> {
+          checkOwner();
+          topics.offsets = offsets == null ? topics.offsets : offsets.encode();
+          for (Destination destination : destinations) {
+            if (world.stormy && world.chance(broker.markerLossRate)) {
+              world.count("marker lost");
+            } else {
+              commit(destination, List.of());
+            }
+          }
+          return Set.copyOf(destinations);
+        });
+  }
+
+  @Override
+  public void read(Map<Destination, TailScan> scans) {
+    broker.travel(host);
+    scans.forEach((destination, scan) -> {
+      Partition<OutputPartition.Stored> log = broker.partition(destination).log;
+      long from = Math.clamp(scan.from(), log.start(), log.end());
+      scan.begin(from);
+      for (long offset = from; offset < log.end() && !scan.isFenced(); offset++) {
+        OutputPartition.Stored stored = log.get(offset).orElseThrow();
+        Oracle.Sent sent = stored.record();
+        if (sent == null) {
+          scan.marker(offset, stored.producer().id(), stored.producer().epoch());
+        } else if (scan.wants(stored.producer().id(), stored.transactional())) {
+          scan.record(offset, sent.id().table().toString(), sent.row().seq(), sent.row().pos());
+        }
+      }
+    });
+    broker.travel(host);
+  }
+
+  @Override
+  public long journalEnd() {
+    return broker.call(host, topics.journal::end);
+  }
+
+  @Override
+  public void pause(long millis) {
+    world.count("lease waited out");
+    world.sleep(millis);
+  }
+}

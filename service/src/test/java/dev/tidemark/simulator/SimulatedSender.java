@@ -1,0 +1,197 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.delivery.Delivery;
+import dev.tidemark.delivery.Destination;
+import dev.tidemark.delivery.Offsets;
+import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.table.TableName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One owner's writes. As in a node, one fiber takes turns of the real {@link Delivery}, and another
+ * makes the commits that it asks for.
+ */
+final class SimulatedSender {
+  /** What {@code trim} deletes is safe to lose once the commit is made. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Commit(byte[] place, byte[] state, ShardProgress progress, Runnable trim) {}
+
+  private final Broker broker;
+  private final World world;
+  private final Host host;
+  private final Broker.Topics topics;
+  private final SimulatedProducer producer;
+  private final Delivery delivery;
+  private final World.Bell changed;
+  private final Deque<Runnable> turns = new ArrayDeque<>();
+  private final Deque<Runnable> commits = new ArrayDeque<>();
+  private final Map<Destination, Offsets.Next> committedEnds = new TreeMap<>();
+  private Map<Destination, List<Oracle.Sent>> transaction = new TreeMap<>();
+  private final List<TableName> uncommittedSchemas = new ArrayList<>();
+  private int schemasInTransaction;
+  private Turn open = new Turn();
+  private boolean stopped;
+
+  SimulatedSender(Broker broker, Host host, int shard, SimulatedProducer producer) {
+    this.broker = broker;
+    this.host = host;
+    this.producer = producer;
+    world = broker.world;
+    topics = broker.shards.get(shard);
+    changed = world.new Bell();
+    delivery = new Delivery(world::now, Broker.LEASE_MILLIS);
+    world.spawn(host, () -> work(turns));
+    world.spawn(host, () -> work(commits));
+  }
+
+  Delivery delivery() {
+    return delivery;
+  }
+
+  /** As a full batch does, a record may leave before the next flush. */
+  void write(Destination destination, Oracle.Sent record) {
+    open.records.computeIfAbsent(destination, _ -> new ArrayList<>()).add(record);
+    if (world.chance(0.05)) {
+      flush();
+    }
+  }
+
+  void schema(TableName table) {
+    open.schemas.add(table);
+  }
+
+  void withhold() {
+    open.withheld = true;
+  }
+
+  void flush() {
+    Turn turn = open;
+    open = new Turn();
+    turns.add(() -> {
+      uncommittedSchemas.addAll(turn.schemas);
+      schemasInTransaction += turn.schemas.size();
+      delivery.deliver(turn);
+    });
+    changed.fire();
+  }
+
+  void commit(Commit commit) {
+    open.commit = commit;
+    flush();
+  }
+
+  /** Waits while much is unsent, and throws if a write or a commit has failed. */
+  void check() {
+    await(() -> turns.size() < 8);
+  }
+
+  void close() {
+    stopped = true;
+    changed.fire();
+  }
+
+  private void await(BooleanSupplier condition) {
+    while (!stopped && !condition.getAsBoolean()) {
+      changed.await(() -> stopped || condition.getAsBoolean(), 60_000);
+    }
+    if (stopped) {
+      throw new Broker.Unreachable("the sender has stopped");
+    }
+  }
+
+  private void work(Deque<Runnable> queue) {
+    try {
+      while (true) {
+        await(() -> !queue.isEmpty());
+        queue.element().run();
+        queue.remove();
+        changed.fire();
+      }
+    } catch (Broker.Unreachable | Delivery.LeaseExpiredException e) {
+      close();
+    }
+  }
+
+  private final class Turn implements Delivery.Turn {
+    private final Map<Destination, List<Oracle.Sent>> records = new TreeMap<>();
+    private final List<TableName> schemas = new ArrayList<>();
+    private boolean withheld;
+    private Commit commit;
+
+    @Override
+    public boolean isWithheld() {
+      return withheld;
+    }
+
+    @Override
+    public boolean commits() {
+      return commit != null;
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> writePlain(Runnable guard) {
+      Map<Destination, Offsets.Next> ends = new TreeMap<>();
+      records.forEach((destination, all) -> {
+        all.forEach(broker.oracle::sent);
+        if (all.stream().anyMatch(sent -> uncommittedSchemas.contains(sent.id().table()))) {
+          throw new AssertionError("a record may be seen before its schema");
+        }
+        for (int from = 0, to; from < all.size(); from = to) {
+          to = world.chance(0.7) ? all.size() : from + 1 + world.random.nextInt(all.size() - from);
+          ends.put(destination, producer.write(destination, all.subList(from, to), guard));
+        }
+      });
+      return ends;
+    }
+
+    @Override
+    public void writeInTransaction() {
+      records.forEach(
+          (to, more) -> transaction.computeIfAbsent(to, _ -> new ArrayList<>()).addAll(more));
+    }
+
+    @Override
+    public void commit(Offsets offsets, Runnable then) {
+      Map<Destination, List<Oracle.Sent>> included = transaction;
+      transaction = new TreeMap<>();
+      int described = schemasInTransaction;
+      schemasInTransaction = 0;
+      commits.add(() -> {
+        broker.call(host, () -> store(included, offsets));
+        uncommittedSchemas.subList(0, described).clear();
+        then.run();
+        commit.trim().run();
+      });
+      changed.fire();
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> awaitCommits() {
+      await(commits::isEmpty);
+      Map<Destination, Offsets.Next> ends = new TreeMap<>(committedEnds);
+      committedEnds.clear();
+      return ends;
+    }
+
+    private Void store(Map<Destination, List<Oracle.Sent>> included, Offsets offsets) {
+      producer.checkOwner();
+      included.forEach((to, more) -> committedEnds.put(to, producer.commit(to, more)));
+      topics.place = commit.place();
+      topics.offsets = offsets == null ? null : offsets.encode();
+      topics.state = commit.state() == null ? topics.state : commit.state();
+      ShardProgress progress = commit.progress();
+      if (progress != null) {
+        topics.report = progress;
+        progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().table(), lane));
+        broker.oracle.reported(progress);
+      }
+      return null;
+    }
+  }
+}
