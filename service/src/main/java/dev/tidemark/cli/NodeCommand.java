@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.local.LogRotation;
 import dev.tidemark.node.Node;
 import dev.tidemark.node.Sources;
 import dev.tidemark.status.OnDemandStatus;
@@ -27,6 +28,7 @@ final class NodeCommand implements Runnable {
 
   @Override
   public void run() {
+    LogRotation.start();
     Config config = configOption.load();
     CountDownLatch stopped = new CountDownLatch(1);
     InetSocketAddress address =

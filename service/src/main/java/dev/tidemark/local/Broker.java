@@ -85,10 +85,16 @@ public final class Broker implements AutoCloseable {
   /** As {@link #restart}, without the wait: a broker serves only once most of its peers run. */
   public JavaProcess launch() {
     close();
+    Path log = settings.directory().resolve("broker.log");
     process =
         JavaProcess.start(
-            settings.directory().resolve("broker.log"),
-            List.of("-Xms256m", "-Xmx4g", "-XX:MaxGCPauseMillis=20", "-XX:-UsePerfData"),
+            log,
+            List.of(
+                "-Xms256m",
+                "-Xmx4g",
+                "-XX:MaxGCPauseMillis=20",
+                "-XX:-UsePerfData",
+                LogRotation.option(log)),
             Map.of(),
             BrokerMain.class.getName(),
             List.of(settings.write().toString()));

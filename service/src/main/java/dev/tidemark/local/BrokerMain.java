@@ -12,6 +12,7 @@ public final class BrokerMain {
   private BrokerMain() {}
 
   public static void main(String[] arguments) {
+    LogRotation.start();
     run(Path.of(arguments[0]));
   }
 

@@ -122,7 +122,8 @@ public final class JavaProcess implements AutoCloseable {
   /** What this process has printed so far. */
   public String output() {
     try (InputStream in = Files.newInputStream(log)) {
-      in.skipNBytes(Math.min(logStart, Files.size(log)));
+      // A file that is shorter than it was has been rotated.
+      in.skipNBytes(Files.size(log) < logStart ? 0 : logStart);
       return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

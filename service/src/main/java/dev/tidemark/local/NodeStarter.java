@@ -98,6 +98,8 @@ final class NodeStarter {
     String name = LocalCluster.nodeName(number);
     List<String> all = new ArrayList<>(jvmOptions);
     all.addAll(moreOptions);
+    Path log = directory.resolve(name + ".log");
+    all.add(LogRotation.option(log));
     all.add("-Djava.io.tmpdir=" + LocalCluster.emptyFolder(directory.resolve("tmp").resolve(name)));
     List<String> arguments = new ArrayList<>(List.of("node", "--config", configFile.toString()));
     InetSocketAddress listen = config.node().listen();
@@ -106,12 +108,7 @@ final class NodeStarter {
           "--listen=" + Addresses.format(listen.getHostString(), listen.getPort() + number));
     }
     JavaProcess node =
-        JavaProcess.start(
-            directory.resolve(name + ".log"),
-            all,
-            options.environment(),
-            JavaProcess.TIDEMARK,
-            arguments);
+        JavaProcess.start(log, all, options.environment(), JavaProcess.TIDEMARK, arguments);
     node.save(directory.resolve(name + ".pid"));
     return node;
   }

@@ -12,11 +12,12 @@ import java.util.stream.Collectors;
 public final class StatusText {
   private static final int BAR_CELLS = 20;
 
-  /** What needs an operator comes first, then what is moving. */
+  /** What needs an operator comes first, then what is moving, then what has had a gap. */
   private static final Comparator<Status.Table> URGENCY =
       Comparator.comparing((Status.Table table) -> !table.failed())
           .thenComparing(Status.Table::live)
           .thenComparing(table -> table.live() || table.copiedRows() == 0)
+          .thenComparing(table -> table.live() && table.gap() == null)
           .thenComparingLong(table -> -table.rowsLeft());
 
   private final int maxTables;
@@ -47,7 +48,7 @@ public final class StatusText {
         status.tables().size());
     section(
         lines,
-        List.of("NODE", "HOST", "PID", "ROLES", "PAGE", ""),
+        List.of("HOST", "PID", "ROLES", "PAGE", "ID", ""),
         status.nodes().stream()
             .sorted(
                 Comparator.comparing((Status.Node node) -> node.error() == null)
@@ -87,7 +88,11 @@ public final class StatusText {
     if (table.error() != null) {
       detail = table.error();
     } else if (table.live() || table.state().equals("pending")) {
-      detail = "";
+      detail =
+          table.gap() == null
+              ? ""
+              : "changes from %d to %d may have no events"
+                  .formatted(table.gap().from(), table.gap().to());
     } else {
       detail =
           progress(table.copiedRows(), table.rowsLeft(), rates.rowsPerSecond(table.name()))
@@ -99,11 +104,11 @@ public final class StatusText {
 
   private static List<String> row(Status.Node node) {
     return List.of(
-        node.id(),
         node.host(),
         String.valueOf(node.pid()),
         node.roles().isEmpty() ? "spare" : String.join(",", node.roles()),
         Objects.requireNonNullElse(node.http(), ""),
+        node.id(),
         Objects.requireNonNullElse(node.error(), ""));
   }
 

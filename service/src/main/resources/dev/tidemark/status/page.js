@@ -96,6 +96,11 @@ function drawProblems(problems) {
   }
 }
 
+// Several nodes may share a host.
+function nameOf(node) {
+  return `${node.host} (${node.pid})`;
+}
+
 function problemsOf(status) {
   const summary = (items, noun, name) =>
     items.slice(0, 1).map((item) =>
@@ -103,7 +108,7 @@ function problemsOf(status) {
   return [
     ...status.warnings,
     ...summary(status.tables.filter((table) => table.error), "tables", (table) => table.name),
-    ...summary(status.nodes.filter((node) => node.error), "nodes", (node) => `Node ${node.id}`),
+    ...summary(status.nodes.filter((node) => node.error), "nodes", (node) => `Node ${nameOf(node)}`),
   ];
 }
 
@@ -138,12 +143,13 @@ function drawTables(status) {
   const size = (table) => (table.state === "live" ? 0 : table.estimated_rows);
   const shown = inState(view.state).sort(
     (a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state) || size(b) - size(a));
+  const nodes = new Map(status.nodes.map((node) => [node.id, nameOf(node)]));
   drawRows("tables", shown, (table) => [
     element("td", "", table.name),
     element("td", table.state, table.state),
     element("td", "number", count(table.rows)),
     element("td", "number", time(table.lag_millis)),
-    element("td", "", table.node ?? "–"),
+    element("td", "", nodes.get(table.node) ?? "–"),
     copyCell(table),
   ]);
 }
@@ -152,11 +158,11 @@ function drawNodes(status) {
   const tables = Map.groupBy(status.tables, (table) => table.node);
   const shown = status.nodes.toSorted((a, b) => !a.error - !b.error || b.roles.length - a.roles.length);
   drawRows("nodes", shown, (node) => [
-    element("td", "", node.id),
     element("td", "", node.host),
     element("td", "number", node.pid),
     element("td", "", node.roles.join(", ") || "spare"),
     element("td", "number", count(tables.get(node.id)?.length ?? 0)),
+    element("td", "", node.id),
     element("td", "failed", node.error ?? ""),
   ]);
 }
