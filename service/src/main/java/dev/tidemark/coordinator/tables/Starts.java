@@ -6,6 +6,7 @@ import dev.tidemark.progress.ProgressView;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.table.Placement;
+import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
 import java.util.Collection;
 import java.util.HashMap;
@@ -92,7 +93,10 @@ final class Starts {
       return new Mark.Refuse(start.placement(), start.basis(), refused.reason(), true);
     }
     boolean late = onTime == null || !onTime.contains(start.placement().table());
-    return now instanceof Description.Usable usable && usable.shape().relation() == start.relation()
+    // The key deals changes out to the lanes. Rows themselves show any other change of shape.
+    return now instanceof Description.Usable(Shape shape)
+            && shape.relation() == start.relation()
+            && shape.key().equals(start.capture().shape().key())
         ? start.confirmed(pos, late)
         : null;
   }

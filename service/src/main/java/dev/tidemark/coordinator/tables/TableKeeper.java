@@ -13,7 +13,6 @@ import dev.tidemark.source.Session.Listing;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +28,6 @@ public final class TableKeeper implements AutoCloseable {
   public static final long INTERVAL_MILLIS = 200;
   private static final long LIST_MILLIS = 1000;
   private static final int BATCH_TABLES = 200;
-
-  /** These take the longest, so they go ahead of the small tables. */
-  private static final int LARGEST_FIRST = 4;
 
   private final Session session;
   private final Config config;
@@ -115,9 +111,9 @@ public final class TableKeeper implements AutoCloseable {
     return cases;
   }
 
+  /** Kafka makes only a few hundred topics a second, and the largest tables take the longest. */
   private static List<Case> inOrder(List<Case> cases) {
-    cases.sort(Comparator.comparingLong(table -> table.listing().bytes()));
-    Collections.rotate(cases, Math.min(LARGEST_FIRST, cases.size()));
+    cases.sort(Comparator.comparingLong(table -> -table.listing().bytes()));
     cases.sort(Comparator.comparing(table -> table.need() == Need.AUDIT));
     return cases;
   }

@@ -51,7 +51,7 @@ class TableKeeperTest {
   }
 
   @Test
-  void theLargestTablesStartFirstOnShardsOfTheirOwnAndThenTheSmallest() {
+  void theLargestTablesStartFirstOnShardsOfTheirOwn() {
     for (int table = 1; table <= 500; table++) {
       world.create("t" + table, table > 498 ? 1_000_000_000L + table : table);
     }
@@ -59,10 +59,10 @@ class TableKeeperTest {
     assertThat(started).hasSize(500);
     assertThat(started.subList(0, 6))
         .extracting(placement -> placement.table().table())
-        .containsExactly("t497", "t498", "t499", "t500", "t1", "t2");
-    assertThat(started.get(2).shards()).isNotEqualTo(started.get(3).shards());
+        .containsExactly("t500", "t499", "t498", "t497", "t496", "t495");
+    assertThat(started.get(1).shards()).isNotEqualTo(started.get(0).shards());
     assertThat(started)
-        .filteredOn(placement -> placement.shards().equals(started.get(3).shards()))
+        .filteredOn(placement -> placement.shards().equals(started.get(0).shards()))
         .hasSizeLessThan(10);
   }
 
@@ -167,7 +167,7 @@ class TableKeeperTest {
 
   @Test
   void aTopicThatKafkaRefusesFailsOnlyItsTable() {
-    world.create("good", 1);
+    world.create("good", 3);
     world.forbiddenTopics.add(world.topicFor(world.create("bad", 2)));
     step();
     assertThat(world.merge()).hasExactlyElementsOfTypes(Mark.Start.class, Mark.Refuse.class);
