@@ -28,6 +28,7 @@ public record ClusterView(
    *
    * @param roles of {@code coordinator}, {@code relay}, {@code merger} and {@code reader}
    * @param error why one of its roles is failing, if one is
+   * @param warning what its reads have found that an operator should know
    * @param http the URL of its status page, if it serves one
    */
   public record Member(
@@ -36,6 +37,7 @@ public record ClusterView(
       long pid,
       List<String> roles,
       @Nullable String error,
+      @Nullable String warning,
       @Nullable String http) {}
 
   public static ClusterView of(List<Beat> beats, Optional<Decree> decree) {
@@ -45,7 +47,14 @@ public record ClusterView(
       Identity who = beat.who();
       List<String> roles = assignment.map(roster -> Roles.of(who.id(), roster)).orElse(List.of());
       nodes.add(
-          new Member(who.id(), who.host(), who.pid(), roles, beat.vitals().error(), who.http()));
+          new Member(
+              who.id(),
+              who.host(),
+              who.pid(),
+              roles,
+              beat.vitals().error(),
+              beat.vitals().warning(),
+              who.http()));
     }
     return new ClusterView(
         List.copyOf(nodes),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardLoads in thousandths of a core, as is {@code relayLoad}
  * @param cold whether a shard would have to wait there, as the node has yet to compile the code
  *     that takes one over, or to hear a decree that it knows to be current
+ * @param warning what its reads have found, such as a standby that cannot be used
  */
 public record Vitals(
     Reach reach,
@@ -25,7 +26,8 @@ public record Vitals(
     int relayLoad,
     Fitness fitness,
     boolean cold,
-    @Nullable String error) {
+    @Nullable String error,
+    @Nullable String warning) {
 
   /** Whether there is new trouble with the source, which should not wait for the next round. */
   boolean worsensFrom(Vitals earlier) {

@@ -87,7 +87,8 @@ final class Checkup {
             .filter(Objects::nonNull)
             .findFirst()
             .or(pipeline::trimRefusal)
-            .orElse(null));
+            .orElse(null),
+        gates.health.warning().orElse(null));
   }
 
   /** Puts the error of the coordinator's last failing duty, if any, on its bulletin. */

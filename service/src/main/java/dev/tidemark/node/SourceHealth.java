@@ -4,6 +4,7 @@ import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -117,5 +118,9 @@ final class SourceHealth {
       }
     }
     return probes;
+  }
+
+  Optional<String> warning() {
+    return source.warning();
   }
 }

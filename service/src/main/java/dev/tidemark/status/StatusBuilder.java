@@ -108,6 +108,11 @@ final class StatusBuilder {
               + Units.bytes(headroomBytes)
               + " more of its log; beyond that, every table needs a repair");
     }
+    cluster.nodes().stream()
+        .map(ClusterView.Member::warning)
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(warnings::add);
     return warnings;
   }
 

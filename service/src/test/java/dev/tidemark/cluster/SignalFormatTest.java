@@ -40,7 +40,8 @@ class SignalFormatTest {
             40,
             Vitals.Fitness.STUCK,
             false,
-            "why");
+            "why",
+            null);
     check(
         new Beat(new Identity("a", "h", 9, null), 5, 6, Signal.Phase.LEAVING, vitals),
         """

@@ -148,6 +148,7 @@ final class SimulatedCluster {
           0,
           fitness,
           cold,
+          null,
           null);
     }
   }

@@ -137,6 +137,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
               0,
               Vitals.Fitness.FIT,
               false,
+              null,
               null),
           world.now());
       long heard = network.lead.end();

@@ -59,7 +59,8 @@ final class Samples {
   static ClusterView cluster(long headroomBytes) {
     return new ClusterView(
         List.of(
-            new ClusterView.Member("a", "host", 7, List.of("coordinator", "merger"), null, null)),
+            new ClusterView.Member(
+                "a", "host", 7, List.of("coordinator", "merger"), null, null, null)),
         Optional.of(new Assignment("a", "a", List.of("a", "dead"), Map.of(), 0)),
         OptionalLong.of(headroomBytes),
         Optional.empty(),
