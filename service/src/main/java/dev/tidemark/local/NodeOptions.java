@@ -45,6 +45,13 @@ record NodeOptions(int nodes, int heapMegabytes) {
                 "-XX:-AOTClassLinking")
             : List.of(
                 "-XX:+UseParallelGC",
+                // As in the launcher: only the hottest code repays the optimizing compiler.
+                "-XX:Tier4InvocationThreshold=60000",
+                "-XX:Tier4MinInvocationThreshold=6000",
+                "-XX:Tier4CompileThreshold=150000",
+                "-XX:Tier4BackEdgeThreshold=400000",
+                "-XX:MaxInlineLevel=9",
+                "-XX:InlineSmallCode=1000",
                 // A small young generation is collected often, and all chunks in flight are copied.
                 "-Xms" + megabytes + "m",
                 "-XX:ParallelGCThreads=" + Math.clamp(CORES / nodes, Math.min(2, CORES), 8)));
