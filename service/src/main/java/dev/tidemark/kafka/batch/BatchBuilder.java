@@ -34,6 +34,11 @@ public final class BatchBuilder implements RecordSink {
   private final ByteWriter key = new ByteWriter(32);
   private final ByteWriter value = new ByteWriter(256);
   private final ByteWriter headers = new ByteWriter(96);
+
+  /** The same for all of a chunk's records. */
+  private final ByteWriter posHeader = new ByteWriter(32);
+
+  private long lastPos;
   private int headerCount;
   private Headers.Fixed fixed = Headers.NONE;
   private int records;
@@ -81,7 +86,13 @@ public final class BatchBuilder implements RecordSink {
     headers.write(fixed.bytes());
     headerCount += fixed.count();
     header(Headers.SEQ, seq);
-    header(Headers.POS, pos);
+    if (posHeader.length() == 0 || pos != lastPos) {
+      lastPos = pos;
+      posHeader.setLength(0);
+      Headers.write(posHeader, Headers.POS, pos);
+    }
+    headers.write(posHeader.slice());
+    headerCount++;
     add(key.length() == 0 ? null : key.slice(), value.length() == 0 ? null : value.slice());
     key.setLength(0);
     value.setLength(0);

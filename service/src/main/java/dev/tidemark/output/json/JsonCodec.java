@@ -1,5 +1,6 @@
 package dev.tidemark.output.json;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
@@ -47,29 +48,52 @@ public final class JsonCodec implements Codec {
 
   @Override
   public void changes(List<Change> run, Ending ending, RecordSink sink) {
-    Cells cells = new Cells(columns);
-    Rows.of(run, ending, (emission, end) -> write(emission, end, cells, sink));
+    Rows.of(run, ending, new Writer(sink)::write);
   }
 
   @Override
   public void rows(
       long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink) {
-    Cells cells = new Cells(columns);
-    Rows.of(
-        firstSeq, pos, rows, repair, ending, (emission, end) -> write(emission, end, cells, sink));
+    Rows.of(firstSeq, pos, rows, repair, ending, new Writer(sink)::write);
   }
 
-  private void write(Emission emission, Ending ending, Cells cells, RecordSink sink) {
+  private final class Writer {
+  private final RecordSink sink;
+  private final Cells cells = new Cells(columns);
+
+  /** The members from pos to before, which are the same in nearly all of a chunk's records. */
+  private final ByteWriter middle = new ByteWriter(64);
+
+  private @Nullable Op op;
+  private long pos;
+  private long count;
+
+  Writer(RecordSink sink) {
+    this.sink = sink;
+  }
+
+  private Slice middleOf(Emission emission) {
+    if (emission.op() != op || emission.pos() != pos || emission.count() != count) {
+      op = emission.op();
+      pos = emission.pos();
+      count = emission.count();
+      middle.setLength(0);
+      middle.write(POS);
+      Decimal.write(middle, pos);
+      middle.write(OP);
+      JsonText.write(middle, Labels.of(emission.op()));
+      middle.write(COUNT);
+      Decimal.write(middle, count);
+      middle.write(BEFORE);
+    }
+    return middle.slice();
+  }
+
+  void write(Emission emission, Ending ending) {
     ByteWriter out = sink.value();
     out.write(SEQ);
     Decimal.write(out, emission.seq());
-    out.write(POS);
-    Decimal.write(out, emission.pos());
-    out.write(OP);
-    JsonText.write(out, Labels.of(emission.op()));
-    out.write(COUNT);
-    Decimal.write(out, emission.count());
-    out.write(BEFORE);
+    out.write(middleOf(emission));
     row.write(out, emission.before(), cells);
     out.write(AFTER);
     row.write(out, emission.after(), cells);
@@ -94,6 +118,7 @@ public final class JsonCodec implements Codec {
       key.write(sink.key(), cells); // The cells are the after-image's, if there is one.
     }
     sink.finish(emission.seq(), emission.pos());
+  }
   }
 
   @Override
