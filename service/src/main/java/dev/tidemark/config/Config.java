@@ -90,7 +90,7 @@ public record Config(
       boolean decimalStrings,
       boolean alwaysTransactions) {}
 
-  public record Copy(long chunkBytes, int addedLagMillis) {}
+  public record Copy(long chunkBytes, int addedLagMillis, boolean alwaysReplicate) {}
 
   /**
    * What may differ from node to node.

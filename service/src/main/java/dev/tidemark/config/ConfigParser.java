@@ -39,7 +39,7 @@ final class ConfigParser {
       }
       tables.put(table, table(sections.section(table), source, output, shards));
     }
-    Section copy = root.section("copy").allowing("chunk_mb", "added_lag_ms");
+    Section copy = root.section("copy").allowing("chunk_mb", "added_lag_ms", "always_replicate");
     return new Config(
         name,
         shards,
@@ -49,7 +49,8 @@ final class ConfigParser {
         output,
         new Config.Copy(
             copy.mebibytes("chunk_mb", "4", "0.001", "32"),
-            copy.integer("added_lag_ms", 400, 50, 60_000)),
+            copy.integer("added_lag_ms", 400, 50, 60_000),
+            copy.flag("always_replicate", false)),
         node(root.section("node"), folder),
         Collections.unmodifiableMap(tables),
         new TablePatterns(List.copyOf(tables.keySet())),

@@ -84,7 +84,8 @@ public final class Pipeline implements AutoCloseable {
             config.kafka().properties(),
             config.shards(),
             config.output().sharedTopics(),
-            config.output().alwaysTransactions()));
+            config.output().alwaysTransactions(),
+            config.copy().alwaysReplicate()));
   }
 
   public String name() {

@@ -16,6 +16,7 @@ import dev.tidemark.table.Placement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -232,8 +233,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return lanes.neededPos();
   }
 
-  /** The staging offset below which no chunk can count any more. */
-  public long stagingFloor() {
+  /** By partition of staging, the offset below which no chunk can count any more. */
+  public Map<Integer, Long> stagingFloor() {
     return stagingFloor.floor(lanes.oldestLowPos());
   }
 

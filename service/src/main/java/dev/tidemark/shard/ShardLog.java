@@ -7,6 +7,7 @@ import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Placement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,7 @@ public interface ShardLog extends AutoCloseable {
    * checkpoints older than the latest state, and progress older than the last full report but one.
    * Best effort, and does not wait.
    */
-  void trim(long journalOffset, long stagingOffset);
+  void trim(long journalOffset, Map<Integer, Long> stagingOffsets);
 
   @Override
   void close();

@@ -54,7 +54,7 @@ class DivergedReplicaIT {
         log.seek(-1);
         List<ShardLog.Stored> read = new ArrayList<>();
         await(() -> read.addAll(log.poll(50)) && read.size() > 2 * BATCH_RECORDS);
-        log.trim(BATCH_RECORDS + BATCH_RECORDS / 2, 0);
+        log.trim(BATCH_RECORDS + BATCH_RECORDS / 2, Map.of());
         Observe.commit(pipeline, log, 1);
         await(() -> Observe.committed(pipeline, JOURNAL.topic(), 0).getFirst().offset() > 1);
       }

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -77,7 +78,7 @@ class ShardLogIT extends OnOneBroker {
         JournalWriter writer = pipeline.journalWriter()) {
       assertThat(read(log, 500))
           .isEqualTo(IntStream.range(0, 500).mapToObj(n -> n + "=" + n).toList());
-      log.trim(500, 0);
+      log.trim(500, Map.of());
       commit(pipeline, log, 1);
       await(() -> committed(pipeline, name + "._journal", 0).size() == 1);
       assertThat(writer.last(0)).contains(Slice.utf8("499"));
@@ -242,14 +243,14 @@ class ShardLogIT extends OnOneBroker {
     try (ShardLog log = pipeline.openShard(0, "a")) {
       read(log, 9);
       Staged old = pipeline.stagingWriter().stage(placement, rows).getFirst();
-      log.trim(3, old.offset() + 1);
+      log.trim(3, Map.of(Staged.REPLICATED, old.offset() + 1));
       commit(pipeline, log, 1);
       await(() -> log.staging().fetch(old).isEmpty());
       admin.deleteTopics(List.of(name + "._staging")).all().get();
       await(() -> !Futures.await("list", admin.listTopics().names()).contains(name + "._staging"));
       pipeline.create();
       Staged fresh = pipeline.stagingWriter().stage(placement, rows).getFirst();
-      log.trim(9, old.offset() + 1);
+      log.trim(9, Map.of(Staged.REPLICATED, old.offset() + 1));
       commit(pipeline, log, 2);
       await(() -> committed(pipeline, name + "._journal", 0).size() == 1);
       assertThat(log.staging().fetch(fresh)).contains(rows.getFirst());

@@ -131,7 +131,7 @@ class TailsIT extends OnOneBroker {
     // 0.3.0 reads the versions 1 and 2.
     assertThat(committed(pipeline, name + "._checkpoints", 0))
         .anyMatch(record -> record.value()[0] == 3);
-    var always = new KafkaOptions(name, broker.bootstrap(), Map.of(), 2, false, true);
+    var always = new KafkaOptions(name, broker.bootstrap(), Map.of(), 2, false, true, false);
     try (Pipeline careful = Pipeline.open(always);
         ShardLog second = owner(careful)) {
       assertThat(second.isPlain()).isFalse();

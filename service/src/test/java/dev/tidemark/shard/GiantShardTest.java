@@ -26,6 +26,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -246,7 +247,7 @@ class GiantShardTest implements ShardLog {
   }
 
   @Override
-  public void trim(long journalOffset, long stagingOffset) {}
+  public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {}
 
   @Override
   public void close() {}

@@ -19,6 +19,7 @@ import dev.tidemark.table.Placement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -234,7 +235,7 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public void trim(long journalOffset, long stagingOffset) {}
+  public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {}
 
   @Override
   public void close() {}

@@ -15,6 +15,7 @@ import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.row.Segment;
 import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
+import dev.tidemark.staging.Staged;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Capture;
 import dev.tidemark.table.Placement;
@@ -173,11 +174,11 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public void trim(long journalOffset, long stagingOffset) {
+  public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
     trim =
         () -> {
           topics.journal.trim(journalOffset);
-          topics.staging.trim(stagingOffset);
+          topics.staging.trim(stagingOffsets.getOrDefault(Staged.REPLICATED, 0L));
         };
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.progress.ProgressJson;
 import dev.tidemark.progress.ShardProgress;
+import dev.tidemark.staging.Staged;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -85,9 +86,14 @@ final class Commits {
     }
   }
 
-  void trimAfterNext(long journalOffset, long stagingOffset) {
-    trims =
-        Map.of(partition(Topic.JOURNAL), journalOffset, partition(Topic.STAGING), stagingOffset);
+  void trimAfterNext(long journalOffset, Map<Integer, Long> stagingOffsets) {
+    trims = new HashMap<>(Map.of(partition(Topic.JOURNAL), journalOffset));
+    stagingOffsets.forEach((number, offset) ->
+        trims.put(
+            number == Staged.REPLICATED
+                ? partition(Topic.STAGING)
+                : new TopicPartition(topics.names().chunks(), number),
+            offset));
   }
 
   private void trimNow(Map<TopicPartition, Long> due) {

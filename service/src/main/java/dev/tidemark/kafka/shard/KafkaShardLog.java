@@ -38,6 +38,7 @@ import dev.tidemark.table.Placement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -301,9 +302,9 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public void trim(long journalOffset, long stagingOffset) {
+  public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
     // One more batch stays, as a relay starts from the last one.
-    commits.trimAfterNext(journal.trimPoint(journalOffset - 1), stagingOffset);
+    commits.trimAfterNext(journal.trimPoint(journalOffset - 1), stagingOffsets);
   }
 
   @Override

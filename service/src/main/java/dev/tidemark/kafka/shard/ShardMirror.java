@@ -17,6 +17,7 @@ import dev.tidemark.shard.ShardLog;
 import dev.tidemark.staging.StagingReader;
 import dev.tidemark.table.Placement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -121,7 +122,7 @@ public final class ShardMirror implements ShardLog {
   }
 
   @Override
-  public void trim(long journalOffset, long stagingOffset) {}
+  public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {}
 
   @Override
   public void close() {

@@ -5,6 +5,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.staging.Staged;
 import dev.tidemark.staging.StagingCodec;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,8 @@ import java.util.function.Supplier;
  * </pre>
  */
 final class Bundles {
-  private record Place(int shard, long offset) {}
+  /** {@code record} has no hash. */
+  private record Place(int shard, Staged record) {}
 
   private final Map<Integer, Map<Staged, Slice>> latest = new ConcurrentHashMap<>();
   private final Map<Place, CompletableFuture<Void>> fetching = new ConcurrentHashMap<>();
@@ -42,7 +44,7 @@ final class Bundles {
 
   /** {@code fetch} gives the record at the chunk's offset. */
   Optional<Slice> find(int shard, Staged staged, Supplier<Optional<Slice>> fetch) {
-    Place place = new Place(shard, staged.offset());
+    Place place = new Place(shard, staged.withHash(0));
     CompletableFuture<Void> own = new CompletableFuture<>();
     CompletableFuture<Void> other = fetching.putIfAbsent(place, own);
     try {
@@ -57,17 +59,29 @@ final class Bundles {
     }
   }
 
+  /** A broker that has lost its latest records gives their offsets to others. */
+  static boolean holds(Slice record, Staged staged) {
+    return split(record).stream().anyMatch(chunk -> StagingCodec.hash(chunk) == staged.hash());
+  }
+
   private Map<Staged, Slice> open(Place place, Slice record) {
+    Map<Staged, Slice> chunks = new HashMap<>();
+    split(record).forEach(one -> chunks.put(place.record().withHash(StagingCodec.hash(one)), one));
+    if (chunks.size() > 1) {
+      latest.put(place.shard(), chunks);
+    }
+    return chunks;
+  }
+
+  private static List<Slice> split(Slice record) {
     ByteReader in = new ByteReader(record);
     if (!in.hasMore() || in.readByte() != 0) {
-      return Map.of(new Staged(place.offset(), StagingCodec.hash(record)), record);
+      return List.of(record);
     }
-    Map<Staged, Slice> chunks = new HashMap<>();
+    List<Slice> chunks = new ArrayList<>();
     while (in.hasMore()) {
-      Slice chunk = in.read(in.readVarLong());
-      chunks.put(new Staged(place.offset(), StagingCodec.hash(chunk)), chunk);
+      chunks.add(in.read(in.readVarLong()));
     }
-    latest.put(place.shard(), chunks);
     return chunks;
   }
 }

@@ -29,7 +29,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
-/** Staging: each lane of a chunk goes into the partition of the lane's shard. */
+/**
+ * Staging: each lane of a chunk is kept for the lane's shard, as {@link ChunkCopies} if it can be,
+ * and else in the shard's replicated partition.
+ */
 public final class KafkaStaging implements StagingWriter {
   /**
    * A broker writes a partition's batches one by one, and each that waits ties up one of its eight
@@ -37,16 +40,20 @@ public final class KafkaStaging implements StagingWriter {
    */
   private static final int WRITES_PER_SHARD = 2;
 
-  private record Part(TopicPartition partition, long hash) {}
+  private record Part(TopicPartition partition, long hash, List<Segment> rows) {}
 
   private final Bundles bundles = new Bundles();
   private final Map<Integer, Semaphore> writes = new ConcurrentHashMap<>();
+  private final RecentChunks recent =
+      new RecentChunks(Runtime.getRuntime().maxMemory() / 64, System::nanoTime);
+  private final ChunkCopies copies;
   private final Links links;
   private final Topics topics;
 
   public KafkaStaging(Links links, Topics topics) {
     this.links = links;
     this.topics = topics;
+    copies = new ChunkCopies(links, topics);
   }
 
   @Override
@@ -65,7 +72,10 @@ public final class KafkaStaging implements StagingWriter {
         if (!chunk.lanes().get(lane).isEmpty()) {
           Slice bytes = Slice.of(StagingCodec.encode(chunk.lanes().get(lane)));
           part =
-              new Part(partition(chunk.placement().shards().get(lane)), StagingCodec.hash(bytes));
+              new Part(
+                  partition(chunk.placement().shards().get(lane)),
+                  StagingCodec.hash(bytes),
+                  chunk.lanes().get(lane));
           parts.computeIfAbsent(part.partition(), _ -> new ArrayList<>()).add(bytes);
         }
         encoded.getLast().add(part);
@@ -75,12 +85,9 @@ public final class KafkaStaging implements StagingWriter {
     parts.forEach(
         (partition, some) -> batches.put(partition, EncodedBatch.of(Bundles.join(some)).seal()));
     parts.clear();
-    Map<TopicPartition, Long> offsets =
-        batches.isEmpty()
-            ? Map.of()
-            : append(chunks.getFirst().placement().shards().getFirst(), batches);
+    Map<TopicPartition, Staged> records = store(batches);
     return encoded.stream()
-        .map(lanes -> lanes.stream().map(part -> staged(part, offsets)).toList())
+        .map(lanes -> lanes.stream().map(part -> staged(part, records)).toList())
         .toList();
   }
 
@@ -90,24 +97,50 @@ public final class KafkaStaging implements StagingWriter {
       return Optional.of(List.of());
     }
     try {
-      return bundles
-          .find(
-              shard,
-              staged,
-              () ->
-                  links.use(link -> fetch(link, partition(shard), staged.offset())).stream()
-                      .findFirst()
-                      .map(Fetches.Fetched::value))
-          .map(StagingCodec::decode);
+      return recent
+          .take(shard, staged)
+          .or(() ->
+              bundles.find(shard, staged, () -> fetch(shard, staged)).map(StagingCodec::decode));
     } catch (DamagedDataException e) {
       return Optional.empty();
     }
   }
 
-  private static Staged staged(@Nullable Part part, Map<TopicPartition, Long> offsets) {
-    return part == null
-        ? Staged.NOTHING
-        : new Staged(requireNonNull(offsets.get(part.partition())), part.hash());
+  private Staged staged(@Nullable Part part, Map<TopicPartition, Staged> records) {
+    if (part == null) {
+      return Staged.NOTHING;
+    }
+    Staged staged = requireNonNull(records.get(part.partition())).withHash(part.hash());
+    recent.offer(part.partition().partition(), staged, part.rows());
+    return staged;
+  }
+
+  /** Where each batch went, without a hash. */
+  private Map<TopicPartition, Staged> store(Map<TopicPartition, MemoryRecords> batches) {
+    Map<TopicPartition, Staged> records = new HashMap<>();
+    Map<TopicPartition, MemoryRecords> left = new HashMap<>();
+    batches.forEach((partition, batch) -> {
+      List<Staged.Copy> written = copies.write(partition.partition(), batch);
+      if (written.isEmpty()) {
+        left.put(partition, batch);
+      } else {
+        records.put(partition, new Staged(-1, 0, written));
+      }
+    });
+    if (!left.isEmpty()) {
+      append(left.keySet().iterator().next().partition(), left)
+          .forEach((partition, offset) -> records.put(partition, new Staged(offset, 0)));
+    }
+    return records;
+  }
+
+  private Optional<Slice> fetch(int shard, Staged staged) {
+    if (!staged.copies().isEmpty()) {
+      return copies.read(staged.copies(), record -> Bundles.holds(record, staged));
+    }
+    return links.use(link -> fetch(link, partition(shard), staged.offset())).stream()
+        .findFirst()
+        .map(Fetches.Fetched::value);
   }
 
   private Map<TopicPartition, Long> append(int shard, Map<TopicPartition, MemoryRecords> batches) {

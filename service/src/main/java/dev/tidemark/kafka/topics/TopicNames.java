@@ -30,6 +30,11 @@ public record TopicNames(String pipeline) {
     return pipeline + "._" + suffix;
   }
 
+  /** Its partitions have one replica each. */
+  public String chunks() {
+    return internal("chunks");
+  }
+
   public String shared() {
     return pipeline + ".tables";
   }
@@ -43,9 +48,9 @@ public record TopicNames(String pipeline) {
     return Stream.concat(Arrays.stream(Topic.values()).map(this::of), expiring().stream()).toList();
   }
 
-  /** The fixed topics whose loss costs only time. */
+  /** The fixed topics that need not be durable by their own settings. */
   public List<String> expiring() {
-    return Stream.of("lead", "beats", "mail", "runs").map(this::internal).toList();
+    return Stream.of("lead", "beats", "mail", "runs", "chunks").map(this::internal).toList();
   }
 
   boolean isFixed(String topic) {

@@ -98,6 +98,18 @@ public final class Topics {
     makers.put(name, () -> create(name, partitions, settings));
   }
 
+  /**
+   * For records whose writers make copies of their own. Returns false, and makes nothing, if the
+   * user forbids it, or there are too few brokers for it to be safe.
+   */
+  public boolean createUnreplicated(String name, int partitions, Map<String, String> settings) {
+    if (options.alwaysReplicate() || replicas() < TopicSettings.REPLICAS) {
+      return false;
+    }
+    ensure(List.of(topic(name, partitions, 1, settings, Map.of())));
+    return true;
+  }
+
   /** Mends the topics that hold no table, if one was made anew or more brokers have come. */
   public void review() {
     int running = Math.min(TopicSettings.REPLICAS, brokers().size());

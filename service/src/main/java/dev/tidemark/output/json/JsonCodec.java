@@ -1,6 +1,5 @@
 package dev.tidemark.output.json;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
@@ -19,6 +18,7 @@ import dev.tidemark.table.Shape;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The json format: one record per row, with a count. See docs/formats.md. */
 public final class JsonCodec implements Codec {
@@ -58,67 +58,67 @@ public final class JsonCodec implements Codec {
   }
 
   private final class Writer {
-  private final RecordSink sink;
-  private final Cells cells = new Cells(columns);
+    private final RecordSink sink;
+    private final Cells cells = new Cells(columns);
 
-  /** The members from pos to before, which are the same in nearly all of a chunk's records. */
-  private final ByteWriter middle = new ByteWriter(64);
+    /** The members from pos to before, which are the same in nearly all of a chunk's records. */
+    private final ByteWriter middle = new ByteWriter(64);
 
-  private @Nullable Op op;
-  private long pos;
-  private long count;
+    private @Nullable Op op;
+    private long pos;
+    private long count;
 
-  Writer(RecordSink sink) {
-    this.sink = sink;
-  }
-
-  private Slice middleOf(Emission emission) {
-    if (emission.op() != op || emission.pos() != pos || emission.count() != count) {
-      op = emission.op();
-      pos = emission.pos();
-      count = emission.count();
-      middle.setLength(0);
-      middle.write(POS);
-      Decimal.write(middle, pos);
-      middle.write(OP);
-      JsonText.write(middle, Labels.of(emission.op()));
-      middle.write(COUNT);
-      Decimal.write(middle, count);
-      middle.write(BEFORE);
+    Writer(RecordSink sink) {
+      this.sink = sink;
     }
-    return middle.slice();
-  }
 
-  void write(Emission emission, Ending ending) {
-    ByteWriter out = sink.value();
-    out.write(SEQ);
-    Decimal.write(out, emission.seq());
-    out.write(middleOf(emission));
-    row.write(out, emission.before(), cells);
-    out.write(AFTER);
-    row.write(out, emission.after(), cells);
-    if (emission.txid() != 0) {
-      out.write(TXID);
-      Decimal.write(out, emission.txid());
-      out.write(TS);
-      Decimal.write(out, emission.commitMicros());
+    private Slice middleOf(Emission emission) {
+      if (emission.op() != op || emission.pos() != pos || emission.count() != count) {
+        op = emission.op();
+        pos = emission.pos();
+        count = emission.count();
+        middle.setLength(0);
+        middle.write(POS);
+        Decimal.write(middle, pos);
+        middle.write(OP);
+        JsonText.write(middle, Labels.of(emission.op()));
+        middle.write(COUNT);
+        Decimal.write(middle, count);
+        middle.write(BEFORE);
+      }
+      return middle.slice();
     }
-    Change.Origin origin = emission.origin();
-    if (origin != null) {
-      out.write(ORIGIN);
-      JsonText.write(out, Labels.of(origin));
+
+    void write(Emission emission, Ending ending) {
+      ByteWriter out = sink.value();
+      out.write(SEQ);
+      Decimal.write(out, emission.seq());
+      out.write(middleOf(emission));
+      row.write(out, emission.before(), cells);
+      out.write(AFTER);
+      row.write(out, emission.after(), cells);
+      if (emission.txid() != 0) {
+        out.write(TXID);
+        Decimal.write(out, emission.txid());
+        out.write(TS);
+        Decimal.write(out, emission.commitMicros());
+      }
+      Change.Origin origin = emission.origin();
+      if (origin != null) {
+        out.write(ORIGIN);
+        JsonText.write(out, Labels.of(origin));
+      }
+      out.write(
+          switch (ending) {
+            case MORE -> MORE;
+            case LAST -> LAST;
+            case EXACT -> EXACT;
+          });
+      if (!key.isEmpty() && emission.op() != Op.TRUNCATE) {
+        key.write(sink.key(), cells); // The cells are the after-image's, if there is one.
+      }
+      sink.finish(emission.seq(), emission.pos());
     }
-    out.write(
-        switch (ending) {
-          case MORE -> MORE;
-          case LAST -> LAST;
-          case EXACT -> EXACT;
-        });
-    if (!key.isEmpty() && emission.op() != Op.TRUNCATE) {
-      key.write(sink.key(), cells); // The cells are the after-image's, if there is one.
-    }
-    sink.finish(emission.seq(), emission.pos());
-  }
   }
 
   @Override

@@ -1,0 +1,175 @@
+package dev.tidemark.kafka.staging;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.connection.Attempts;
+import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.topics.Topic;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.staging.Staged;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stages a chunk by writing it to two brokers, in partitions that have one replica each. Safe to
+ * share between threads.
+ *
+ * <p>A stock broker fetches from each other broker over one narrow connection, and that bounds a
+ * whole copy. Staged chunks would take two fifths of it from the output. Two copies are what Kafka
+ * itself vouches for when it acknowledges a write with {@code min.insync.replicas = 2}, and a chunk
+ * is needed for seconds. Whenever this way is closed, the caller uses the replicated topic.
+ */
+final class ChunkCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(ChunkCopies.class);
+
+  /** Two of them are left while a broker is down. */
+  private static final int PARTITIONS_PER_SHARD = 3;
+
+  /** So a small pipeline never gets the topic, and one that is refused it seldom asks. */
+  private static final long TRY_AFTER_BYTES = 8 << 20;
+
+  /** Not flushed to disk, as another broker has each record too. */
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE),
+          TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(Topic.STAGING.segmentBytes()),
+          TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
+
+  private final Links links;
+  private final Topics topics;
+  private final String topic;
+  private final AtomicLong declinedBytes = new AtomicLong();
+  private final AtomicBoolean opening = new AtomicBoolean();
+  private volatile boolean open;
+
+  ChunkCopies(Links links, Topics topics) {
+    this.links = links;
+    this.topics = topics;
+    topic = topics.names().chunks();
+  }
+
+  /** Empty unless two brokers have stored the batch. Any copy that was stored is trimmed later. */
+  List<Staged.Copy> write(int shard, MemoryRecords batch) {
+    if (!open) {
+      if (declinedBytes.addAndGet(batch.sizeInBytes()) >= TRY_AFTER_BYTES
+          && opening.compareAndSet(false, true)) {
+        Thread.ofPlatform().name("chunk-topic").daemon().start(this::prepare);
+      }
+      return List.of();
+    }
+    List<Staged.Copy> copies = links.use(link -> write(link, shard, batch));
+    if (copies.isEmpty()) {
+      open = false;
+    }
+    return copies;
+  }
+
+  /**
+   * Empty if every copy is gone for good. While one that may be intact cannot be reached, it waits
+   * and then throws, as a loss costs the table a fresh copy.
+   */
+  Optional<Slice> read(List<Staged.Copy> copies, Predicate<Slice> isIntact) {
+    return links.use(link -> {
+      List<Staged.Copy> left = new ArrayList<>(copies);
+      Attempts attempts =
+          link.attempts("read " + topic).ifTopicIsMissing(() -> forgetIfDeleted(left));
+      while (!left.isEmpty()) {
+        Errors passing = Errors.NONE;
+        for (Staged.Copy copy : List.copyOf(left)) {
+          SingleRequests.Answer answer =
+              SingleRequests.fetch(
+                  link, new TopicPartition(topic, copy.partition()), copy.offset());
+          if (answer.value().filter(isIntact).isPresent()) {
+            return answer.value();
+          } else if (answer.error() == Errors.NONE) {
+            left.remove(copy);
+          } else {
+            passing = answer.error();
+          }
+        }
+        if (passing != Errors.NONE) {
+          attempts.failed(passing);
+        }
+      }
+      return Optional.empty();
+    });
+  }
+
+  private void forgetIfDeleted(List<Staged.Copy> copies) {
+    if (!topics.exists(topic)) {
+      copies.clear();
+    }
+  }
+
+  private void prepare() {
+    try {
+      open = topics.createUnreplicated(topic, topics.shards() * PARTITIONS_PER_SHARD, SETTINGS);
+    } catch (PipelineException e) {
+      LOG.debug("Chunks go on being staged in the replicated topic", e);
+    } finally {
+      declinedBytes.set(0);
+      opening.set(false);
+    }
+  }
+
+  /** A link may not have heard of the topic yet, or of a broker's loss, so it tries twice. */
+  private List<Staged.Copy> write(Link link, int shard, MemoryRecords batch) {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Map<TopicPartition, Node> pair = pair(link, shard);
+      Map<TopicPartition, Long> offsets = SingleRequests.produce(link, pair, batch);
+      if (offsets.size() == 2) {
+        List<Staged.Copy> copies = new ArrayList<>();
+        offsets.forEach((where, offset) -> copies.add(new Staged.Copy(where.partition(), offset)));
+        // A merger reads the first, so this spreads its reads over the brokers.
+        Collections.shuffle(copies);
+        return List.copyOf(copies);
+      }
+      link.refresh();
+    }
+    return List.of();
+  }
+
+  /** Two of the shard's partitions on different brokers, and racks if it can be; or else none. */
+  private Map<TopicPartition, Node> pair(Link link, int shard) {
+    Map<TopicPartition, Node> leaders =
+        link.leaders(
+            IntStream.range(0, PARTITIONS_PER_SHARD)
+                .mapToObj(index -> new TopicPartition(topic, shard * PARTITIONS_PER_SHARD + index))
+                .toList());
+    List<TopicPartition> led = new ArrayList<>(leaders.keySet());
+    Collections.shuffle(led);
+    Map<TopicPartition, Node> pair = new HashMap<>();
+    if (!led.isEmpty()) {
+      Node first = requireNonNull(leaders.get(led.getFirst()));
+      led.stream()
+          .map(partition -> Map.entry(partition, requireNonNull(leaders.get(partition))))
+          .filter(other -> other.getValue().id() != first.id())
+          .min(Comparator.comparing(other -> Objects.equals(other.getValue().rack(), first.rack())))
+          .ifPresent(second -> {
+            pair.put(led.getFirst(), first);
+            pair.put(second.getKey(), second.getValue());
+          });
+    }
+    return pair;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.tidemark.kafka.staging;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.StoredRecords;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+
+/**
+ * Requests that are sent once. A partition with one replica gets no other leader while its broker
+ * is down, so the way on is another partition, and not another try.
+ */
+final class SingleRequests {
+  /** The last that needs no topic id. */
+  private static final short FETCH_VERSION = 10;
+
+  private static final int WRITE_MILLIS = 10_000;
+
+  /** With no error and no value, the record is gone or damaged. */
+  record Answer(Errors error, Optional<Slice> value) {}
+
+  private SingleRequests() {}
+
+  /** Sends the batch to these partitions' leaders, which all differ. Returns what they stored. */
+  static Map<TopicPartition, Long> produce(
+      Link link, Map<TopicPartition, Node> leaders, MemoryRecords batch) {
+    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+    leaders.forEach((partition, leader) -> {
+      var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(WRITE_MILLIS);
+      var records =
+          new ProduceRequestData.PartitionProduceData()
+              .setIndex(partition.partition())
+              .setRecords(batch);
+      data.topicData()
+          .add(
+              new ProduceRequestData.TopicProduceData()
+                  .setName(partition.topic())
+                  .setPartitionData(List.of(records)));
+      requests.put(leader, ProduceRequest.builder(data, true));
+    });
+    var answers = link.call(requests);
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    leaders.forEach((partition, leader) -> {
+      if (answers.get(leader) instanceof ProduceResponse answer) {
+        var result = answer.data().responses().iterator().next().partitionResponses().getFirst();
+        if (result.errorCode() == Errors.NONE.code()) {
+          offsets.put(partition, result.baseOffset());
+        }
+      }
+    });
+    return offsets;
+  }
+
+  /** For a record that is alone in its batch. */
+  static Answer fetch(Link link, TopicPartition partition, long offset) {
+    Node leader = link.leaders(List.of(partition)).get(partition);
+    var wanted = new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, 1, Optional.empty());
+    var request = FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 1, Map.of(partition, wanted));
+    if (!(link.call(leader, request) instanceof FetchResponse answer)) {
+      return failure(leader == null ? link.absence(partition) : Errors.NETWORK_EXCEPTION);
+    }
+    if (answer.error() != Errors.NONE) {
+      return failure(answer.error());
+    }
+    var result = answer.data().responses().getFirst().partitions().getFirst();
+    return switch (Errors.forCode(result.errorCode())) {
+      case NONE -> new Answer(Errors.NONE, first(FetchResponse.recordsOrFail(result)));
+      case OFFSET_OUT_OF_RANGE -> new Answer(Errors.NONE, Optional.empty());
+      case Errors error -> failure(error);
+    };
+  }
+
+  private static Answer failure(Errors error) {
+    return new Answer(error, Optional.empty());
+  }
+
+  private static Optional<Slice> first(Records stored) {
+    List<ByteBuffer> values = new ArrayList<>();
+    try {
+      for (RecordBatch batch : stored.batches()) {
+        StoredRecords.visit(batch, record -> record.hasValue() && !values.add(record.value()));
+      }
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+    return values.stream()
+        .findFirst()
+        .map(one -> new Slice(one.array(), one.arrayOffset() + one.position(), one.remaining()));
+  }
+}
