@@ -36,7 +36,8 @@ class HostedKafkaIT extends OnGuardedKafka {
 
     sql("UPDATE large SET phone = " + LARGE.formatted(4) + " WHERE id = 1");
     sql("UPDATE large SET id = 3 WHERE id = 1");
-    sql("UPDATE huge SET phone = " + LARGE.formatted(12) + " WHERE id = 1");
+    // Hex digits shrink by half at most, so this is over the cap under any compression.
+    sql("UPDATE huge SET phone = " + LARGE.formatted(18) + " WHERE id = 1");
     assertThat(await("huge", "failed")).contains("too large");
     sql("INSERT INTO many VALUES (0)");
     assertThat(operator.ok("verify", "many", "large")).contains("300,003 rows");
