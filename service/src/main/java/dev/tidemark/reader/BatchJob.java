@@ -141,8 +141,8 @@ final class BatchJob implements Job {
               unread.stream().map(table -> table.context.capture().shape()).toList(),
               this::accept,
               this::finish);
-    } catch (TooLargeException e) {
-      // The table that was being read is the first unread one.
+    } catch (TooLargeException | CancellationException e) {
+      // The table that was being read is the first unread one. The others are still wanted.
     }
     SmallRead stopped = unread.poll();
     if (stopped != null) {
