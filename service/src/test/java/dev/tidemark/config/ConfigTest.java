@@ -176,6 +176,15 @@ class ConfigTest {
   }
 
   @Test
+  void replicasGetThePasswordUnlessTheyHaveOne() {
+    String keys =
+        "password = 'a@b'\nreplicas = ['postgresql://u@one/d', 'postgresql://u:own@two/d']\n";
+    assertThat(
+            Config.parse(SMALLEST.replace("[kafka]", keys + "[kafka]")).sourceOptions().replicas())
+        .containsExactly("postgresql://u:a%40b@one/d", "postgresql://u:own@two/d");
+  }
+
+  @Test
   void printsNoPassword() {
     Config config = Config.parse(SMALLEST + "[kafka.properties]\n'ssl.key.password' = 'hunter2'");
     assertThat(config + " " + config.sourceOptions()).contains("orders").doesNotContain("hunter2");
@@ -203,6 +212,7 @@ class ConfigTest {
           :9092     | ``                               | kafka.bootstrap must be host:port
           [kafka]   | include = 'public.*';[kafka]     | source.include must be a list
           [kafka]   | exclude = ['secrets'];[kafka]    | source.exclude needs a schema
+          [kafka]   | replicas = ['u:hunter2@db'];[kafka] | source.replicas must be URLs that start with postgresql://
           [kafka]   | max_connections = 2;[kafka]      | source.max_connections must be a whole number from 6
           [kafka]   | [output];format = 'jsno';[kafka] | output.format must be one of json, debezium, arrow; did you mean json?
           [kafka]   | [tables.public.a];[kafka]        | tables.public must name a table or a pattern with its schema

@@ -173,11 +173,8 @@ final class PostgresSession implements Session {
 
   @Override
   public void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
-    if (options.replicas().isEmpty()) {
+    if (!standbyReads.readWhole(shapes, images, ends)) {
       new WholeTables(database, copier(), names, options).read(shapes, images, ends);
-    } else {
-      // A standby's token takes an exchange of its own.
-      Session.super.readWhole(shapes, images, ends);
     }
   }
 

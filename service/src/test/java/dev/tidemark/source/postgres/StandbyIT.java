@@ -9,10 +9,13 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.Token;
 import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,6 +165,31 @@ class StandbyIT {
     }
     connect(source).snapshot(shape);
     assertThat(readers(PRIMARY)).isOne();
+  }
+
+  @Test
+  void smallTablesShareOneSnapshotUpToOneThatWasRewrittenSince() {
+    database.execute(
+        "CREATE TABLE bulky AS SELECT repeat('x', 1000) FROM generate_series(1, 30000)",
+        "GRANT SELECT ON bulky TO " + role);
+    List<Shape> shapes = List.of(shape, database.capture("bulky"), database.capture("calm"));
+    List<Token> tokens = new ArrayList<>();
+    AtomicInteger rows = new AtomicInteger();
+
+    connect(source(STANDBY))
+        .readWhole(
+            shapes,
+            _ -> {
+              if (rows.incrementAndGet() == 2) {
+                // The older snapshot would now see calm as empty.
+                database.execute("TRUNCATE calm; INSERT INTO calm VALUES (2)");
+                database.awaitReplay(STANDBY);
+              }
+            },
+            tokens::add);
+
+    assertThat(tokens).containsExactly(tokens.getFirst(), tokens.getFirst());
+    assertThat(rows).hasValue(30_001);
   }
 
   @Test

@@ -16,18 +16,33 @@ import dev.tidemark.table.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Reads many tables in one round trip. Each has a transaction of its own, so the read holds one
- * lock at a time and waits for none, and cannot take part in a deadlock with a migration.
+ * Reads many tables in one round trip. Each has a transaction or a savepoint of its own, so the
+ * read holds one lock at a time and waits for none, and cannot take part in a deadlock with a
+ * migration.
  */
 public record WholeTables(Database database, Copier copier, Names names, SourceOptions options) {
-  /** The token, the definition, and whether rows may be hidden. */
+  /** The token, the definition, and whether rows may be missed. */
   private static final int HEADER_COLUMNS = 3;
 
   /** As {@link dev.tidemark.source.Session#readWhole}. */
   public void read(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    read(shapes, this::inOwnTransaction, images, ends);
+  }
+
+  /** The same, under the snapshot that is open on the connection. It may end that snapshot. */
+  public void readInSnapshot(List<Shape> shapes, Consumer<Slice> images, Runnable ends) {
+    read(shapes, this::inSavepoint, images, _ -> ends.run());
+  }
+
+  private void read(
+      List<Shape> shapes,
+      Function<Shape, String> statements,
+      Consumer<Slice> images,
+      Consumer<Token> ends) {
     List<Copier.Answer> answers = new ArrayList<>();
     for (Shape shape : shapes) {
       List<Token> token = new ArrayList<>(1);
@@ -40,7 +55,7 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
     }
     boolean whole = false;
     try {
-      String script = shapes.stream().map(this::statements).collect(Collectors.joining());
+      String script = shapes.stream().map(statements).collect(Collectors.joining());
       whole = copier.run(script, answers).isEmpty();
     } catch (ShapeChangedException | TableException e) {
       // A read of that table alone finds the cause, and reports it.
@@ -52,14 +67,29 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
   }
 
   /** LOCK takes no snapshot. One taken before the lock could see a rewritten table as empty. */
-  private String statements(Shape shape) {
+  private String inOwnTransaction(Shape shape) {
+    return "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
+        + statements(shape, "false")
+        + "COMMIT;";
+  }
+
+  /**
+   * Here the lock comes after the snapshot. pg_class is seen as it was then, and the two functions
+   * see it as it is now, so they differ if the table has been rewritten or replaced since.
+   */
+  private String inSavepoint(Shape shape) {
+    String replaced =
+        "(SELECT relfilenode FROM pg_class WHERE oid = %s) IS DISTINCT FROM pg_relation_filenode(to_regclass(%s))"
+            .formatted(Long.toString(shape.relation()), Names.literal(Names.quote(shape.name())));
+    return "SAVEPOINT one; " + statements(shape, replaced) + "ROLLBACK TO one; RELEASE one;";
+  }
+
+  private String statements(Shape shape, String replaced) {
     String table = Names.quote(shape.name());
     return """
-    BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
     LOCK TABLE ONLY %1$s IN ACCESS SHARE MODE NOWAIT;
-    COPY (SELECT pg_current_snapshot(), %2$s(%3$s::oid), row_security_active(%3$s::oid)) TO STDOUT;
+    COPY (SELECT pg_current_snapshot(), %2$s(%3$s::oid), row_security_active(%3$s::oid) OR %5$s) TO STDOUT;
     COPY (SELECT %4$s FROM ONLY %1$s) TO STDOUT;
-    COMMIT;
     """
         .formatted(
             table,
@@ -67,7 +97,8 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
             Long.toString(shape.relation()),
             shape.columns().stream()
                 .map(column -> Names.quote(column.name()))
-                .collect(Collectors.joining(", ")));
+                .collect(Collectors.joining(", ")),
+            replaced);
   }
 
   private Token admit(Shape shape, Slice header) {

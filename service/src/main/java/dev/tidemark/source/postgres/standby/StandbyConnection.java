@@ -12,6 +12,7 @@ import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.read.Copier;
 import dev.tidemark.source.postgres.read.Snapshots;
+import dev.tidemark.source.postgres.read.WholeTables;
 import dev.tidemark.table.Shape;
 import java.util.HashSet;
 
@@ -80,6 +81,10 @@ final class StandbyConnection implements AutoCloseable {
       }
     }
     throw new SourceException("its replay never rests long enough to tell what a read sees");
+  }
+
+  WholeTables wholeTables() {
+    return new WholeTables(database, snapshots.copier(), names, snapshots.options());
   }
 
   void await(Stamp stamp) {

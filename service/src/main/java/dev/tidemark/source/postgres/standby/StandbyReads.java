@@ -1,16 +1,22 @@
 package dev.tidemark.source.postgres.standby;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
+import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.table.Shape;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session's reads on standbys. It is connected to at most one of them at a time. */
@@ -54,6 +60,23 @@ public final class StandbyReads implements AutoCloseable {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * As {@link dev.tidemark.source.Session#readWhole}, but under one snapshot, as each costs two
+   * commits and many round trips. Returns false if the primary must serve the read.
+   */
+  public boolean readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    Optional<Snapshot> begun = shapes.stream().findFirst().flatMap(this::snapshot);
+    if (begun.isEmpty()) {
+      return false;
+    }
+    try (Snapshot snapshot = begun.get()) {
+      requireNonNull(connection)
+          .wholeTables()
+          .readInSnapshot(shapes, images, () -> ends.accept(snapshot.token()));
+    }
+    return true;
   }
 
   /** Ends another node's connections to every standby, without waiting. */
