@@ -23,4 +23,5 @@ cost every chunk of every table a round trip, so a connection learns it from one
 
 ## The script's own cost
 The procedure that prepares a table first found `reg…` columns by listing every such domain in `pg_type`. With
-10,000 partitions that took 34 ms for each table, and the script ran for 343 s. It now follows each column's own type.
+10,000 partitions that took 34 ms for each table, and the script ran for 343 s. It now follows each column's own type,
+and the script takes 25 s (one run each, on a busy machine).

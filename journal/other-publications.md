@@ -24,6 +24,9 @@ A clash can also come after capture has begun, as when Debezium makes its public
 The table's former identity is not recorded, as 0.3.0 did not record it either. The key that fits the column
 lists is taken, and the primary key if several fit.
 
+The trigger runs inside the application's DDL, so it first rules tables out by a cheap test. Going through 10,000
+partitions beside a publication `FOR ALL TABLES` took 0.31 s without that test, and 0.10 to 0.12 s with it.
+
 ## `pg_upgrade` to 18
 Versions before 18 have no `publish_generated_columns`, so the upgrade restores Tidemark's publication without
 it. Its event triggers are restored last, and fire for none of that.
@@ -37,7 +40,8 @@ it. Its event triggers are restored last, and fire for none of that.
 - **Mend it when a node connects, or at the first `ALTER TABLE` (chosen).** That comes before the checks
   of the server, since a new cluster usually fails those. It needs no administrator.
 
-So one window is left: from the new server's start until a node has connected. Two statements close it, and
+So one window is left: from the new server's start until a node has connected. In one real upgrade from 15
+with a node running, updates worked 0.7 s after the start. Two statements close it, and
 the manual lists them among the steps of an upgrade.
 
 ## Where the secret lives
