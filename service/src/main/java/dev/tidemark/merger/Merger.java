@@ -11,6 +11,7 @@ import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.progress.TableState;
 import dev.tidemark.source.TableException;
 import dev.tidemark.staging.StagingReader;
+import dev.tidemark.table.Capture;
 import dev.tidemark.table.Fingerprint;
 import dev.tidemark.table.Placement;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Merges one shard's entries, which a {@link Sequencer} gives it once each and in order. */
 public final class Merger implements Sequencer.Listener, AutoCloseable {
@@ -33,6 +35,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final Lanes lanes;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
+  private final TableEvents events;
+  private @Nullable Entry merging;
   private boolean orphaned;
   private long changes;
   private boolean damaged = true;
@@ -57,6 +61,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.epoch = state.epoch();
     shard.paused = state.paused();
     lanes = new Lanes(shard, state.lanes());
+    events = new TableEvents(shard);
     changes = state.changes();
     orphaned = state.orphaned();
   }
@@ -65,6 +70,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void setOutput(Output output, boolean isReplaying) {
     shard.output = output;
     replaying = isReplaying;
+    events.mute(isReplaying);
   }
 
   /** Earlier owners' records may lie ahead, so lost data is still not answered. */
@@ -77,6 +83,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     catchingUp = false;
     for (LaneState lane : lanes.all()) {
       if (brokenTables.contains(lane.placement.table().toString())) {
+        events.broken(lane);
         lane.ledger.release(Ending.LAST);
         lane.interrupt(Math.max(0, Math.min(pos, shard.pos() - 1)), LaneState.Damage.LOST);
         damaged = true;
@@ -86,6 +93,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   @Override
   public void accept(Entry entry) {
+    merging = entry;
     switch (entry) {
       case Entry.Begin begin -> {
         shard.transaction = begin;
@@ -132,12 +140,21 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   @Override
   public void gap(long from, long to) {
+    events.interrupted(
+        lanes.all().size(),
+        "the source's log lacks the changes from %d to %d, which will have no events"
+            .formatted(from, to),
+        "repaired");
     interrupt(from, to, LaneState.Damage.NONE);
     lanes.all().forEach(lane -> lane.announceGap(from, to));
   }
 
   @Override
   public void restart(int epoch, long pos) {
+    events.interrupted(
+        lanes.all().size(),
+        "the source was restored or replaced, and its positions have gone back",
+        "truncated and copied again");
     // Positions may fall now, and a successor goes by the highest that it finds.
     shard.output.withhold();
     refusals.clear();
@@ -147,12 +164,18 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   @Override
   public void renew(int epoch, long pos) {
+    events.interrupted(lanes.all().size(), "Kafka has lost the pipeline's catalog", "repaired");
     shard.epoch = epoch;
     interrupt(pos, pos, LaneState.Damage.NONE);
   }
 
   /** Journal that was, or may have been, merged before is gone. */
   public void journalLost(int epoch) {
+    // A replay cannot go on from here, so this is news even during one.
+    events.mute(false);
+    events.interrupted(
+        lanes.all().size(), "Kafka has lost part of the journal", "truncated and copied again");
+    events.mute(replaying);
     shard.epoch = epoch;
     orphaned = true;
     replayable = false;
@@ -193,6 +216,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     long commitMicros = shard.transaction.commitMicros();
     return new ShardProgress(shard.index, shard.epoch, pos, commitMicros, changes, full, reported);
+  }
+
+  /** What has happened to tables since the last call, other than in a replay. */
+  public List<TableEvent> takeEvents() {
+    return events.take();
   }
 
   /** Whether something has happened since the last report that others are waiting to hear. */
@@ -316,6 +344,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     touch(lane);
     TableState before = lane.state();
+    boolean hadRows = lane.written;
+    Capture described = merging instanceof Entry.Altered && lane.isKnown() ? lane.capture() : null;
     try {
       step.accept(lane);
     } catch (UnorderedValueException e) {
@@ -324,7 +354,14 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       lane.fail(String.valueOf(e.getMessage()), false);
     }
     lane.check();
-    eventful |= lane.state() != before;
+    if (lane.state() != before) {
+      eventful = true;
+      events.moved(lane, before, hadRows, merging);
+    } else if (described != null
+        && before == TableState.LIVE
+        && !described.shape().columns().equals(lane.capture().shape().columns())) {
+      events.reshaped(lane);
+    }
     damaged |= lane.damage() != LaneState.Damage.NONE;
   }
 
@@ -342,7 +379,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         for (LaneState lane : lanes.all()) {
           if (lane.isKnown() && lane.refusedMillis == 0 && refusal.tables().test(lane.placement)) {
             touch(lane);
+            TableState before = lane.state();
             Restarts.refuse(lane, refusal.reason());
+            events.moved(lane, before, false, merging);
             replayable = false;
             eventful = true;
             reshaped = true;

@@ -9,6 +9,7 @@ import dev.tidemark.cluster.Vitals;
 import dev.tidemark.config.Config;
 import dev.tidemark.coordinator.tables.Newcomers;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.merger.TableEvent;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
 import dev.tidemark.reader.Limits;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Makes a node do what the decree says. For the control thread. */
 final class Duties {
@@ -111,8 +113,11 @@ final class Duties {
   }
 
   private void announce(Assignment next) {
-    if (assignment == null || !describe(assignment).equals(describe(next))) {
+    if (assignment == null || !Roles.of(self, assignment).equals(Roles.of(self, next))) {
       LOG.info("node {} has {}", self, describe(next));
+    } else if (!describe(assignment).equals(describe(next))) {
+      // Shards move whenever any node comes or goes.
+      LOG.debug("node {} has {}", self, describe(next));
     }
   }
 
@@ -171,11 +176,18 @@ final class Duties {
 
   private ShardRunner merger(int shard) {
     return new ShardRunner(
-        shard,
-        pipeline.openShard(shard, self),
-        reading.planning(shard),
-        budgets.shardBytes(),
-        config.node().spillDirectory());
+            shard,
+            pipeline.openShard(shard, self),
+            reading.planning(shard),
+            budgets.shardBytes(),
+            config.node().spillDirectory())
+        .withListener(Duties::log);
+  }
+
+  private static void log(TableEvent event) {
+    LoggerFactory.getLogger(TableEvent.class)
+        .atLevel(event.warning() ? Level.WARN : Level.INFO)
+        .log("{}", event.text());
   }
 
   Vitals vitals(long nowMillis) {

@@ -77,6 +77,9 @@ public interface ShardLog extends AutoCloseable {
    */
   void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress);
 
+  /** Runs the action, on any thread, once the next commit is complete. A mirror never does. */
+  default void afterNextCommit(Runnable action) {}
+
   /**
    * As {@link #commit}, inside a source transaction. Records that the output holds back are left
    * out; a replay into its {@link Output#muted muted} form brings them back.

@@ -2,11 +2,13 @@ package dev.tidemark.shard;
 
 import dev.tidemark.delivery.Tails;
 import dev.tidemark.merger.Merger;
+import dev.tidemark.merger.TableEvent;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.table.Placement;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -33,6 +35,7 @@ public final class ShardRunner implements AutoCloseable {
   private final Playback playback;
   private final Merger merger;
 
+  private volatile Consumer<TableEvent> listener = _ -> {};
   private Bookmark reported;
   private long committedEmitted;
   private long sentEmitted;
@@ -121,6 +124,12 @@ public final class ShardRunner implements AutoCloseable {
             : IDLE_WAIT_MILLIS);
   }
 
+  /** The listener hears of each event once it is committed. */
+  public ShardRunner withListener(Consumer<TableEvent> events) {
+    listener = events;
+    return this;
+  }
+
   /** As {@link Merger#avoid}. */
   public void avoid(Merger.Refusal refusal) {
     merger.avoid(refusal);
@@ -205,6 +214,7 @@ public final class ShardRunner implements AutoCloseable {
       return;
     }
     Checkpoint checkpoint = save ? playback.checkpoint() : null;
+    merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
     log.commit(
         new Checkpoint.Place(here, merger.emitted()).encode(),
         checkpoint == null ? null : checkpoint.encode(),

@@ -9,7 +9,9 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.progress.ProgressJson;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.staging.Staged;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -26,6 +28,7 @@ final class Commits {
   private final Topics topics;
   private final Drafts drafts;
   private Map<TopicPartition, Long> trims = Map.of();
+  private final List<Runnable> actions = new ArrayList<>();
 
   // Only the sender's thread uses these. They are read just after a commit, when all that has been
   // stored is committed.
@@ -65,7 +68,16 @@ final class Commits {
     }
     Map<TopicPartition, Long> due = trims;
     trims = Map.of();
-    drafts.commit(() -> trimNow(due));
+    List<Runnable> dueActions = List.copyOf(actions);
+    actions.clear();
+    drafts.commit(() -> {
+      dueActions.forEach(Runnable::run);
+      trimNow(due);
+    });
+  }
+
+  void afterNext(Runnable action) {
+    actions.add(action);
   }
 
   private void report(ShardProgress progress) {

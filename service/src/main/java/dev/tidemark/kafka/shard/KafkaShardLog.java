@@ -287,6 +287,11 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
+  public void afterNextCommit(Runnable action) {
+    commits.afterNext(action);
+  }
+
+  @Override
   public void commitPart(byte[] place, byte @Nullable [] state) {
     commits.commit(journal.journal(), plain, place, state, null);
   }
