@@ -17,7 +17,7 @@
  * <ul>
  *   <li>The log and COPY both call each type's output function under the same pinned settings.
  *   <li>A read locks its table before it takes its snapshot, so no rewrite can empty it.
- *   <li>DDL can change rows and log none. Event triggers (install.sql) log the new definition in
+ *   <li>DDL can change rows and log none. Event triggers (triggers.sql) log the new definition in
  *       the DDL's own transaction, so it arrives in order even if no node was running.
  *   <li>A log written while those triggers may have been off is not trusted: the slot is replaced,
  *       which the relay takes for a gap.

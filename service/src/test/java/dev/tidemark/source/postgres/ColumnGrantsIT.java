@@ -66,11 +66,12 @@ class ColumnGrantsIT {
     try (Snapshot snapshot = session.snapshot(shape)) {
       long extent = snapshot.extent();
       assertThat(
-              LogRecorder.count(images -> {
-                    for (int piece = 0; piece < 3; piece++) {
-                      snapshot.readPiece(extent, piece, 3, images);
-                    }
-                  })
+              LogRecorder.count(
+                      images -> {
+                        for (int piece = 0; piece < 3; piece++) {
+                          snapshot.readPiece(extent, piece, 3, images);
+                        }
+                      })
                   .values())
           .hasSize(5000)
           .containsOnly(1L);

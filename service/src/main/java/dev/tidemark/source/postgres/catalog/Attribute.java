@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A column as {@code describe} in install.sql gives it.
+ * A column as {@code describe} in describe.sql gives it.
  *
  * @param type the type under any domains, which is what decides a value's text and encoding
  * @param base the same without its modifier

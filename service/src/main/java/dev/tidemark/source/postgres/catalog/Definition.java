@@ -14,7 +14,7 @@ import java.util.Set;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A table as {@code describe} in install.sql gives it, and what that means for capture. */
+/** A table as {@code describe} in describe.sql gives it, and what that means for capture. */
 public record Definition(
     long relation,
     String schema,
