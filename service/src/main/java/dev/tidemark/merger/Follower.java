@@ -155,6 +155,8 @@ final class Follower {
     }
     lane.written = true;
     lane.passBarrier();
+    Corrections corrections =
+        high.repair() && Corrections.appliesTo(lane) ? new Corrections(lane) : null;
     copy.reconcile(
         high,
         rows.get(),
@@ -165,8 +167,15 @@ final class Follower {
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
           RecordLimit.check(lane.capture(), segment);
-          lane.ledger.rows(lane.lane(), segment, high.repair());
+          if (corrections == null) {
+            lane.ledger.rows(lane.lane(), segment, high.repair());
+          } else {
+            corrections.add(segment);
+          }
         });
+    if (corrections != null) {
+      corrections.finish();
+    }
     if (copy.isComplete() && copy.retracting()) {
       lane.ledger.emptied();
       lane.written = false;

@@ -69,6 +69,13 @@ final class Ledger {
     hold(new HeldChange(lane, change));
   }
 
+  /** A repair's replacement of one row by another, which no source transaction made. */
+  void correct(Lane lane, Slice before, Slice after) {
+    digest = digest.plus(before, -1).plus(after, 1);
+    Change change = new Change(take(1), shard.pos(), before, after, 0, 0, Change.Origin.REPAIR);
+    hold(new HeldChange(lane, change));
+  }
+
   void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
     shard.emitted++;
     shard.output.early(lane, inTransaction(++earlySeq, before, after, null));

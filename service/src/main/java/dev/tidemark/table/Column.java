@@ -35,8 +35,17 @@ public record Column(
   /** Whether a value appears in the output as it did under {@code older}. */
   boolean continues(Column older) {
     return name.equals(older.name)
-        && type.equals(older.type)
+        && (type.equals(older.type) || unlimited(type).equals(unlimited(older.type)))
         && Objects.equals(delimiter, older.delimiter);
+  }
+
+  /**
+   * The type without a limit on its length or precision, which decides what fits but not how it
+   * reads. A decimal's scale does decide that. If a new limit changes values, the source says so.
+   */
+  private static String unlimited(String type) {
+    return type.replaceFirst("^character varying(\\(\\d+\\))?$", "text")
+        .replaceFirst("^numeric\\(\\d+,", "numeric(,");
   }
 
   /** How a value appears in the output. */

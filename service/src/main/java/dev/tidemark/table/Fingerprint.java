@@ -1,5 +1,6 @@
 package dev.tidemark.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Set;
 
@@ -26,8 +27,22 @@ public record Fingerprint(
    * @param identity a hash of its place, name and type
    * @param version changes whenever anything about it does
    * @param filled whether rows older than the column read as its default
+   * @param unlimited as {@code identity}, but without a limit on the type's length or precision;
+   *     zero if the type has none to lift
    */
-  public record Field(long identity, long version, boolean filled) {}
+  public record Field(
+      long identity,
+      long version,
+      boolean filled,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long unlimited) {
+    public Field(long identity, long version, boolean filled) {
+      this(identity, version, filled, 0);
+    }
+
+    private boolean readsAs(Field older) {
+      return identity == older.identity || (unlimited != 0 && unlimited == older.unlimited);
+    }
+  }
 
   /** Whether rows that no logged change has touched are sure to read as they did then. */
   public boolean continues(Fingerprint older) {
@@ -39,7 +54,7 @@ public record Fingerprint(
     for (int index = 0; index < older.fields.size(); index++) {
       Field was = older.fields.get(index);
       Field now = fields.get(index);
-      if (now.identity != was.identity || (mayBeConverted && now.version != was.version)) {
+      if (!now.readsAs(was) || (mayBeConverted && now.version != was.version)) {
         return false;
       }
     }

@@ -38,8 +38,9 @@ class SchemaChangeIT {
       CREATE DOMAIN seven AS int DEFAULT 7;
       CREATE TABLE template (x int);
       CREATE TABLE parent (id int);
-      CREATE TABLE t (m mood, p pairs, r template, a amount, v varchar(9), n int) INHERITS (parent);
-      INSERT INTO t VALUES (1, 'sad', '{"(1,low,x)"}', '(5)', 3, 'v', 4);
+      CREATE TABLE t (m mood, p pairs, r template, a amount, v varchar(9), price numeric(5,2), n int)
+        INHERITS (parent);
+      INSERT INTO t VALUES (1, 'sad', '{"(1,low,x)"}', '(5)', 3, 'v', 1.5, 4);
       CREATE SCHEMA elsewhere;
       """;
 
@@ -63,6 +64,9 @@ class SchemaChangeIT {
           KEPT       | ALTER TABLE t ADD c int; ALTER TABLE t ALTER c SET DEFAULT 1
           KEPT       | BEGIN ISOLATION LEVEL SERIALIZABLE; ALTER TABLE t ADD c text; COMMIT
           KEPT       | ALTER TABLE t ALTER n SET NOT NULL, SET (fillfactor = 50)
+          KEPT       | ALTER TABLE t ALTER v TYPE text
+          KEPT       | ALTER TABLE t ALTER v TYPE varchar(20)
+          KEPT       | ALTER TABLE t ALTER price TYPE numeric(9,2)
           KEPT       | CREATE INDEX ON t (n)
           KEPT       | VACUUM FULL t
           KEPT       | ALTER TABLE t NO INHERIT parent
@@ -88,7 +92,11 @@ class SchemaChangeIT {
           READ_AGAIN | ALTER TABLE t ALTER n TYPE bigint
           READ_AGAIN | ALTER TABLE t ALTER n TYPE int USING n + 1
           READ_AGAIN | ALTER TABLE parent ALTER id TYPE int USING id + 1
-          READ_AGAIN | ALTER TABLE t ALTER v TYPE text
+          READ_AGAIN | ALTER TABLE t ALTER v TYPE text USING upper(v)
+          READ_AGAIN | ALTER TABLE t ALTER v TYPE varchar(3)
+          READ_AGAIN | ALTER TABLE t ALTER v TYPE char(20)
+          READ_AGAIN | ALTER TABLE t ALTER price TYPE numeric(9,3)
+          READ_AGAIN | ALTER TABLE t ALTER price TYPE numeric
           READ_AGAIN | ALTER TABLE t ADD PRIMARY KEY (id)
           READ_AGAIN | ALTER TABLE t RENAME TO u
           READ_AGAIN | ALTER INDEX t RENAME TO u

@@ -57,12 +57,13 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             SELECT concat('key ', ARRAY(
               SELECT indkey::text FROM pg_index
               WHERE indrelid = c.oid AND indisprimary AND indimmediate))
-          ) facts (fact) ORDER BY 1)
+          ) facts (fact) ORDER BY 1), a.unlimited
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         SELECT coalesce(array_agg(attname::text) FILTER (WHERE logged), '{}') AS names,
           coalesce(array_agg(identity) FILTER (WHERE logged), '{}') AS identities,
           coalesce(array_agg(version) FILTER (WHERE logged), '{}') AS versions,
           coalesce(array_agg(atthasmissing) FILTER (WHERE logged), '{}') AS filled,
+          coalesce(array_agg(unlimited) FILTER (WHERE logged), '{}') AS unlimited,
           array_agg(attnum) FILTER (WHERE NOT logged) AS unlogged,
           array_agg(atttypid) FILTER (WHERE atttypid >= 16384) AS types,
           count(*) FILTER (WHERE attgenerated = 'v') AS virtual
@@ -71,6 +72,10 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             hashtextextended(concat_ws(' ', attnum, attname, atttypid, atttypmod, (
               SELECT nullif(typdelim::text, ',') FROM pg_type
               WHERE oid = atttypid AND typcategory = 'A')), 0) AS identity,
+            coalesce(hashtextextended(attnum || ' ' || attname || CASE
+              WHEN atttypid IN ('text'::regtype, 'varchar'::regtype) THEN ' text'
+              WHEN atttypid = 'numeric'::regtype AND atttypmod >= 0
+              THEN ' scale ' || ((atttypmod - 4) & 65535) END, 0), 0) AS unlimited,
             attgenerated = '' OR current_setting('server_version_num')::int >= 180000 AS logged
           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
           ORDER BY attnum) columns) a
@@ -93,10 +98,11 @@ public record Fingerprints(Database database, Names names, SourceOptions options
     Long[] identities = (Long[]) row.getArray(7).getArray();
     Long[] versions = (Long[]) row.getArray(8).getArray();
     Boolean[] filled = (Boolean[]) row.getArray(9).getArray();
+    Long[] unlimited = (Long[]) row.getArray(11).getArray();
     List<Fingerprint.Field> fields = new ArrayList<>();
     for (int index = 0; index < columns.length; index++) {
       if (!excluded.contains(columns[index])) {
-        fields.add(new Fingerprint.Field(identities[index], versions[index], filled[index]));
+        fields.add(new Fingerprint.Field(identities[index], versions[index], filled[index], unlimited[index]));
       }
     }
     List<Long> facts = List.of((Long[]) row.getArray(10).getArray());
