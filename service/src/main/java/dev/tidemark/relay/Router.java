@@ -65,6 +65,9 @@ final class Router implements LogListener {
     for (int shard : routes.of(relation)) {
       batcher.builder(shard, number).altered(number, relation, now, imagesChanged);
     }
+    if (now instanceof Description.Dropped) {
+      routes.remove(relation);
+    }
   }
 
   @Override

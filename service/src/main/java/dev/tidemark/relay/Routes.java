@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The shards that get each relation's changes. A route is never taken away. */
+/** The shards that get each relation's changes. A route lasts as long as its relation. */
 final class Routes {
   private static final int[] NONE = {};
 
@@ -14,6 +14,10 @@ final class Routes {
   void add(long relation, Placement placement) {
     IntStream both = IntStream.concat(IntStream.of(of(relation)), IntStream.of(lanes(placement)));
     shardsByRelation.put(relation, both.distinct().toArray());
+  }
+
+  void remove(long relation) {
+    shardsByRelation.remove(relation);
   }
 
   int[] of(long relation) {

@@ -34,6 +34,7 @@ import dev.tidemark.table.Placement;
 import dev.tidemark.table.Settings;
 import dev.tidemark.table.Shape;
 import dev.tidemark.table.TableName;
+import dev.tidemark.table.Tombstone;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,6 +168,23 @@ class StoredFormatsTest {
     byte[] staged = new byte[100_000];
     new Random(1).nextBytes(staged);
     assertThat(StagingCodec.hash(new Slice(staged, 3, 99_990))).isEqualTo(7464358381650424512L);
+  }
+
+  @Test
+  void aSavedCompressedCheckpointIsReadWhole() throws IOException {
+    assertThat(Checkpoint.decode(sample("checkpoint-3.bin"))).isEqualTo(checkpoint());
+  }
+
+  @Test
+  void savedMarksKeepTheirTombstone() throws IOException {
+    Tombstone tombstone = new Tombstone(PLACEMENT, List.of(7L), List.of(3L), List.of(2L));
+
+    assertThat(sample("tombstone-marks-2.hex").text().lines())
+        .map(line -> Mark.decode(Slice.of(HexFormat.of().parseHex(line))))
+        .containsExactly(
+            new Mark.Created(CAPTURE, true, tombstone),
+            new Mark.Forget(tombstone),
+            new Mark.Revive(tombstone));
   }
 
   @Test

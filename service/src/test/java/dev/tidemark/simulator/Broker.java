@@ -10,6 +10,7 @@ import dev.tidemark.shard.ShardLog;
 import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
+import dev.tidemark.table.Tombstone;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -59,6 +60,7 @@ final class Broker {
   final World.Bell journaled;
   final List<Topics> shards = new ArrayList<>();
   final List<Catalog.Route> routes = new ArrayList<>();
+  final Map<TableName, Tombstone> tombstones = new HashMap<>();
   Catalog.Binding binding;
   long downUntil;
 

@@ -14,25 +14,16 @@ import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import dev.tidemark.table.Tombstone;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The rest of the simulated Kafka, as one host reaches it. */
 record SimulatedPipeline(Broker broker, Host host)
     implements Catalog, StagingWriter, ProgressView, Emitted {
-  private static final Map<Broker, Map<TableName, Tombstone>> TOMBSTONES =
-      Collections.synchronizedMap(new WeakHashMap<>());
-
-  private Map<TableName, Tombstone> graves() {
-    return TOMBSTONES.computeIfAbsent(broker, _ -> new HashMap<>());
-  }
 
   @Override
   public Optional<Binding> binding() {
@@ -68,7 +59,7 @@ record SimulatedPipeline(Broker broker, Host host)
         () -> {
           for (Tombstone each : dead) {
             broker.routes.removeAll(Route.of(each).toList());
-            graves().merge(each.placement().table(), each, Tombstone::and);
+            broker.tombstones.merge(each.placement().table(), each, Tombstone::and);
           }
           return true;
         });
@@ -76,12 +67,12 @@ record SimulatedPipeline(Broker broker, Host host)
 
   @Override
   public Map<TableName, Tombstone> tombstones() {
-    return broker.call(host, () -> Map.copyOf(graves()));
+    return broker.call(host, () -> Map.copyOf(broker.tombstones));
   }
 
   private Route addOne(Route route) {
     Placement placement =
-        Stream.concat(broker.routes.stream(), graves().values().stream().flatMap(Route::of))
+        Stream.concat(broker.routes.stream(), broker.tombstones.values().stream().flatMap(Route::of))
             .map(Route::placement)
             .filter(first -> first.table().equals(route.placement().table()))
             .findFirst()

@@ -95,6 +95,9 @@ final class KafkaOutput implements Output {
 
   @Override
   public void schema(Lane lane, long seq, long pos) {
+    if (lane.lastReport() != null) {
+      writers.remove(lane.capture().name());
+    }
     Headers.Fixed headers = Headers.of(lane);
     long bytes = SCHEMA_BYTES_PER_COLUMN * (2L + lane.capture().shape().columns().size());
     drafts.add(

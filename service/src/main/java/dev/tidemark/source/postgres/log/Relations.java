@@ -44,8 +44,21 @@ final class Relations {
     }
   }
 
+  /**
+   * Follows a committed command. Its transaction has been read whole, and the server describes a
+   * table before it sends rows of it, so nothing more is needed of one that was dropped.
+   */
+  void committed(Alteration alteration) {
+    if (alteration.definition() != null) {
+      committed(alteration.definition());
+    } else if (alteration.cause() != Alteration.Cause.UNKNOWN) {
+      relations.remove((int) alteration.relation());
+      derivations.remove(alteration.relation());
+    }
+  }
+
   /** Before version 16, the server does not describe a table again when its schema is renamed. */
-  void committed(Definition table) {
+  private void committed(Definition table) {
     if (table.attributes().stream().allMatch(column -> column.inputs() != null)) {
       derivations.remove(table.relation());
       proposed(table);

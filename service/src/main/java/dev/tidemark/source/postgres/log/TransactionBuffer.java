@@ -146,7 +146,7 @@ final class TransactionBuffer implements AutoCloseable {
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {
           for (Alteration alteration : Announcement.parse(requireNonNull(first)).alterations()) {
-            Optional.ofNullable(alteration.definition()).ifPresent(relations::committed);
+            relations.committed(alteration);
             alteration.deliver(listener, options);
           }
         }
