@@ -58,3 +58,16 @@ any role. What is left takes a superuser who turns the triggers off by hand.
 We took "copied again" to cover a swap of two tables. The checker found that writes to the incoming
 table, between the swap and its capture, were in neither its topic nor `early`, and nothing said so.
 They cannot be had, as the table was not yet published. The lane now reports that stretch as a gap.
+
+## Routine DDL
+A wider `varchar` was copied again only because shapes and fingerprints compared types with their limits.
+PostgreSQL rewrites the table whenever a new limit could change a value, and both the triggers and the
+fingerprints see a rewrite. So the limit is now left out of both comparisons. A decimal's scale and a
+time's precision stay in, as they decide the `debezium` encoding.
+
+For fingerprints there were three ways. Changing the column's hash would have had every table copied again
+at the upgrade. Resetting it on an announced change races with a fingerprint taken just before. A second
+hash, which older fingerprints lack, has neither fault and costs eight bytes a column.
+
+`ADD COLUMN … DEFAULT` on a `debezium` table was a repair already, but a delete, a tombstone and a read for each
+row. Pairing them in the codec would leave a hole in `seq`, so the merger pairs them: 20,001 rows now give 20,001 updates.

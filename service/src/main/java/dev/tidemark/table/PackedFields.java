@@ -22,7 +22,8 @@ final class PackedFields extends AbstractList<Fingerprint.Field> {
 
   @Override
   public Fingerprint.Field get(int index) {
-    return new Fingerprint.Field(identities[index], versions[index], filled.get(index), unlimited[index]);
+    return new Fingerprint.Field(
+        identities[index], versions[index], filled.get(index), unlimited[index]);
   }
 
   @Override

@@ -18,12 +18,14 @@ class RoutineDdlIT {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).set("output.format", "debezium").build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
       // The checker learns the columns' types at each baseline.
-      rig.checker().rebase(() -> server.execute(
-          """
-          CREATE TABLE t (id int PRIMARY KEY, code varchar(9), price numeric(5,2));
-          ALTER TABLE t REPLICA IDENTITY FULL;
-          INSERT INTO t SELECT n, 'c' || n, 1.5 FROM generate_series(1, 20000) n
-          """));
+      rig.checker()
+          .rebase(() ->
+              server.execute(
+                  """
+                  CREATE TABLE t (id int PRIMARY KEY, code varchar(9), price numeric(5,2));
+                  ALTER TABLE t REPLICA IDENTITY FULL;
+                  INSERT INTO t SELECT n, 'c' || n, 1.5 FROM generate_series(1, 20000) n
+                  """));
       rig.startNodes();
       assertThat(ops(rig)).isEqualTo(Map.of("r", 20_000));
       long generation = generation(rig);

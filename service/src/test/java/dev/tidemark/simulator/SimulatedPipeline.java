@@ -72,7 +72,8 @@ record SimulatedPipeline(Broker broker, Host host)
 
   private Route addOne(Route route) {
     Placement placement =
-        Stream.concat(broker.routes.stream(), broker.tombstones.values().stream().flatMap(Route::of))
+        Stream.concat(
+                broker.routes.stream(), broker.tombstones.values().stream().flatMap(Route::of))
             .map(Route::placement)
             .filter(first -> first.table().equals(route.placement().table()))
             .findFirst()

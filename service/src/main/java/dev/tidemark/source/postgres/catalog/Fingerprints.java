@@ -102,7 +102,9 @@ public record Fingerprints(Database database, Names names, SourceOptions options
     List<Fingerprint.Field> fields = new ArrayList<>();
     for (int index = 0; index < columns.length; index++) {
       if (!excluded.contains(columns[index])) {
-        fields.add(new Fingerprint.Field(identities[index], versions[index], filled[index], unlimited[index]));
+        fields.add(
+            new Fingerprint.Field(
+                identities[index], versions[index], filled[index], unlimited[index]));
       }
     }
     List<Long> facts = List.of((Long[]) row.getArray(10).getArray());

@@ -1,0 +1,57 @@
+# Thousands of partitions, and a new one every day
+
+## Triggers that were quadratic
+With 2,000 partitions a writer behind `DROP COLUMN` waited 6 s instead of 0.1. For each partition the
+triggers scanned `pg_locks`, which had several rows for each partition, and described it. The aim was
+under 0.5 s at 10,000, which is 50 µs each. One description costs about 300.
+
+The steps below were timed with `track_functions`, on 10,000 partitions of 12 columns, on a shared
+machine at load averages of 14 to 43. One run each, so only large differences mean anything.
+
+| Step | In the triggers: `ADD COLUMN` | `DROP COLUMN` | A rewrite |
+|---|---|---|---|
+| One message for each group of alike tables, grouped by a text of their catalog rows | 577 ms | 816 | 86,508 |
+| No exception block in the rewrite trigger; grouped by traits; no second look at a changed parent's children | 371 | 379 | 630 |
+
+- **The subtransaction's id.** `pg_locks` once for each command would still be quadratic in a
+  transaction of many commands. The `xmin` of a catalog row does not exist after a drop. A row that is
+  inserted into an unlogged table and deleted again gives it in constant time, and no publication sees it.
+- **Grouping.** For the columns alone, a text for each table took 197 ms, arrays 198, `record_send` 231
+  and a hash 153, against 83 for merely reading them. Grouping the catalog rows themselves took 111 and
+  is exact, as a row that every table has can be ignored. The cost still grows with the number of columns.
+- **Notes between triggers** are settings. A table would have been simpler, but two serializable
+  migrations that read it could fail each other.
+- **A wrong guess.** We expected the rewrite trigger to be cheap once it only took a note. It took 8 ms a
+  call, and that went away with its exception block. Our reading is that ending a subtransaction walks
+  the whole relation cache once a transaction has touched many tables. Every other trigger call still
+  has such a block, so a transaction with thousands of separate commands pays that for each.
+
+## A new partition from its first row
+Three things must happen before its first row: the source must log it, the relay must route it, and a
+lane must take it.
+
+- **Publish the parent**, so that PostgreSQL logs every partition by itself. A partition that then lacks
+  full identity would have its updates refused, and an excluded one would be logged. Not built.
+- **Publish each leaf from an event trigger (chosen).** The command already holds the exclusive lock that
+  the identity needs. The trigger learns `include` and `exclude` from a comment, and copies a grant
+  that exists, so it widens nobody's access to other tables.
+- **Go live at once**, as the table is empty. The relay would have to wait for Kafka to make and vet a topic.
+  The first changes go to `early` instead, which needs only a route.
+
+We had assumed that two transactions could add to a publication at once. A test showed that the second
+waits for the first to end. Waiting would hold up the writers behind its lock, so it gives up after
+200 ms, and the coordinator adds the table with a gap. A pool of publications would close that hole, at
+the price of changing every place that names the publication. It was not built.
+
+## Forgetting dropped tables
+A hundred dropped tables took a checkpoint from 1.4 to 91 KB. A lane cannot simply go: its name can come
+back and must not reuse a `seq`, and a consumer that is behind needs to hear how far it came.
+
+- **Keep a small lane for each.** It is still rewritten every two seconds.
+- **Keep only the highest `seq` of all.** Every new table would have to begin with a truncate and a jump,
+  and `debezium` has no truncate.
+- **A tombstone in the catalog, and the last report in `schemas` (chosen).** Both are written once. The
+  catalog must know the topic anyway, for `destroy`. A lost catalog gets its tombstones back from `schemas`.
+
+So what is saved, reported, routed or walked each second is flat. The catalog's log and each node's copy of
+it still grow by a tombstone for each name, as Kafka grows by a topic.
