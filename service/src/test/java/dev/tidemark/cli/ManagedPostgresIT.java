@@ -71,6 +71,8 @@ class ManagedPostgresIT {
         INSERT INTO people SELECT n, 'm', md5(n::text) FROM generate_series(1, 20000) n;
         CREATE TABLE visits AS SELECT id % 7 AS id, mail, note FROM people;
         GRANT SELECT (id, note) ON people, visits TO capture;
+        CREATE TABLE tiny AS SELECT 1 AS id;
+        GRANT SELECT (id) ON tiny TO capture;
         CREATE MATERIALIZED VIEW totals AS SELECT 1;
         CREATE TABLE scans (day int) PARTITION BY LIST (day);
         DO $$ BEGIN FOR day IN 1..30 LOOP
@@ -103,7 +105,7 @@ class ManagedPostgresIT {
     assertThat(lines.get(1)).contains("public.totals is a materialized view");
     assertThat(lines.get(3)).contains("check --sql", "fixes the rest");
     assertThat(String.join("\n", lines))
-        .contains("32 tables lack REPLICA IDENTITY FULL", "30 tables may not be read");
+        .contains("33 tables lack REPLICA IDENTITY FULL", "30 tables may not be read");
     assertThat(failingCheck("--all"))
         .filteredOn(line -> line.contains("ALTER TABLE \"public\".\"scans_"))
         .hasSize(30);
@@ -128,12 +130,12 @@ class ManagedPostgresIT {
     assertThat(failingCheck().subList(0, 3).toString())
         .contains("1 problem", "public.theirs belongs to vendor", "GRANT \"vendor\" TO \"admin\"");
     operator.ok("up", "--nodes=1", "--heap-mb=256");
-    Programs.await("the others are live", () -> tablesIn("live").size() == 32);
+    Programs.await("the others are live", () -> tablesIn("live").size() == 33);
     assertThat(tablesIn("failed").toString()).contains("public.theirs belongs to vendor");
 
     postgres.execute("GRANT vendor TO admin");
 
-    Programs.await("it is live too", () -> tablesIn("live").size() == 33);
+    Programs.await("it is live too", () -> tablesIn("live").size() == 34);
     operator.ok("check");
   }
 
@@ -145,10 +147,10 @@ class ManagedPostgresIT {
         INSERT INTO scans VALUES (31);
         ALTER TABLE visits ALTER id TYPE bigint;
         """);
-    Programs.await("the new partition is live", () -> tablesIn("live").size() == 34);
+    Programs.await("the new partition is live", () -> tablesIn("live").size() == 35);
     operator.ok("status", "--wait-live=120");
 
-    assertThat(operator.ok("verify")).contains("Exact: 34 tables, 40,002 rows");
+    assertThat(operator.ok("verify")).contains("Exact: 35 tables, 40,003 rows");
     assertThat(postgres.query("SELECT has_column_privilege('capture', 'people', 'mail', 'SELECT')"))
         .isEqualTo("f");
   }
@@ -163,7 +165,7 @@ class ManagedPostgresIT {
 
     asAdministrator(fix);
 
-    Programs.await("it is live again", () -> tablesIn("live").size() == 34);
+    Programs.await("it is live again", () -> tablesIn("live").size() == 35);
     operator.ok("verify", "people");
   }
 
