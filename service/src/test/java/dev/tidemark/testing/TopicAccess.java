@@ -93,14 +93,23 @@ public record TopicAccess(Rig rig) {
   public void refuseWrites(String topic, boolean refuse) {
     // The markers that end a transaction take 78 bytes, and must still fit.
     ConfigEntry limit = new ConfigEntry("max.message.bytes", refuse ? "90" : "100000000");
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try (Admin admin = admin()) {
-      admin
-          .incrementalAlterConfigs(
-              Map.of(
-                  new ConfigResource(ConfigResource.Type.TOPIC, topic),
-                  List.of(new AlterConfigOp(limit, AlterConfigOp.OpType.SET))))
-          .all()
-          .get();
+      var change = List.of(new AlterConfigOp(limit, AlterConfigOp.OpType.SET));
+      admin.incrementalAlterConfigs(Map.of(resource, change)).all().get();
+      // The controller answers before the broker has heard of the change.
+      Programs.await(
+          "the broker has the limit",
+          () -> {
+            var settings = admin.describeConfigs(List.of(resource)).values().get(resource);
+            return settings
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .get(limit.name())
+                .value()
+                .equals(limit.value());
+          });
     } catch (ExecutionException | InterruptedException e) {
       throw new IllegalStateException(e);
     }
