@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.mark.Mark;
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.row.Image;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -47,7 +47,7 @@ class DisclosureIT {
   @Test
   void aMarkThatWasLoggedInClearStillArrives() {
     database.events();
-    byte[] mark = new Mark.PauseAll(true).encode();
+    byte[] mark = Envelope.seal(1, Slice.utf8("{\"mark\":\"PauseAll\",\"paused\":true}"));
     String call =
         "SELECT @name@.mark(ARRAY[decode('" + HexFormat.of().formatHex(mark) + "', 'hex')])";
     database.execute(Names.of(database.name).sql(call));
