@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.row.Image;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -100,6 +100,16 @@ class DisclosureIT {
     Shape wider = database.capture("people");
     database.execute("INSERT INTO people (id, again) VALUES (3, 'plain')");
     assertThat(database.events()).containsExactly(inserted(wider, "3", "6", "plain"));
+  }
+
+  @Test
+  void aDefinitionComesBeforeTheRowThatFollowsItAtOnce() {
+    database.execute("CREATE TABLE t AS SELECT 0 AS id");
+    database.capture("t");
+    database.execute("INSERT INTO t VALUES (1)");
+    database.events();
+    database.execute("BEGIN", "ALTER TABLE t ADD c int", "INSERT INTO t VALUES (2, 2)", "COMMIT");
+    assertThat(database.events()).hasExactlyElementsOfTypes(Altered.class, Changed.class);
   }
 
   private Shape people() {

@@ -74,6 +74,9 @@ BEGIN
     'relations', relations::bigint[],
     'names', (SELECT json_object_agg(oid, relname) FROM pg_class
               WHERE cause <> 'UNKNOWN' AND oid = ANY (relations)))::text, 'UTF8'));
+  -- Decoding orders a message by where its record ends, and a row by where its record begins. So
+  -- the next row would tie with this message, and across subtransactions it could be sent first.
+  PERFORM pg_logical_emit_message(true, '@name@', ''::text);
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.announce(relations oid[], cause text) RETURNS void
