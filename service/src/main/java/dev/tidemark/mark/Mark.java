@@ -190,6 +190,8 @@ public sealed interface Mark {
    * open.
    *
    * @param stretches the number of equal parts of the hash axis by which the runs can be fetched
+   * @param byKey whether its pieces saw any number of commits beyond the token, so that the rows
+   *     whose keys those changed must be taken from the log
    */
   record Scanned(
       Placement placement,
@@ -198,8 +200,21 @@ public sealed interface Mark {
       Token token,
       int stretches,
       List<Runs.Address> runs,
-      boolean repair)
-      implements ForTable {}
+      boolean repair,
+      boolean byKey)
+      implements ForTable {
+    /** A scan under one snapshot. */
+    public Scanned(
+        Placement placement,
+        long generation,
+        long read,
+        Token token,
+        int stretches,
+        List<Runs.Address> runs,
+        boolean repair) {
+      this(placement, generation, read, token, stretches, runs, repair, false);
+    }
+  }
 
   /**
    * Opens a window that begins where the open window of {@code scan} does, for a read that takes

@@ -156,7 +156,11 @@ final class Copy implements CopyView, AutoCloseable {
   void reconcile(Mark.High high, List<Segment> staged, RowHasher hasher, Consumer<Segment> sink) {
     try (Tally unseen = shard.spills.newTally(hasher)) {
       windows.fold(high, plane.within(high.chunk().range()), unseen);
-      new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
+      if (windows.isByKey(high.read())) {
+        new KeyReconciler(capture.shape().key(), unseen.sorted(), sink).run(staged);
+      } else {
+        new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
+      }
     }
     for (Segment segment : staged) {
       copiedRows += segment.copies();

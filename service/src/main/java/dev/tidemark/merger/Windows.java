@@ -19,8 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One generation's open windows, and the changes that they may need. */
 final class Windows implements AutoCloseable {
-  /** The window needs the changes from {@code fromPos} on. Its low mark is at {@code lowPos}. */
-  record Window(long read, Range range, long fromPos, long lowPos, Mark.@Nullable Scanned scan) {}
+  /**
+   * The window needs the changes from {@code fromPos} on. Its low mark is at {@code lowPos}. {@code
+   * byKey} is that of the scan that it is a fold of.
+   */
+  record Window(
+      long read,
+      Range range,
+      long fromPos,
+      long lowPos,
+      Mark.@Nullable Scanned scan,
+      boolean byKey) {}
 
   record Saved(List<Window> open, long doubtfulFrom) {
     static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE);
@@ -71,26 +80,33 @@ final class Windows implements AutoCloseable {
 
   void open(long read, Range range) {
     open.putIfAbsent(
-        read, new Window(read, range, Math.min(doubtfulFrom(), shard.pos()), shard.pos(), null));
+        read,
+        new Window(read, range, Math.min(doubtfulFrom(), shard.pos()), shard.pos(), null, false));
   }
 
   /** Nothing is staged under a scan's own window, so from here on it holds no staging back. */
   void scanned(Mark.Scanned scan) {
     open.computeIfPresent(
         scan.read(),
-        (read, window) -> new Window(read, window.range(), window.fromPos(), Long.MAX_VALUE, scan));
+        (read, window) ->
+            new Window(read, window.range(), window.fromPos(), Long.MAX_VALUE, scan, scan.byKey()));
   }
 
   void branch(long read, long scan) {
     Window trunk = open.get(scan);
     if (trunk != null) {
       open.computeIfAbsent(
-          read, _ -> new Window(read, trunk.range(), trunk.fromPos(), shard.pos(), null));
+          read,
+          _ -> new Window(read, trunk.range(), trunk.fromPos(), shard.pos(), null, trunk.byKey()));
     }
   }
 
   boolean isOpen(long read) {
     return open.containsKey(read);
+  }
+
+  boolean isByKey(long read) {
+    return requireNonNull(open.get(read)).byKey();
   }
 
   void close(long read) {
@@ -110,14 +126,21 @@ final class Windows implements AutoCloseable {
     return pos;
   }
 
-  /** Adds up the changes to the chunk that its token did not see. */
+  /**
+   * Adds up the changes to the chunk that its token did not see. By key, each weighs more than the
+   * one before. As a keyed image comes and goes in turn, its sum is then never zero, and has the
+   * sign of its last change.
+   */
   void fold(Mark.High high, Predicate<Slice> inRange, Tally tally) {
+    long step = isByKey(high.read()) ? 1 : 0;
+    long[] weight = {1};
     backlog.scan(
         requireNonNull(open.get(high.read())).fromPos(),
         high.chunk(),
         (hash, txid, count, image) -> {
           if (high.chunk().hasHash(hash) && !high.token().sees(txid) && inRange.test(image)) {
-            tally.add(hash, image, count);
+            tally.add(hash, image, count * weight[0]);
+            weight[0] += step;
           }
         });
   }

@@ -165,7 +165,8 @@ final class ScanPlan {
             .map(claim -> requireNonNull(claim.status().scan()).shared())
             .toList();
     long working = holders.stream().filter(claim -> !claim.raced()).count();
-    long room = shared.contains(Snapshot.UNSHARED) ? 0 : dispatcher.slots() - holders.size();
+    boolean joinable = opened.byKey() || !shared.contains(Snapshot.UNSHARED);
+    long room = joinable ? dispatcher.slots() - holders.size() : 0;
     long wanted = Math.min(room, Math.max(free.size(), 1 - working));
     for (long count = joining.size(); count < wanted && !claims.backingOff(); count++) {
       issue(table, new Work.Scan(layout, repair, opened, shared, List.of(), List.of(), false));

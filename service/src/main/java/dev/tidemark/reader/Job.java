@@ -40,15 +40,20 @@ interface Job extends AutoCloseable {
 
   /**
    * A sample loses a bound for each part that lies inside a tie. Where ties hold a quarter of the
-   * table, the index cannot spread the work, and no regions at all tell the planner to scan.
+   * table, the index cannot spread the work, and no regions at all tell the planner to scan. So
+   * they do if the index does not follow the order in which the rows are stored.
    */
   private static Slot.Step survey(JobContext context, int parts) {
+    List<Integer> columns = context.capture().chunkColumns();
     List<List<String>> bounds;
+    boolean scan;
     try (Snapshot snapshot = context.session().snapshot(context.capture().shape())) {
-      bounds = snapshot.sample(context.capture().chunkColumns(), parts);
+      bounds = snapshot.sample(columns, parts);
+      scan =
+          4 * bounds.size() < 3 * parts
+              || snapshot.isScattered(columns, bounds.get(bounds.size() / 2));
     }
-    boolean tied = 4 * bounds.size() < 3 * parts;
     return context.finish(
-        new Mark.Regions(context.placement(), context.generation(), tied ? List.of() : bounds));
+        new Mark.Regions(context.placement(), context.generation(), scan ? List.of() : bounds));
   }
 }

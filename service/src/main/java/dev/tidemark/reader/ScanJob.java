@@ -6,10 +6,7 @@ import dev.tidemark.chunk.Range;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.row.Digest;
 import dev.tidemark.row.Tally;
-import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.SourceException;
 import dev.tidemark.staging.Runs;
-import dev.tidemark.table.Shape;
 import dev.tidemark.task.Repair;
 import dev.tidemark.task.ScanState;
 import dev.tidemark.task.ScanState.Opened;
@@ -17,21 +14,20 @@ import dev.tidemark.task.ScanState.Piece;
 import dev.tidemark.task.Work;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One slot's part in a scan. It keeps the shared snapshot open from piece to piece, so the scan
- * survives as long as any of its tasks does, and a single task can finish it alone.
+ * One slot's part in a scan. It stays from piece to piece, with the snapshot if that is shared, so
+ * the scan survives as long as any of its tasks does, and a single task can finish it alone.
  */
 final class ScanJob implements Job {
   private static final int NONE = -1;
 
   private final JobContext context;
+  private final ScanSource source;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private long read;
-  private @Nullable Snapshot snapshot;
   private @Nullable Opened opened;
   private String shared = "";
   private Work.@Nullable Scan answered;
@@ -41,6 +37,7 @@ final class ScanJob implements Job {
 
   ScanJob(JobContext context) {
     this.context = context;
+    source = new ScanSource(context);
     tally = context.limits().newTally(context.capture());
   }
 
@@ -76,25 +73,13 @@ final class ScanJob implements Job {
   @Override
   public void close() {
     tally.close();
-    Snapshot open = snapshot;
-    snapshot = null;
-    Optional.ofNullable(open).ifPresent(Snapshot::close);
+    source.close();
   }
 
   private Slot.Step begin(Work.Scan work) {
-    Shape shape = context.capture().shape();
     Opened toJoin = work.opened();
     if (toJoin != null) {
-      snapshot =
-          work.shared().stream()
-              .flatMap(id -> context.session().join(shape, id).stream())
-              .limit(1)
-              .findFirst()
-              .orElse(null);
-      // A source that has restarted may use the same id for another snapshot.
-      if (snapshot == null || !snapshot.token().equals(toJoin.token())) {
-        throw new SourceException("the scan's snapshot has been closed");
-      }
+      source.join(toJoin, work.shared());
       opened = toJoin;
     } else if (read == 0) {
       // A shard has one scan at a time, so whatever is there belongs to an earlier one.
@@ -102,10 +87,9 @@ final class ScanJob implements Job {
       read = context.openWindow(Range.ALL);
       return Slot.Step.BUSY;
     } else {
-      snapshot = context.session().snapshot(shape);
-      opened = new Opened(read, snapshot.token(), snapshot.extent());
+      opened = source.open(read, work.repair() != null);
     }
-    shared = snapshot.share();
+    shared = source.share();
     publish(work);
     context.report();
     return Slot.Step.BUSY;
@@ -116,7 +100,7 @@ final class ScanJob implements Job {
     Digest emitted = Digest.EMPTY;
     if (reading < parts) {
       try (Intake intake = new Intake(context, tally)) {
-        requireNonNull(snapshot).readPiece(requireNonNull(opened).extent(), reading, parts, intake);
+        source.read(requireNonNull(opened), reading, parts, intake);
       }
     } else {
       if (subtraction == null) {
@@ -175,7 +159,8 @@ final class ScanJob implements Job {
             scan.token(),
             work.layout().stretches(),
             done.values().stream().map(Piece::run).toList(),
-            repair != null));
+            repair != null,
+            scan.byKey()));
   }
 
   private boolean addsUpTo(Digest expected) {

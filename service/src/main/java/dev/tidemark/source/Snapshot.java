@@ -46,6 +46,22 @@ public interface Snapshot extends AutoCloseable {
   /** The table's physical size, in the source's own unit. */
   long extent();
 
+  /**
+   * While this stays the same, a row that is not changed stays in its piece from one snapshot to
+   * the next. Zero if the source cannot promise that.
+   */
+  default long file() {
+    return 0;
+  }
+
+  /**
+   * Whether ranges would read each part of the table from disk many times over, going by the rows
+   * just above this bound.
+   */
+  default boolean isScattered(List<Integer> columns, List<String> bound) {
+    return false;
+  }
+
   /** Only a read that was closed without a {@link SourceException} may be believed. */
   @Override
   void close();

@@ -16,8 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record ScanState(
     ScanLayout layout, Opened opened, String shared, int reading, List<Piece> news) {
-  /** The snapshot under which every piece of a scan is read. */
-  public record Opened(long read, Token token, long extent) {}
+  /**
+   * The scan's first snapshot.
+   *
+   * @param file zero if every piece is read under that snapshot. Otherwise each has later ones, and
+   *     the table must still be in this file.
+   */
+  public record Opened(long read, Token token, long extent, long file) {
+    public boolean byKey() {
+      return file != 0;
+    }
+  }
 
   /**
    * A staged piece.

@@ -23,8 +23,10 @@ final class Application {
   private final Database database;
   private final Host host = new Host("application");
   private final int rows;
+  private final double keyedRate;
 
-  Application(World world, Database database, int rows) {
+  Application(World world, Database database, int rows, double keyedRate) {
+    this.keyedRate = keyedRate;
     this.world = world;
     this.database = database;
     this.rows = rows;
@@ -47,7 +49,8 @@ final class Application {
     if (database.find(name).isPresent()) {
       return;
     }
-    Relation relation = new Relation(database.newId(), name, world.chance(0.3), world.chance(0.75));
+    Relation relation =
+        new Relation(database.newId(), name, world.chance(keyedRate), world.chance(0.75));
     for (int count = world.random.nextInt(rows); count > 0; count--) {
       long id = database.newId();
       relation.logged.put(id, randomRow(relation, id));
@@ -68,7 +71,9 @@ final class Application {
       return;
     }
     TableName name = relation.name;
-    switch (world.random.nextInt(9)) {
+    switch (world.random.nextInt(11)) {
+      // As VACUUM FULL does, this moves every row and logs nothing.
+      case 9, 10 -> relation.file = database.newId();
       case 0 -> {
         relation.columns++;
         commit(List.of(altered(relation, false)), name);

@@ -20,6 +20,7 @@ final class Relation {
   TableName name;
   int columns = 2;
   int renames;
+  long file;
   boolean published;
   boolean usable = true;
 
@@ -32,6 +33,7 @@ final class Relation {
 
   Relation(long id, TableName name, boolean keyed, boolean indexed) {
     this.id = id;
+    file = id;
     this.name = name;
     this.keyed = keyed;
     this.indexed = indexed;
@@ -41,6 +43,7 @@ final class Relation {
     Relation copy = new Relation(id, name, keyed, indexed);
     copy.columns = columns;
     copy.renames = renames;
+    copy.file = file;
     copy.published = published;
     copy.usable = usable;
     copy.visible.putAll(logged);

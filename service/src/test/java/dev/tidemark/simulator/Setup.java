@@ -10,6 +10,7 @@ record Setup(
     Config config,
     List<TableName> names,
     int nodes,
+    double keyedRate,
     int rows,
     long chunkBytes,
     long mergerBudgetBytes,
@@ -35,6 +36,8 @@ record Setup(
     List<TableName> names = new ArrayList<>();
     // Only tables that are far smaller than a chunk, and wait together, are read in batches.
     boolean manyTiny = world.chance(0.15);
+    // And only keyed tables of many chunks are scanned under short snapshots.
+    boolean largeKeyed = !manyTiny && world.chance(0.15);
     for (int count = manyTiny ? 6 : 1 + world.random.nextInt(3); count > 0; count--) {
       names.add(new TableName("public", "t" + count));
       if (world.chance(0.3)) {
@@ -47,8 +50,9 @@ record Setup(
         Config.parse(toml.toString()),
         names,
         1 + world.random.nextInt(3),
-        world.pick(List.of(6, 20, 60)),
-        manyTiny ? 3000 : world.pick(List.of(60L, 200L, 1000L)),
+        largeKeyed ? 1 : 0.3,
+        largeKeyed ? 100 : world.pick(List.of(6, 20, 60)),
+        manyTiny ? 3000 : largeKeyed ? 60 : world.pick(List.of(60L, 200L, 1000L)),
         world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
         world.pick(List.of(40, 1 << 20)),
         !debezium);

@@ -109,6 +109,9 @@ final class SimulatedSession implements Session {
     marks.forEach(mark -> entries.add(listener -> listener.mark(Slice.of(mark))));
     return connection.call(() -> {
       long pos = commit(entries);
+      if (Mark.decode(Slice.of(marks.getFirst())) instanceof Mark.Scanned scan && scan.byKey()) {
+        database.world.count("scan by key");
+      }
       database.world.trace(new Logged(pos, marks));
       return pos;
     });
@@ -126,7 +129,7 @@ final class SimulatedSession implements Session {
       Relation relation = lock(shape);
       String id = "snapshot " + database.newId();
       List<Slice> rows = List.copyOf(relation.visible.values());
-      return new SimulatedSnapshot(connection, id, database.token(), rows);
+      return new SimulatedSnapshot(connection, id, database.token(), rows, relation.file);
     });
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.row.Image;
+import dev.tidemark.row.RowHasher;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Token;
 import java.util.List;
@@ -12,13 +13,17 @@ import java.util.function.Consumer;
 
 /** A read of the simulated source. There is at most one chunk column. */
 final class SimulatedSnapshot implements Snapshot {
+  private static final long PLACES = 1 << 20;
+
   final String id;
 
   private final Connection connection;
   private final Token token;
   private final List<Slice> rows;
+  private final long file;
 
-  SimulatedSnapshot(Connection connection, String id, Token token, List<Slice> rows) {
+  SimulatedSnapshot(Connection connection, String id, Token token, List<Slice> rows, long file) {
+    this.file = file;
     this.connection = connection;
     this.id = id;
     this.token = token;
@@ -27,7 +32,7 @@ final class SimulatedSnapshot implements Snapshot {
   }
 
   SimulatedSnapshot joinOn(Connection other) {
-    return new SimulatedSnapshot(other, id + "+" + other.owner, token, rows);
+    return new SimulatedSnapshot(other, id + "+" + other.owner, token, rows, file);
   }
 
   @Override
@@ -70,15 +75,29 @@ final class SimulatedSnapshot implements Snapshot {
 
   @Override
   public void readPiece(long extent, int piece, int pieces, Consumer<Slice> images) {
-    int size = rows.size();
-    connection
-        .call(() -> rows.subList(size * piece / pieces, size * (piece + 1) / pieces))
+    connection.call(() -> rows).stream()
+        .filter(row -> place(row) * pieces / PLACES == piece)
         .forEach(images);
   }
 
   @Override
   public long extent() {
     return rows.size();
+  }
+
+  @Override
+  public long file() {
+    return file;
+  }
+
+  @Override
+  public boolean isScattered(List<Integer> columns, List<String> bound) {
+    return file % 2 == 0;
+  }
+
+  /** Nearly every update moves its row to another place, and a new file moves them all. */
+  private long place(Slice row) {
+    return Math.floorMod(new RowHasher(List.of()).hash(row) * (2 * file + 1), PLACES);
   }
 
   @Override

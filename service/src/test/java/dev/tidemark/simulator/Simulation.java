@@ -40,7 +40,7 @@ public final class Simulation {
     database = new Database(world);
     broker = new Broker(world, new Oracle(world, database), setup.config().shards());
     network = new Network(broker);
-    application = new Application(world, database, setup.rows());
+    application = new Application(world, database, setup.rows(), setup.keyedRate());
   }
 
   /** Returns how often each thing of note happened. Throws if a promise was broken. */

@@ -29,6 +29,7 @@ class SimulatorTest {
     assertThat(counters)
         .containsKeys(
             "append lost",
+            "batch of tables",
             "BOUNDARY DELETE",
             "BOUNDARY INSERT",
             "change in a gap",
@@ -48,6 +49,7 @@ class SimulatorTest {
             "REPAIR TRUNCATE",
             "resend",
             "retraction in a later lane",
+            "scan by key",
             "seq jump",
             "state FAILED",
             "state RETIRED",

@@ -26,7 +26,7 @@ class MessageTest {
   private static final Token TOKEN = new Token(9, List.of(7L));
   private static final Runs.Address RUN = new Runs.Address(1, 2, 3);
   private static final ScanLayout LAYOUT = new ScanLayout(2, true, 4);
-  private static final ScanState.Opened OPENED = new ScanState.Opened(5, TOKEN, 100);
+  private static final ScanState.Opened OPENED = new ScanState.Opened(5, TOKEN, 100, 0);
   private static final ScanState.Piece PIECE = new ScanState.Piece(1, RUN, Digest.EMPTY);
 
   @Test
@@ -63,7 +63,7 @@ class MessageTest {
             new Work.Read(chunks, true, 200, repair),
             scan,
             new Work.Fold(
-                new Mark.Scanned(placement, 4, 5, TOKEN, 4, List.of(RUN), true), 1, chunks),
+                new Mark.Scanned(placement, 4, 5, TOKEN, 4, List.of(RUN), true, false), 1, chunks),
             new Work.GiveUp(5))) {
       messages.add(new Message.Order(new Task(6, capture, 4, Task.Urgency.BULK, work, 0)));
     }

@@ -26,6 +26,12 @@ final class PostgresSnapshot implements Snapshot {
   /** Enough for bounds that are good to a fraction of a part. */
   private static final int SAMPLE_PAGES_PER_PART = 16;
 
+  /** How many neighbours in an index show whether it follows the heap. */
+  private static final int NEIGHBOURS = 2000;
+
+  /** A scan sends the rows through Kafka once more, which a few extra reads do not outweigh. */
+  private static final int MAX_READS_PER_PAGE = 3;
+
   private final Database database;
   private final Copier copier;
   private final TableName name;
@@ -119,6 +125,27 @@ final class PostgresSnapshot implements Snapshot {
   public long extent() {
     return database.number(
         "SELECT pg_relation_size(?::oid) / current_setting('block_size')::int", relation);
+  }
+
+  @Override
+  public long file() {
+    return seesPlaces
+        ? database.number("SELECT pg_relation_filenode(?::oid)::bigint", relation)
+        : 0;
+  }
+
+  /** PostgreSQL itself takes a table of under a quarter of its buffers to stay in memory. */
+  @Override
+  public boolean isScattered(List<Integer> columns, List<String> bound) {
+    long buffers =
+        database.number("SELECT setting::bigint FROM pg_settings WHERE name = 'shared_buffers'");
+    if (!seesPlaces || extent() < buffers / 4 || lostIndex.test(columns)) {
+      return false;
+    }
+    preferIndexes(true);
+    List<String> found = bounds(over(columns).spread(bound, NEIGHBOURS), List.of(0, 0)).getFirst();
+    return Long.parseLong(found.getFirst())
+        > MAX_READS_PER_PAGE * Double.parseDouble(found.getLast());
   }
 
   @Override

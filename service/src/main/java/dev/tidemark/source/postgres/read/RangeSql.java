@@ -78,6 +78,18 @@ record RangeSql(TableName table, List<Attribute> columns) {
             ordered(first() + " IS NOT NULL", " DESC"));
   }
 
+  /**
+   * For the rows that follow a bound: how many pages they lie on, and how many they would fill. A
+   * row's number in its page is on average half of the rows that the page has.
+   */
+  String spread(List<String> bound, int rows) {
+    return """
+    SELECT count(DISTINCT place[0]), coalesce(count(*) / (2 * avg(place[1]) - 1), 0) + 1
+    FROM (SELECT ctid::text::point FROM ONLY %s WHERE (%s) >= %s ORDER BY %2$s LIMIT %d) found (place)
+    """
+        .formatted(Names.quote(table), keys(), row(bound), rows);
+  }
+
   private List<String> boxes(List<String> bound, String strict, String last) {
     if (bound.isEmpty()) {
       return List.of("true");

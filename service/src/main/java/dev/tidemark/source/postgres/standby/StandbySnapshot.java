@@ -57,6 +57,16 @@ final class StandbySnapshot implements Snapshot {
     return snapshot.extent();
   }
 
+  @Override
+  public long file() {
+    return snapshot.file();
+  }
+
+  @Override
+  public boolean isScattered(List<Integer> columns, List<String> bound) {
+    return snapshot.isScattered(columns, bound);
+  }
+
   /** The proof waits for replay, and replay may be waiting for the snapshot, so that ends first. */
   @Override
   public void close() {
