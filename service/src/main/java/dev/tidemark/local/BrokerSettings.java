@@ -1,6 +1,7 @@
 package dev.tidemark.local;
 
 import dev.tidemark.config.Addresses;
+import dev.tidemark.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -44,6 +45,14 @@ public record BrokerSettings(
           Map.entry("log.initial.task.delay.ms", "30000"),
           Map.entry("log.segment.delete.delay.ms", "60000"),
           Map.entry("log.cleaner.dedupe.buffer.size", "134217728"));
+
+  public BrokerSettings {
+    if (directory.toAbsolutePath().toString().contains(",")) {
+      throw new ConfigException(
+          "Kafka would take the comma in %s for a list of folders; choose another folder"
+              .formatted(directory.toAbsolutePath()));
+    }
+  }
 
   /** Writes the broker's properties file, and returns its path. */
   public Path write() {
