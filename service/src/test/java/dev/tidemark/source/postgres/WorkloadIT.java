@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.progress.TableState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -20,6 +21,11 @@ import org.junit.jupiter.api.Test;
 class WorkloadIT {
   private static final String OURS =
       " FROM pg_stat_activity WHERE application_name LIKE 'tidemark%'";
+  private static final String READING =
+      """
+      SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid)
+      WHERE relation = 't'::regclass AND mode = 'AccessShareLock' AND application_name LIKE '%s'
+      """;
 
   @Test
   void pgbenchIsExactAtEveryPosition() {
@@ -50,7 +56,7 @@ class WorkloadIT {
       create(rig, "AS SELECT n AS id, repeat('x', 500) FROM generate_series(1, 60000) n");
       rig.startNodes();
       try (Writer writer = new Writer(server, step -> "INSERT INTO t VALUES (" + step + ")")) {
-        rig.watch().await("every node is frozen, one inside a read", () -> freezeInARead(rig));
+        rig.watch().await("every node is frozen, one inside a read", () -> freezeInARead(rig, READING.formatted("tidemark%")));
         server.execute("SET lock_timeout = '30s'", "ALTER TABLE t ADD c int");
         writer.awaitMore(10);
         rig.nodes().forEach(TestNode::wake);
@@ -63,19 +69,29 @@ class WorkloadIT {
 
   @Test
   void noWriterWaitsBehindAScanThatHasLostKafkaAndItsCoordinator() {
-    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(2).set("source.max_read_mb_s", 8).build()) {
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES).nodes(2).set("source.max_read_mb_s", 8).set("copy.chunk_mb", 1).build()) {
       PostgresServer server = server(rig);
       create(rig, "AS SELECT n AS id, repeat('x', 500) FROM generate_series(1, 100000) n");
+      // Only a table that is known to be large is scanned by several nodes.
+      server.execute("ANALYZE t");
       rig.startNodes();
       TestNode coordinator = rig.watch().nodeWith("coordinator");
       TestNode reader = rig.nodes().get(1 - rig.nodes().indexOf(coordinator));
       String reading =
-          "SELECT 1 FROM pg_locks WHERE relation = 't'::regclass AND pid IN (SELECT pid"
-              + OURS
-              + " AND application_name = '%s')"
-                  .formatted(Names.of(Rig.NAME).application(rig.watch().idOf(reader)));
-      rig.watch().await("the other node is reading", () -> server.query(reading) != null);
-      reader.freeze();
+          READING.formatted(Names.of(Rig.NAME).application(rig.watch().idOf(reader)));
+      rig.watch()
+          .await(
+              "both nodes are frozen, the other one inside a read",
+              () -> {
+                // The scan may have ended before the other node had a share in it.
+                if (rig.watch().shards().stream()
+                    .flatMap(shard -> shard.lanes().stream())
+                    .anyMatch(lane -> lane.state() == TableState.LIVE)) {
+                  rig.run("resnapshot", "t").succeeded();
+                }
+                return freezeInARead(rig, reading);
+              });
       rig.brokers().forEach(broker -> Programs.signal(broker.process().pid(), "STOP"));
       coordinator.kill();
       server.execute("SELECT pg_sleep(1)");
@@ -198,12 +214,7 @@ class WorkloadIT {
   }
 
   /** Freezes every node, so that none is left to end the read. */
-  private static boolean freezeInARead(Rig rig) {
-    String reading =
-        "SELECT 1 FROM pg_locks WHERE relation = 't'::regclass AND mode = 'AccessShareLock'"
-            + " AND pid IN (SELECT pid"
-            + OURS
-            + ")";
+  private static boolean freezeInARead(Rig rig, String reading) {
     if (server(rig).query(reading) == null) {
       return false;
     }
