@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,12 +131,20 @@ final class ScanPlan {
       List<Claim> holders) {
     // The sort is stable, so the anchor stays the same until it stalls or dies.
     holders.sort(Comparator.comparing(Claim::raced).thenComparing(claim -> !anchors(claim)));
+    List<String> shared =
+        holders.stream()
+            .limit(3)
+            .map(claim -> requireNonNull(claim.status().scan()).shared())
+            .toList();
+    boolean joinable = opened.byKey() || !shared.contains(Snapshot.UNSHARED);
+    // If nobody can take its place, a holder that has stalled once must still do all the rest.
+    Predicate<Claim> relieved = holder -> joinable && holder.raced();
     Map<Claim, List<Integer>> todo = new LinkedHashMap<>();
     TreeSet<Integer> free = new TreeSet<>(IntStream.range(0, layout.pieces()).boxed().toList());
     free.removeAll(done.keySet());
     for (Claim holder : holders) {
       List<Integer> pieces = new ArrayList<>(promised(holder));
-      pieces.removeIf(piece -> holder.raced() ? !free.contains(piece) : !free.remove(piece));
+      pieces.removeIf(piece -> relieved.test(holder) ? !free.contains(piece) : !free.remove(piece));
       todo.put(holder, pieces);
     }
     List<Claim> joining = tasks().stream().filter(claim -> claim.status().scan() == null).toList();
@@ -143,7 +152,9 @@ final class ScanPlan {
     for (int depth = 1; depth <= 2; depth++) {
       for (Map.Entry<Claim, List<Integer>> entry : todo.entrySet()) {
         int kept = depth == 1 ? 0 : dispatcher.slots();
-        if (!entry.getKey().raced() && entry.getValue().size() < depth && free.size() > kept) {
+        if (!relieved.test(entry.getKey())
+            && entry.getValue().size() < depth
+            && free.size() > kept) {
           entry.getValue().add(free.removeFirst());
         }
       }
@@ -159,13 +170,7 @@ final class ScanPlan {
         amend(holder, new Work.Scan(layout, repair, opened, List.of(), pieces, staged, index == 0));
       }
     }
-    List<String> shared =
-        holders.stream()
-            .limit(3)
-            .map(claim -> requireNonNull(claim.status().scan()).shared())
-            .toList();
     long working = holders.stream().filter(claim -> !claim.raced()).count();
-    boolean joinable = opened.byKey() || !shared.contains(Snapshot.UNSHARED);
     long room = joinable ? dispatcher.slots() - holders.size() : 0;
     long wanted = Math.min(room, Math.max(free.size(), 1 - working));
     for (long count = joining.size(); count < wanted && !claims.backingOff(); count++) {

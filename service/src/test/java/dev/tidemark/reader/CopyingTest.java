@@ -165,6 +165,20 @@ class CopyingTest {
   }
 
   @Test
+  void aScanThatNobodyCanJoinGoesOnAfterItsReaderHasStalled() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    crew.table.sharing = false;
+    crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+    Crew.Node reader = crew.nodes.get(busiest(crew));
+    reader.stuck = true;
+    crew.runFor(60_000);
+    reader.stuck = false;
+    finish(crew);
+    assertThat(crew.table.snapshots).isEqualTo(1);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+  }
+
+  @Test
   void foldsGoOnWithoutTheSourceAfterEveryNodeIsReplaced() {
     Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
     crew.runUntil(() -> crew.copy.chunkSizes.size() > 10);

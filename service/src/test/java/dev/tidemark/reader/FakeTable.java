@@ -38,6 +38,7 @@ final class FakeTable {
   final List<Row> rows = new ArrayList<>();
   final Map<String, Snapshot> shared = new HashMap<>();
   long rowsRead;
+  boolean sharing = true;
   int snapshots;
   int openSnapshots;
 
@@ -103,6 +104,9 @@ final class FakeTable {
 
     @Override
     public String share() {
+      if (!sharing) {
+        return UNSHARED;
+      }
       String id = "snapshot-" + openSnapshots + "-" + rowsRead + "-" + shared.size();
       shared.put(id, this);
       return id;

@@ -127,7 +127,9 @@ final class SimulatedSession implements Session {
   public Snapshot snapshot(Shape shape) {
     return connection.call(() -> {
       Relation relation = lock(shape);
-      String id = "snapshot " + database.newId();
+      // As on a standby, some snapshots cannot be joined.
+      long number = database.newId();
+      String id = number % 3 == 0 ? Snapshot.UNSHARED : "snapshot " + number;
       List<Slice> rows = List.copyOf(relation.visible.values());
       return new SimulatedSnapshot(connection, id, database.token(), rows, relation.file);
     });
@@ -143,7 +145,9 @@ final class SimulatedSession implements Session {
   public Optional<Snapshot> join(Shape shape, String shared) {
     return connection.call(() -> {
       for (Connection other : database.connections) {
-        if (other.snapshot != null && other.snapshot.id.equals(shared)) {
+        if (other.snapshot != null
+            && !shared.equals(Snapshot.UNSHARED)
+            && other.snapshot.id.equals(shared)) {
           lock(shape);
           return Optional.of(other.snapshot.joinOn(connection));
         }

@@ -49,7 +49,9 @@ final class StandbyRate {
     Shape shape;
     try (Session session = source.connect("rate")) {
       Session.Listing largest =
-          session.list().stream().max(Comparator.comparing(Session.Listing::bytes)).orElseThrow();
+          session.list().stream()
+              .max(Comparator.comparingLong(Session.Listing::bytes))
+              .orElseThrow();
       shape = session.shapes(List.of(largest.relation())).getFirst();
     }
     StandbyRate rate = new StandbyRate();

@@ -1,10 +1,10 @@
 package dev.tidemark.source.postgres;
 
-import dev.tidemark.progress.TableState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.progress.TableState;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
@@ -56,7 +56,10 @@ class WorkloadIT {
       create(rig, "AS SELECT n AS id, repeat('x', 500) FROM generate_series(1, 60000) n");
       rig.startNodes();
       try (Writer writer = new Writer(server, step -> "INSERT INTO t VALUES (" + step + ")")) {
-        rig.watch().await("every node is frozen, one inside a read", () -> freezeInARead(rig, READING.formatted("tidemark%")));
+        rig.watch()
+            .await(
+                "every node is frozen, one inside a read",
+                () -> freezeInARead(rig, READING.formatted("tidemark%")));
         server.execute("SET lock_timeout = '30s'", "ALTER TABLE t ADD c int");
         writer.awaitMore(10);
         rig.nodes().forEach(TestNode::wake);
@@ -70,7 +73,11 @@ class WorkloadIT {
   @Test
   void noWriterWaitsBehindAScanThatHasLostKafkaAndItsCoordinator() {
     try (Rig rig =
-        Rig.on(Kind.POSTGRES).nodes(2).set("source.max_read_mb_s", 8).set("copy.chunk_mb", 1).build()) {
+        Rig.on(Kind.POSTGRES)
+            .nodes(2)
+            .set("source.max_read_mb_s", 8)
+            .set("copy.chunk_mb", 1)
+            .build()) {
       PostgresServer server = server(rig);
       create(rig, "AS SELECT n AS id, repeat('x', 500) FROM generate_series(1, 100000) n");
       // Only a table that is known to be large is scanned by several nodes.
@@ -78,8 +85,7 @@ class WorkloadIT {
       rig.startNodes();
       TestNode coordinator = rig.watch().nodeWith("coordinator");
       TestNode reader = rig.nodes().get(1 - rig.nodes().indexOf(coordinator));
-      String reading =
-          READING.formatted(Names.of(Rig.NAME).application(rig.watch().idOf(reader)));
+      String reading = READING.formatted(Names.of(Rig.NAME).application(rig.watch().idOf(reader)));
       rig.watch()
           .await(
               "both nodes are frozen, the other one inside a read",
