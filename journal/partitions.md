@@ -13,6 +13,10 @@ machine at load averages of 14 to 43. One run each, so only large differences me
 | One message for each group of alike tables, grouped by a text of their catalog rows | 577 ms | 816 | 86,508 |
 | No exception block in the rewrite trigger; grouped by traits; no second look at a changed parent's children | 371 | 379 | 630 |
 
+The rewrite's note was then made an inlined expression, and the trigger for other publications was added.
+The finished code was timed only on cores that it shared with other tests, where it took 0.5 to 1.1 s
+(docs/postgresql.md). So the aim is not yet shown for all the triggers together, least of all for a rewrite.
+
 - **The subtransaction's id.** `pg_locks` once for each command would still be quadratic in a
   transaction of many commands. The `xmin` of a catalog row does not exist after a drop. A row that is
   inserted into an unlogged table and deleted again gives it in constant time, and no publication sees it.
