@@ -31,6 +31,7 @@ final class RangePlan {
   private final Claims claims;
   private final long chunkBytes;
   private int issued;
+  private @Nullable Claim latest;
   private double seenRows;
   private double seenBytes;
 
@@ -65,11 +66,16 @@ final class RangePlan {
     List<List<String>> bounds = table.regions().orElse(List.of());
     boolean whole = !ordered || outgrown(table, uncovered, bounds);
     Collection<List<Chunk>> ranges = free(table, uncovered, allowed);
+    if (latest != null && latest.is(TaskStatus.Phase.QUEUED) && claims.all().findAny().isEmpty()) {
+      // It was only taken back from a busy node, which says nothing about the table.
+      issued--;
+      latest = null;
+    }
     for (List<Chunk> free : ranges) {
       // Above the highest value seen there is only growth, which must not be chased.
       boolean top = !bounds.isEmpty() && free.getFirst().range().to().isEmpty();
       Work work = new Work.Read(free, whole || top, rowBytes, repair);
-      claims.issue(table, top ? Urgency.CHORE : urgency, work);
+      latest = claims.issue(table, top ? Urgency.CHORE : urgency, work);
     }
     issued += ranges.size();
     return ranges.size();

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one {@link Link} knows of the brokers, and of the topics that it has been asked about. */
 final class ClusterMap extends Metadata {
+  private static final int MANY_TOPICS = 32;
+
   private final Lookout lookout;
   private final Set<String> wanted = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
@@ -31,6 +33,19 @@ final class ClusterMap extends Metadata {
   /** Returns whether any of them is new. */
   boolean want(Collection<String> topics) {
     return wanted.addAll(topics);
+  }
+
+  /** Each new topic costs a request and an update as long as the list of those that are wanted. */
+  void forgetIfMany() {
+    if (wanted.size() > MANY_TOPICS) {
+      wanted.clear();
+      answered.clear();
+    }
+  }
+
+  @Override
+  protected boolean retainTopic(String topic, boolean isInternal, long nowMillis) {
+    return wanted.contains(topic);
   }
 
   @Override
