@@ -47,6 +47,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
+  public long server() {
+    return session.server();
+  }
+
+  @Override
   public Token token() {
     return pass.answered(session.token());
   }

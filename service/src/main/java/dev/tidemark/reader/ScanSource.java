@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.Token;
 import dev.tidemark.task.ScanState.Opened;
 import java.util.List;
 import java.util.Optional;
@@ -31,20 +32,27 @@ final class ScanSource implements AutoCloseable {
 
   /** For the task that has written the low mark of {@code read}. */
   Opened open(long read, boolean repair) {
+    boolean keyed = !repair && !context.capture().shape().key().isEmpty();
+    // Every later snapshot sees what the primary showed now. A standby's token may be ahead of it.
+    Token first = keyed ? context.session().token() : null;
     Snapshot snapshot = begin();
     shared = snapshot;
-    boolean keyed = !repair && !context.capture().shape().key().isEmpty();
-    Opened opened =
-        new Opened(read, snapshot.token(), snapshot.extent(), keyed ? snapshot.file() : 0);
-    if (opened.byKey()) {
-      close();
-      secure();
+    long extent = snapshot.extent();
+    long file = keyed ? snapshot.file() : 0;
+    if (first == null || file == 0) {
+      return new Opened(read, snapshot.token(), extent, 0, 0);
     }
-    return opened;
+    close();
+    secure();
+    return new Opened(read, first, extent, file, context.session().server());
   }
 
   void join(Opened opened, List<String> ids) {
     if (opened.byKey()) {
+      if (context.session().server() != opened.server()) {
+        // Earlier pieces may hold commits that the new primary never had, and that no log shows.
+        throw new SourceException("the source has failed over during the scan");
+      }
       // A replica then serves no snapshot that is older than the scan's first.
       secure();
       withOwnSnapshot(opened, _ -> {});

@@ -47,6 +47,14 @@ public interface Session extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Differs between sessions on either side of a failover, which may have undone commits. A source
+   * whose snapshots have no {@link Snapshot#file} need not tell.
+   */
+  default long server() {
+    return 0;
+  }
+
   /** What a read that began now would see. */
   Token token();
 

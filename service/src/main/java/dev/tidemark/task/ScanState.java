@@ -21,8 +21,9 @@ public record ScanState(
    *
    * @param file zero if every piece is read under that snapshot. Otherwise each has later ones, and
    *     the table must still be in this file.
+   * @param server the primary on which all those later snapshots must be taken
    */
-  public record Opened(long read, Token token, long extent, long file) {
+  public record Opened(long read, Token token, long extent, long file, long server) {
     public boolean byKey() {
       return file != 0;
     }

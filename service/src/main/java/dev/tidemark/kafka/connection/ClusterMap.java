@@ -22,6 +22,7 @@ final class ClusterMap extends Metadata {
   private final Lookout lookout;
   private final Set<String> wanted = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
+  private Set<String> forgotten = Set.of();
   private Lookout.@Nullable Loss heeded;
 
   ClusterMap(long maxAgeMillis, LogContext context, Lookout lookout) {
@@ -38,6 +39,7 @@ final class ClusterMap extends Metadata {
   /** Each new topic costs a request and an update as long as the list of those that are wanted. */
   void forgetIfMany() {
     if (wanted.size() > MANY_TOPICS) {
+      forgotten = Set.copyOf(wanted);
       wanted.clear();
       answered.clear();
     }
@@ -45,7 +47,7 @@ final class ClusterMap extends Metadata {
 
   @Override
   protected boolean retainTopic(String topic, boolean isInternal, long nowMillis) {
-    return wanted.contains(topic);
+    return wanted.contains(topic) || !forgotten.contains(topic);
   }
 
   @Override

@@ -242,7 +242,10 @@ public final class Link implements AutoCloseable {
     }
   }
 
-  /** Kafka's client keeps each answer, which may be megabytes, until it next polls. The next borrower is unlikely to want the same topics. */
+  /**
+   * Kafka's client keeps each answer, which may be megabytes, until it next polls. The next
+   * borrower is unlikely to want the same topics.
+   */
   void forgetAnswers() {
     poll(0);
     metadata.forgetIfMany();

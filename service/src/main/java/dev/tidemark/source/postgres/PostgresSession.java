@@ -154,6 +154,11 @@ final class PostgresSession implements Session {
   }
 
   @Override
+  public long server() {
+    return database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
+  }
+
+  @Override
   public Token token() {
     return Snapshots.parseToken(database.text("SELECT pg_current_snapshot()::text"));
   }
