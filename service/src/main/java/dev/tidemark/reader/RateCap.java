@@ -36,9 +36,11 @@ public final class RateCap {
 
       @Override
       public void accept(long bytes) {
-        turnBytes -= bytes;
+        long rate = bytesPerSecond.getAsLong();
+        // A turn from before a deep cut would let the thread read on as if there had been none.
+        turnBytes = Math.min(turnBytes, rate / 3) - bytes;
         if (turnBytes < 0) {
-          long next = Math.min(MOST_TURN_BYTES, bytesPerSecond.getAsLong() / TURNS_PER_SECOND);
+          long next = Math.min(MOST_TURN_BYTES, rate / TURNS_PER_SECOND);
           await(ask(next - turnBytes));
           turnBytes = next;
         }
