@@ -36,6 +36,9 @@ public final class Brake {
   private static final double FASTEST_GROWTH = 0.25;
   private static final double PEAK_MEMORY = 0.97;
 
+  /** Reads come in bursts, so one round says little about the rate that did harm. */
+  private static final double RATE_WEIGHT = 0.25;
+
   /**
    * Growth in a round is the square of the rounds since the cut over this. It undoes one in 30 s.
    */
@@ -89,7 +92,7 @@ public final class Brake {
     strain.endRound(copying);
     quietRounds = copying ? 0 : quietRounds + 1;
     if (!inControl) {
-      recentRate = (recentRate + rate) / 2;
+      recentRate += (rate - recentRate) * RATE_WEIGHT;
       peakRate = Math.max(rate, PEAK_MEMORY * peakRate);
       grow();
     }
