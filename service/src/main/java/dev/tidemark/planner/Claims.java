@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -27,12 +28,13 @@ final class Claims {
    */
   private long patienceMillis = RACE_MILLIS;
 
-  private final Pace pace;
+  private final LongConsumer merged;
   private long backOffMillis;
   private long failedMillis;
 
-  Claims(Dispatcher dispatcher, Pace pace) {
-    this.pace = pace;
+  /** {@code merged} is told how long each chunk waited for the mergers. */
+  Claims(Dispatcher dispatcher, LongConsumer merged) {
+    this.merged = merged;
     this.dispatcher = dispatcher;
   }
 
@@ -51,10 +53,6 @@ final class Claims {
       count += !claim.is(Kind.SCAN) && claim.inFlight(pos) ? 1 : 0;
     }
     return count;
-  }
-
-  Pace pace() {
-    return pace;
   }
 
   boolean backingOff() {
@@ -94,7 +92,7 @@ final class Claims {
       boolean hasSlots = dispatcher.hasSlots(claim.node);
       if (claim.is(Phase.FINISHED)) {
         if (claim.passedBy(pos, now) && (claim.is(Kind.READ) || claim.is(Kind.FOLD))) {
-          pace.merged(claim.millisInPhase(now));
+          merged.accept(claim.millisInPhase(now));
         }
         if (claim.settled(windows, now)) {
           claims.remove(claim.id());

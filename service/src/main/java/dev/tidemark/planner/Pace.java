@@ -1,20 +1,28 @@
 package dev.tidemark.planner;
 
 /**
- * How many of a table's chunks may be on their way at once. A high mark takes the same path as a
- * live change, so the time until every lane has committed it is the lag of the table's neighbours.
- * As in delay-based congestion control, the allowance is steered to keep that time a little above
- * what it is with nothing queued. A slow source makes no chunk wait, and so is not held back.
+ * How many chunks of one shard's table may be on their way at once. A high mark takes the same path
+ * as a live change, so the time until every lane has committed it is the lag of the table's
+ * neighbours. As in delay-based congestion control, the allowance is steered to keep that time a
+ * little above what it is with nothing queued. A slow source makes no chunk wait, and so is not held
+ * back.
+ *
+ * <p>A shard's tables share one, since a table that begins behind the others' chunks would take
+ * their queue for the length of the way, and add its own to it.
  */
 final class Pace {
   private static final int FEWEST = 3;
   private static final int AT_FIRST = 8;
 
+  /** All shards begin at once, so a longer wait is taken for their queue until it is shown not to be. */
+  private static final double LONGEST_PRESUMED_MILLIS = 1000;
+
   private final int addedLagMillis;
   private double chunks = AT_FIRST;
+  private int ceiling = AT_FIRST;
   private long merged;
   private double recentMillis;
-  private double unqueuedMillis = Double.MAX_VALUE;
+  private double unqueuedMillis = LONGEST_PRESUMED_MILLIS;
   private boolean met;
 
   Pace(int addedLagMillis) {
@@ -22,7 +30,7 @@ final class Pace {
   }
 
   int chunks(int most) {
-    chunks = Math.clamp(chunks, FEWEST, Math.max(AT_FIRST, most));
+    ceiling = Math.max(ceiling, most);
     return Math.min((int) chunks, most);
   }
 
@@ -35,6 +43,6 @@ final class Pace {
     double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / addedLagMillis, -1, 1);
     met |= room < 0;
     // The allowance can double in a round until the limit has been met, and is then eased.
-    chunks += met ? room / 3 : room;
+    chunks = Math.clamp(chunks + (met ? room / 3 : room), FEWEST, ceiling);
   }
 }

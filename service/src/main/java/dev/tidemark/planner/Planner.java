@@ -21,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
 /** Keeps the cluster's reader slots busy with one shard's tables. */
@@ -46,9 +45,11 @@ public final class Planner implements Planning {
   private final int addedLagMillis;
   private final Dispatcher dispatcher;
   private final NavigableMap<String, Message.Report> inbox = new ConcurrentSkipListMap<>();
+  private final Uncommitted mergedSmall = new Uncommitted();
   private final Map<String, Long> sequences = new HashMap<>();
   private Map<TableName, TablePlan> tables = new LinkedHashMap<>();
   private OptionalLong startedMillis = OptionalLong.empty();
+  private Pace pace;
   private long passMillis;
   private boolean mayHoldRuns = true;
 
@@ -65,6 +66,7 @@ public final class Planner implements Planning {
     this.progress = progress;
     this.runs = runs;
     this.chunkBytes = chunkBytes;
+    pace = new Pace(addedLagMillis);
     dispatcher = new Dispatcher(shard, mailbox, random);
   }
 
@@ -87,7 +89,7 @@ public final class Planner implements Planning {
     long unwatchedMillis = gapMillis > STANDSTILL_MILLIS && !tables.isEmpty() ? gapMillis : 0;
     passMillis = nowMillis;
     dispatcher.begin(nowMillis);
-    see(copies);
+    see(copies, pos);
     readInbox(caughtUp);
     tables.values().forEach(table -> table.review(pos, unwatchedMillis));
     Optional<TablePlan> scanner = scanner();
@@ -104,8 +106,11 @@ public final class Planner implements Planning {
     dispatcher.end();
   }
 
-  private void see(List<CopyView> copies) {
+  private void see(List<CopyView> copies, long pos) {
     Map<TableName, TablePlan> gone = tables;
+    if (gone.isEmpty()) {
+      pace = new Pace(addedLagMillis);
+    }
     tables = new LinkedHashMap<>();
     for (CopyView view : copies) {
       TableName name = view.capture().name();
@@ -114,11 +119,16 @@ public final class Planner implements Planning {
         gone.remove(name);
         table.see(view);
       } else {
-        table = new TablePlan(view, dispatcher, progress, chunkBytes, new Pace(addedLagMillis));
+        table = new TablePlan(view, dispatcher, progress, chunkBytes, pace);
       }
       tables.put(name, table);
     }
-    gone.values().forEach(TablePlan::abandon);
+    for (TablePlan table : gone.values()) {
+      if (table.small()) {
+        mergedSmall.add(size(table), pos, dispatcher.nowMillis());
+      }
+      table.abandon();
+    }
   }
 
   private void readInbox(boolean caughtUp) {
@@ -151,8 +161,8 @@ public final class Planner implements Planning {
   }
 
   /**
-   * The largest table decides when the copy ends, so it shares its allowance with no other. Tiny
-   * tables have their own too, as it takes many of them to weigh as much as one chunk.
+   * The largest table decides when the copy ends, so it shares its allowance with no other. The
+   * others share a second one, in which small tables count by their bytes and come first.
    */
   private void issue(Optional<TablePlan> scanner) {
     List<TablePlan> others = new ArrayList<>(tables.values());
@@ -162,34 +172,46 @@ public final class Planner implements Planning {
       TablePlan largest = others.removeFirst();
       // Another table's scan leaves its slots only for such a read.
       int first = largest.idle() ? largest.issue(Urgency.EARLY, 1, limit(largest), false) : 0;
-      issue(List.of(largest), first, this::room, scanner);
+      issue(List.of(largest), first, scanner);
     }
-    List<TablePlan> tiny = others.stream().filter(TablePlan::tiny).toList();
-    others.removeIf(TablePlan::tiny);
-    others.sort(Comparator.comparing(table -> !table.small()));
-    issue(tiny, 0, _ -> MAX_TINY_TASKS, scanner);
-    issue(others, 0, this::room, scanner);
+    List<TablePlan> small = others.stream().filter(TablePlan::small).toList();
+    others.removeIf(TablePlan::small);
+    long smallBytes = issueSmall(small, scanner);
+    issue(others, (int) (smallBytes / chunkBytes), scanner);
+  }
+
+  /** Begins small tables while their bytes fit the allowance, and returns the bytes on their way. */
+  private long issueSmall(List<TablePlan> small, Optional<TablePlan> scanner) {
+    long bytes = mergedSmall.bytes(progress.pos(shard), dispatcher.nowMillis());
+    bytes += small.stream().filter(table -> table.unmerged() > 0).mapToLong(Planner::size).sum();
+    long mostBytes = pace.chunks(MAX_TASKS_PER_LANE) * chunkBytes;
+    int tasks = small.stream().mapToInt(TablePlan::unmerged).sum();
+    for (TablePlan table : small) {
+      boolean begun = table.unmerged() > 0;
+      boolean mayScan = scanner.equals(Optional.of(table));
+      int room = (table.tiny() ? MAX_TINY_TASKS : unmergedLimit(table)) - tasks;
+      if (mayScan || (room > 0 && (begun || bytes < mostBytes))) {
+        int issued = table.issue(Urgency.EARLY, room, limit(table), mayScan);
+        tasks += issued;
+        bytes += issued > 0 && !begun ? size(table) : 0;
+      }
+    }
+    return bytes;
   }
 
   /** These tables share one allowance, which the earlier ones use first. */
   private void issue(
-      List<TablePlan> group,
-      int begun,
-      ToIntFunction<TablePlan> most,
-      Optional<TablePlan> scanner) {
-    int issued = begun + group.stream().mapToInt(TablePlan::unmerged).sum();
+List<TablePlan> group, int begun, Optional<TablePlan> scanner) {
+    int unmerged = group.stream().mapToInt(TablePlan::unmerged).sum();
+    int uncommitted = group.stream().mapToInt(TablePlan::uncommitted).sum();
+    int issued = begun;
     for (TablePlan table : group) {
-      int room = most.applyAsInt(table) - issued;
+      int room = Math.min(unmergedLimit(table) - unmerged, limit(table) - uncommitted) - issued;
       boolean mayScan = scanner.equals(Optional.of(table));
       if (room > 0 || mayScan) {
-        issued +=
-            table.issue(table.small() ? Urgency.EARLY : Urgency.BULK, room, limit(table), mayScan);
+        issued += table.issue(Urgency.BULK, room, limit(table), mayScan);
       }
     }
-  }
-
-  private int room(TablePlan table) {
-    return Math.min(unmergedLimit(table), limit(table));
   }
 
   /** Each slot has two tasks in hand, and one that is queued or waits for the merger. */

@@ -45,6 +45,7 @@ final class TablePlan {
   private final Dispatcher dispatcher;
   private final ProgressView progress;
   private final long chunkBytes;
+  private final Pace pace;
   private final Claims claims;
   private final RangePlan ranges;
   private final ScanPlan scans;
@@ -53,6 +54,7 @@ final class TablePlan {
   private CopyView table;
   private long mergedPos;
   private int unmerged;
+  private int uncommitted;
 
   TablePlan(
       CopyView table, Dispatcher dispatcher, ProgressView progress, long chunkBytes, Pace pace) {
@@ -61,7 +63,8 @@ final class TablePlan {
     this.progress = progress;
     this.chunkBytes = chunkBytes;
     generation = table.generation();
-    claims = new Claims(dispatcher, pace);
+    this.pace = pace;
+    claims = new Claims(dispatcher, this::merged);
     ranges = new RangePlan(claims, chunkBytes);
     scans = new ScanPlan(claims, dispatcher, chunkBytes);
     readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);
@@ -112,11 +115,17 @@ final class TablePlan {
     claims.dropIf(claim -> claim.raced() && overtaken(claim));
     closeOrphans(windows);
     unmerged = claims.inFlight(pos);
+    uncommitted = claims.inFlight(mergedPos);
   }
 
   /** How many tasks weighed on this shard at the last review. */
   int unmerged() {
     return unmerged;
+  }
+
+  /** Those, and the ones that waited for a commit or for another lane. */
+  int uncommitted() {
+    return uncommitted;
   }
 
   boolean tiny() {
@@ -129,7 +138,14 @@ final class TablePlan {
 
   /** How many tasks the table may have. Those of a small table are too few to cause lag. */
   int allowance(int most) {
-    return small() ? most : claims.pace().chunks(most);
+    return small() ? most : pace.chunks(most);
+  }
+
+  /** A small table's chunks are not followed to their commit, so their waits do not compare. */
+  private void merged(long waitedMillis) {
+    if (!small()) {
+      pace.merged(waitedMillis);
+    }
   }
 
   boolean idle() {
