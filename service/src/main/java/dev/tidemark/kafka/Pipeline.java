@@ -192,7 +192,12 @@ public final class Pipeline implements AutoCloseable {
 
   /** Creates those of the tables' topics that are missing. See {@link #topicRefusal} afterwards. */
   public void createTopics(List<Placement> placements) {
-    tables.create(placements);
+    createTopics(placements, Map.of());
+  }
+
+  /** The tables' sizes let it spread their bytes over the brokers. */
+  public void createTopics(List<Placement> placements, Map<TableName, Long> bytes) {
+    tables.create(placements, bytes);
   }
 
   /** Mends the topics that have been replaced or lack replicas, or notes why it cannot. */

@@ -1,5 +1,8 @@
 package dev.tidemark.node;
 
+import dev.tidemark.source.Session.Listing;
+import java.util.Map;
+import java.util.stream.Collectors;
 import dev.tidemark.coordinator.tables.TableTopics;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.PipelineException;
@@ -23,6 +26,7 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("topics").daemon().factory());
+  private Map<TableName, Long> expectedBytes = Map.of();
 
   KafkaTableTopics(Pipeline pipeline) {
     this.pipeline = pipeline;
@@ -54,8 +58,14 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
   }
 
   @Override
+  public void expect(List<Listing> tables) {
+    expectedBytes = tables.stream().collect(Collectors.toMap(Listing::name, Listing::bytes));
+  }
+
+  @Override
   public CompletableFuture<Void> create(List<Placement> placements) {
-    return CompletableFuture.runAsync(() -> pipeline.createTopics(placements), thread);
+    Map<TableName, Long> bytes = expectedBytes;
+    return CompletableFuture.runAsync(() -> pipeline.createTopics(placements, bytes), thread);
   }
 
   @Override

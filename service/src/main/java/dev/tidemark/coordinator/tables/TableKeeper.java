@@ -152,6 +152,7 @@ public final class TableKeeper implements AutoCloseable {
     }
     for (int from = 0; from < cases.size(); from += BATCH_TABLES) {
       List<Case> batch = cases.subList(from, Math.min(cases.size(), from + BATCH_TABLES));
+      topics.expect(batch.stream().map(Case::listing).toList());
       clerk.file(rule(batch, binding.get().epoch()), nowMillis);
     }
     clerk.finish(nowMillis);

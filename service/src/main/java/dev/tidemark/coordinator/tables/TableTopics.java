@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.tables;
 
+import dev.tidemark.source.Session.Listing;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.util.List;
@@ -13,6 +14,9 @@ public interface TableTopics {
 
   /** Whether that is one topic for all tables. */
   boolean shared();
+
+  /** Tells how large the tables are whose topics may be asked for next. */
+  default void expect(List<Listing> tables) {}
 
   /** Begins to create the topics that are missing, after those asked for earlier. */
   CompletableFuture<Void> create(List<Placement> placements);

@@ -1,6 +1,8 @@
 package dev.tidemark.kafka.connection;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -26,9 +28,19 @@ public final class Opinions {
 
   /** A broker that has been cut off does not know the topics that were made meanwhile. */
   public static boolean exists(Link link, String topic) {
-    Errors unknown = Errors.UNKNOWN_TOPIC_OR_PARTITION;
-    return describe(link, topic).error() != unknown
-        || ofTwo(link, List.of(topic)).stream().anyMatch(one -> one.errors().get(topic) != unknown);
+    return describe(link, topic).error() != Errors.UNKNOWN_TOPIC_OR_PARTITION
+        || missing(link, List.of(topic)).isEmpty();
+  }
+
+  /** Those of these topics that neither of two brokers knows. */
+  public static Set<String> missing(Link link, List<String> topics) {
+    Set<String> missing = new HashSet<>(topics);
+    if (!missing.isEmpty()) {
+      for (MetadataResponse answer : ofTwo(link, topics)) {
+        missing.retainAll(answer.topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+      }
+    }
+    return missing;
   }
 
   /** Two brokers', or the only one's. A broker that is cut off with this node is not enough. */

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.shard;
 
+import dev.tidemark.kafka.connection.Opinions;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -104,13 +105,10 @@ record KafkaPartitions(
     Set<TopicPartition> found = partitions(destinations);
     Set<TopicPartition> absent = new HashSet<>(found);
     absent.removeAll(link.leaders(found).keySet());
-    for (TopicPartition partition : absent) {
-      Errors error = link.absence(partition);
-      if (error == Errors.TOPIC_AUTHORIZATION_FAILED
-          || (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && !topics.exists(partition.topic()))) {
-        found.remove(partition);
-      }
-    }
+    Set<String> missing =
+        Opinions.missing(link, absent.stream().map(TopicPartition::topic).distinct().toList());
+    found.removeIf(partition -> missing.contains(partition.topic())
+        || (absent.contains(partition) && link.absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED));
     return found;
   }
 

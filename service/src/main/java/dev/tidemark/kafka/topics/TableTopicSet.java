@@ -7,6 +7,11 @@ import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.Problem;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
+import org.apache.kafka.common.Node;
+import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.connection.Links;
+import org.apache.kafka.common.TopicPartition;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +35,7 @@ import org.apache.kafka.common.Uuid;
 public final class TableTopicSet {
   static final String REMEDY = "give the pipeline another name, or delete that topic";
 
+  private final Links links;
   private final Topics topics;
   private final KafkaCatalog catalog;
   private final Authorship authorship;
@@ -37,6 +43,7 @@ public final class TableTopicSet {
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
 
   public TableTopicSet(Clients clients, Topics topics, KafkaCatalog catalog) {
+    links = clients.links();
     this.topics = topics;
     this.catalog = catalog;
     authorship = new Authorship(clients);
@@ -50,16 +57,37 @@ public final class TableTopicSet {
 
   /**
    * Creates or adopts the topics, and notes a {@link #refusal} for each where neither can be done.
+   *
+   * @param bytes the sizes of those tables for which they are known
    */
-  public void create(List<Placement> placements) {
+  public void create(List<Placement> placements, Map<TableName, Long> bytes) {
     List<NewTopic> wanted = topics.wantedFor(placements);
-    TopicMaker.Outcome outcome = topics.maker().create(wanted);
+    Map<String, Long> topicBytes = new TreeMap<>();
+    placements.forEach(one -> topicBytes.put(one.topic(), bytes.getOrDefault(one.table(), 0L)));
+    List<Integer> brokers = topics.brokers().stream().map(Node::id).sorted().toList();
+    // Some hosted Kafkas let no client choose leaders. What is refused here is asked for as usual.
+    Map<String, Uuid> led =
+        topics.maker().create(Leaders.choose(wanted, topicBytes, brokers)).created();
+    TopicMaker.Outcome outcome =
+        topics.maker().create(wanted.stream().filter(one -> !led.containsKey(one.name())).toList());
+    outcome.created().putAll(led);
     catalog.claim(outcome.created());
     refusals.keySet().removeAll(outcome.created().keySet());
     refusals.putAll(outcome.refusals());
     vet(
         outcome.existing(),
         topics.maker().awaitAll(TopicMaker.names(outcome.existing()), _ -> true));
+    awaitLeaders(outcome.created().keySet());
+  }
+
+  /**
+   * A broker can be many seconds behind the others in making logs. A write to a topic that it has yet
+   * to make would hold up a whole shard, so no table starts before each leader answers.
+   */
+  private void awaitLeaders(Set<String> created) {
+    Set<TopicPartition> first =
+        created.stream().map(name -> new TopicPartition(name, 0)).collect(Collectors.toSet());
+    links.use(link -> new Fetches(link, () -> {}).ends(first));
   }
 
   /** Makes anew those that have been deleted. Throws if one of them must not be written to. */
@@ -67,7 +95,7 @@ public final class TableTopicSet {
     Set<String> present = topics.list();
     List<Placement> missing =
         placements.stream().filter(one -> !present.contains(one.topic())).toList();
-    create(missing);
+    create(missing, Map.of());
     missing.stream()
         .flatMap(one -> refusal(one.topic()).stream())
         .findFirst()
