@@ -61,7 +61,7 @@ final class Gauge {
       return;
     }
     // The usual value is itself an estimate, and the copy has the benefit of that doubt.
-    double limit = tolerated(usual.value()) + 1.5 * noise() / Math.sqrt(usual.rounds());
+    double limit = tolerated(usual.value()) + noise() / Math.sqrt(usual.rounds());
     double excess = Math.clamp((value - limit) / noise(), -MOST_PER_ROUND, MOST_PER_ROUND);
     evidence = Math.max(0, evidence + excess);
     suspect = evidence == 0 ? Mean.NONE : suspect.plus(round, USUAL_ROUNDS);

@@ -55,7 +55,7 @@ class BrakeTest {
   void theRateSettlesWhereWritesBeginToSlow() {
     writeMillis = rate -> 2 + rate / 1000;
     rest(30);
-    assertThat(mean(copy(600))).isBetween(50.0, 300.0);
+    assertThat(mean(copy(300))).isBetween(50.0, 200.0);
   }
 
   @RepeatedTest(SEEDS)
