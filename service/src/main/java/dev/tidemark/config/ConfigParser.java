@@ -49,7 +49,7 @@ final class ConfigParser {
         output,
         new Config.Copy(
             copy.mebibytes("chunk_mb", "4", "0.001", "32"),
-            copy.integer("added_lag_ms", 400, 50, 60_000),
+            copy.integer("added_lag_ms", 1000, 50, 60_000),
             copy.flag("always_replicate", false)),
         node(root.section("node"), folder),
         Collections.unmodifiableMap(tables),

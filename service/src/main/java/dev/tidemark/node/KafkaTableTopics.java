@@ -1,19 +1,19 @@
 package dev.tidemark.node;
 
-import dev.tidemark.source.Session.Listing;
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.tidemark.coordinator.tables.TableTopics;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.source.Session.Listing;
 import dev.tidemark.table.Placement;
 import dev.tidemark.table.TableName;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

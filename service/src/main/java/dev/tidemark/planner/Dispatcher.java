@@ -75,6 +75,10 @@ final class Dispatcher {
     return shard;
   }
 
+  int shards() {
+    return mailbox.assignment().map(now -> now.mergers().size()).orElse(0);
+  }
+
   long nowMillis() {
     return nowMillis;
   }

@@ -4,8 +4,8 @@ package dev.tidemark.planner;
  * How many chunks of one shard's table may be on their way at once. A high mark takes the same path
  * as a live change, so the time until every lane has committed it is the lag of the table's
  * neighbours. As in delay-based congestion control, the allowance is steered to keep that time a
- * little above what it is with nothing queued. A slow source makes no chunk wait, and so is not held
- * back.
+ * little above what it is with nothing queued. A slow source makes no chunk wait, and so is not
+ * held back.
  *
  * <p>A shard's tables share one, since a table that begins behind the others' chunks would take
  * their queue for the length of the way, and add its own to it.
@@ -14,7 +14,10 @@ final class Pace {
   private static final int FEWEST = 3;
   private static final int AT_FIRST = 8;
 
-  /** All shards begin at once, so a longer wait is taken for their queue until it is shown not to be. */
+  /**
+   * All shards begin at once, so a longer wait is taken for their queue until it is shown not to
+   * be.
+   */
   private static final double LONGEST_PRESUMED_MILLIS = 1000;
 
   private final int addedLagMillis;
@@ -23,10 +26,16 @@ final class Pace {
   private long merged;
   private double recentMillis;
   private double unqueuedMillis = LONGEST_PRESUMED_MILLIS;
+  private double share = 1;
   private boolean met;
 
   Pace(int addedLagMillis) {
     this.addedLagMillis = addedLagMillis;
+  }
+
+  /** Sets the part of the allowed lag that it aims for. */
+  void setShare(double share) {
+    this.share = share;
   }
 
   int chunks(int most) {
@@ -40,7 +49,7 @@ final class Pace {
     recentMillis += (waitedMillis - recentMillis) / Math.min(merged, AT_FIRST);
     // The fewest chunks make no queue. What they wait for is not the copy, which must not starve.
     unqueuedMillis = chunks <= FEWEST ? recentMillis : Math.min(unqueuedMillis, recentMillis);
-    double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / addedLagMillis, -1, 1);
+    double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / (share * addedLagMillis), -1, 1);
     met |= room < 0;
     // The allowance can double in a round until the limit has been met, and is then eased.
     chunks = Math.clamp(chunks + (met ? room / 3 : room), FEWEST, ceiling);

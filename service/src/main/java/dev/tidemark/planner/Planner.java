@@ -31,6 +31,7 @@ public final class Planner implements Planning {
   private static final int MAX_TINY_TASKS = 32;
 
   private static final long PASS_MILLIS = 20;
+  private static final long SHARE_MILLIS = 1000;
 
   /** A longer gap between calls means that this node stood still, and not the readers. */
   private static final long STANDSTILL_MILLIS = 500;
@@ -51,6 +52,7 @@ public final class Planner implements Planning {
   private OptionalLong startedMillis = OptionalLong.empty();
   private Pace pace;
   private long passMillis;
+  private long nextShareMillis = Long.MIN_VALUE;
   private boolean mayHoldRuns = true;
 
   public Planner(
@@ -92,6 +94,10 @@ public final class Planner implements Planning {
     see(copies, pos);
     readInbox(caughtUp);
     tables.values().forEach(table -> table.review(pos, unwatchedMillis));
+    if (!tables.isEmpty() && nowMillis >= nextShareMillis) {
+      nextShareMillis = nowMillis + SHARE_MILLIS;
+      pace.setShare(Precedence.share(progress, shard, dispatcher.shards()));
+    }
     Optional<TablePlan> scanner = scanner();
     if (dispatcher.slots() > 0) {
       issue(scanner);
@@ -180,7 +186,9 @@ public final class Planner implements Planning {
     issue(others, (int) (smallBytes / chunkBytes), scanner);
   }
 
-  /** Begins small tables while their bytes fit the allowance, and returns the bytes on their way. */
+  /**
+   * Begins small tables while their bytes fit the allowance, and returns the bytes on their way.
+   */
   private long issueSmall(List<TablePlan> small, Optional<TablePlan> scanner) {
     long bytes = mergedSmall.bytes(progress.pos(shard), dispatcher.nowMillis());
     bytes += small.stream().filter(table -> table.unmerged() > 0).mapToLong(Planner::size).sum();
@@ -200,8 +208,7 @@ public final class Planner implements Planning {
   }
 
   /** These tables share one allowance, which the earlier ones use first. */
-  private void issue(
-List<TablePlan> group, int begun, Optional<TablePlan> scanner) {
+  private void issue(List<TablePlan> group, int begun, Optional<TablePlan> scanner) {
     int unmerged = group.stream().mapToInt(TablePlan::unmerged).sum();
     int uncommitted = group.stream().mapToInt(TablePlan::uncommitted).sum();
     int issued = begun;

@@ -42,6 +42,23 @@ class PaceTest {
     assertThat(settle(new Pace(2_000), 40, 50)).isBetween(80, 90);
   }
 
+  @Test
+  void aShardWithLessLeftKeepsFewerInFlight() {
+    Pace pace = new Pace(2_000);
+    pace.setShare(0.3);
+    assertThat(settle(pace, 40, 50)).isBetween(24, 34);
+  }
+
+  @Test
+  void doesNotTakeTheQueueThatItStartsBehindForTheLengthOfTheWay() {
+    Pace pace = new Pace(300);
+    int atFirst = pace.chunks(MOST);
+    for (int chunk = 0; chunk < atFirst; chunk++) {
+      pace.merged(3_000);
+    }
+    assertThat(pace.chunks(MOST)).isLessThan(atFirst);
+  }
+
   /** Each chunk waits for all the others that are allowed. */
   private static int settle(Pace pace, int mergedPerSecond, long unqueuedMillis) {
     for (int chunk = 0; chunk < 20_000; chunk++) {

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.kafka.connection.Opinions;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -10,6 +9,7 @@ import dev.tidemark.delivery.TailScan;
 import dev.tidemark.delivery.Takeover;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.Opinions;
 import dev.tidemark.kafka.send.Committer;
 import dev.tidemark.kafka.send.Draft;
 import dev.tidemark.kafka.send.Transactions;
@@ -107,8 +107,10 @@ record KafkaPartitions(
     absent.removeAll(link.leaders(found).keySet());
     Set<String> missing =
         Opinions.missing(link, absent.stream().map(TopicPartition::topic).distinct().toList());
-    found.removeIf(partition -> missing.contains(partition.topic())
-        || (absent.contains(partition) && link.absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED));
+    found.removeIf(partition ->
+        missing.contains(partition.topic())
+            || (absent.contains(partition)
+                && link.absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED));
     return found;
   }
 

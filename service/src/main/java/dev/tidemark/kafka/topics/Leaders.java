@@ -9,8 +9,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 
 /**
  * Chooses the leaders of large tables' partitions. A follower fetches from each leader over one
- * connection, so a copy lasts as long as its busiest leader needs. Kafka deals leaders out by count,
- * which gives the broker with the largest table a full share of all the others too.
+ * connection, so a copy lasts as long as its busiest leader needs. Kafka deals leaders out by
+ * count, which gives the broker with the largest table a full share of all the others too.
  *
  * <p>It chooses only where every broker holds every partition, so that it cannot undo Kafka's care
  * for racks and disks.
@@ -22,7 +22,8 @@ final class Leaders {
   private Leaders() {}
 
   /** Those of the topics that are worth it, the largest first on the least loaded brokers. */
-  static List<NewTopic> choose(List<NewTopic> topics, Map<String, Long> bytes, List<Integer> brokers) {
+  static List<NewTopic> choose(
+      List<NewTopic> topics, Map<String, Long> bytes, List<Integer> brokers) {
     Map<Integer, Long> led = new TreeMap<>();
     List<NewTopic> chosen = new ArrayList<>();
     List<NewTopic> large =

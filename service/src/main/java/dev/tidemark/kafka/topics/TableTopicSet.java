@@ -6,12 +6,10 @@ import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.Problem;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
-import org.apache.kafka.common.Node;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Links;
-import org.apache.kafka.common.TopicPartition;
+import dev.tidemark.table.Placement;
+import dev.tidemark.table.TableName;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -81,8 +81,8 @@ public final class TableTopicSet {
   }
 
   /**
-   * A broker can be many seconds behind the others in making logs. A write to a topic that it has yet
-   * to make would hold up a whole shard, so no table starts before each leader answers.
+   * A broker can be many seconds behind the others in making logs. A write to a topic that it has
+   * yet to make would hold up a whole shard, so no table starts before each leader answers.
    */
   private void awaitLeaders(Set<String> created) {
     Set<TopicPartition> first =
