@@ -30,7 +30,7 @@ final class Leaders {
         topics.stream()
             .filter(topic -> bytes.getOrDefault(topic.name(), 0L) >= LEAST_BYTES)
             .filter(topic -> topic.replicationFactor() == brokers.size())
-            .sorted(Comparator.comparing(topic -> -share(topic, bytes)))
+            .sorted(Comparator.comparingLong(topic -> -share(topic, bytes)))
             .toList();
     if (large.size() < 2 || brokers.size() < 2) {
       return List.of();
@@ -40,7 +40,7 @@ final class Leaders {
       for (int partition = 0; partition < topic.numPartitions(); partition++) {
         // The runner-up comes second, so a broker's successors are spread by load as well.
         List<Integer> order = new ArrayList<>(brokers);
-        order.sort(Comparator.comparing(broker -> led.getOrDefault(broker, 0L)));
+        order.sort(Comparator.comparingLong(broker -> led.getOrDefault(broker, 0L)));
         led.merge(order.getFirst(), share(topic, bytes), Long::sum);
         replicas.put(partition, order);
       }
