@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
@@ -183,6 +184,52 @@ class PartitionsIT {
   }
 
   @Test
+  void aPartitionOfAnExcludedTableIsCapturedOnlyIfItIsIncludedMoreClosely() {
+    database.session();
+    database.execute(
+        Names.of(database.name)
+            .sql("SELECT @name@.select_tables('{public.*, public.wanted_*}', '{public.secret}')"),
+        WHOLE,
+        partition("one", 1),
+        partition("secret", 2) + " PARTITION BY LIST (n)",
+        "CREATE TABLE first PARTITION OF secret FOR VALUES IN (1)",
+        "CREATE TABLE wanted_2 PARTITION OF secret FOR VALUES IN (2)",
+        "CREATE TABLE third PARTITION OF secret FOR VALUES IN (3)");
+
+    assertThat(published()).isEqualTo("one wanted_2");
+    assertThat(identityAndGrants("third")).isEqualTo("d");
+  }
+
+  @Test
+  void ddlNeitherWaitsForABusyPublicationNorLeavesATableUnwritable() {
+    database.execute(
+        WHOLE, "CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless (id int)");
+    Shape keyed = database.capture("keyed");
+    database.capture("keyless");
+    TestDatabase.Client backfill = database.client().execute("BEGIN", partition("one", 1));
+    TestDatabase.Client migration = database.client().execute("SET statement_timeout = '20s'");
+
+    migration.execute("ALTER TABLE keyed REPLICA IDENTITY DEFAULT");
+    assertThatThrownBy(() -> migration.execute("ALTER TABLE keyless REPLICA IDENTITY DEFAULT"))
+        .hasMessageContaining("Try again");
+    database.execute("DELETE FROM keyed", "DELETE FROM keyless");
+    assertThat(database.events())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Altered.class,
+            altered -> {
+              assertThat(altered.relation()).isEqualTo(keyed.relation());
+              assertThat(altered.now()).isInstanceOf(Description.Refused.class);
+            });
+
+    backfill.execute("COMMIT");
+    migration.execute(
+        "ALTER TABLE keyless REPLICA IDENTITY DEFAULT",
+        "ALTER TABLE keyed DROP CONSTRAINT keyed_pkey");
+    assertThat(published()).isEqualTo("one");
+  }
+
+  @Test
   void aPartitionIsCreatedEvenIfCapturingItFails() throws SQLException {
     database.session();
     database.execute(WHOLE, Names.of(database.name).sql("DROP PUBLICATION @name@"));
@@ -193,6 +240,11 @@ class PartitionsIT {
     }
 
     assertThat(identityAndGrants("one")).isEqualTo("d");
+  }
+
+  private String published() {
+    return database.query(
+        "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables");
   }
 
   private String identityAndGrants(String table) {

@@ -10,15 +10,31 @@ BEGIN
   END IF;
 END $$;
 
--- Whether the table matches a pattern of "include" or of "exclude".
-CREATE OR REPLACE FUNCTION @name@.listed(relation oid, list text) RETURNS boolean
+-- The table's own name if "include" or "exclude" has it, or else the longest pattern that it matches.
+CREATE OR REPLACE FUNCTION @name@.closest(relation oid, list text) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN EXISTS (
-    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
+  RETURN (
+    SELECT pattern FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
       json_array_elements_text(obj_description('@name@.listed'::regproc, 'pg_proc')::json -> list) pattern
     WHERE c.oid = relation AND n.nspname || '.' || c.relname
-      LIKE replace(regexp_replace(pattern, E'[%_\\\\]', E'\\\\\\&', 'g'), '*', '%'));
+      LIKE replace(regexp_replace(pattern, E'[%_\\\\]', E'\\\\\\&', 'g'), '*', '%')
+    ORDER BY strpos(pattern, '*') > 0, length(pattern) DESC, pattern COLLATE "C" LIMIT 1);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.listed(relation oid, list text) RETURNS boolean
+LANGUAGE sql STABLE AS $$ SELECT @name@.closest(relation, list) IS NOT NULL $$;
+
+-- Whether the patterns select a partition. Nodes trust what is published, so this must hold back
+-- what they would: a part of an excluded table, unless it is included more closely than that table.
+CREATE OR REPLACE FUNCTION @name@.selected(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  inclusion CONSTANT text := @name@.closest(relation, 'include');
+BEGIN
+  RETURN inclusion IS NOT NULL AND NOT EXISTS (
+    SELECT FROM pg_partition_ancestors(relation)
+    WHERE @name@.listed(relid, 'exclude') AND @name@.closest(relid, 'include') = inclusion);
 END $$;
 
 -- The table whose grant a new partition may copy: one above it, through which Tidemark's role could
@@ -87,8 +103,7 @@ LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
 DECLARE
   precedent oid;
 BEGIN
-  IF @name@.listed(relation, 'include') AND NOT @name@.listed(relation, 'exclude')
-     AND @name@.capturable(relation) THEN
+  IF @name@.selected(relation) AND @name@.capturable(relation) THEN
     precedent := @name@.precedent(relation);
   END IF;
   IF precedent IS NOT NULL THEN

@@ -93,12 +93,27 @@ BEGIN
 END $$;
 
 -- One command takes all out, unless one of them turns out not to be in the publication.
-CREATE OR REPLACE FUNCTION @name@.unpublish_all(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
+-- A transaction that has made a partition keeps the publication locked to its end, and these tables'
+-- writers are queued behind this one, so it waits only briefly. Tables with a key as their identity
+-- can stay until a node takes them out. Others could not be updated, so their DDL must not commit.
+CREATE OR REPLACE FUNCTION @name@.unpublish_all(relations oid[]) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
 BEGIN
-  EXECUTE 'ALTER PUBLICATION @name@ DROP TABLE ONLY '
-    || array_to_string(relations::regclass[], ', ONLY ');
-EXCEPTION WHEN undefined_object THEN
-  PERFORM @name@.unpublish(relation) FROM unnest(relations) relation;
+  BEGIN
+    EXECUTE 'ALTER PUBLICATION @name@ DROP TABLE ONLY '
+      || array_to_string(relations::regclass[], ', ONLY ');
+  EXCEPTION WHEN undefined_object THEN
+    PERFORM @name@.unpublish(relation) FROM unnest(relations) relation;
+  END;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+  IF EXISTS (SELECT FROM pg_class c WHERE oid = ANY (relations) AND NOT EXISTS (
+    SELECT FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indimmediate
+      AND CASE c.relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END))
+  THEN
+    RAISE object_in_use USING HINT = 'Try again.', MESSAGE = format(
+      'Tidemark must take %s out of its publication, or its updates would fail, but another transaction is changing that publication',
+      relations[1]::regclass);
+  END IF;
 END $$;
 
 -- Announces the tables that left the publication, alone or because they were dropped, and notes
@@ -152,7 +167,9 @@ BEGIN
     WHERE classid IN ('pg_class'::regclass, 'pg_type'::regclass, 'pg_namespace'::regclass,
                       'pg_extension'::regclass);
   END CASE;
-EXCEPTION WHEN OTHERS THEN
+EXCEPTION WHEN object_in_use THEN
+  RAISE;
+WHEN OTHERS THEN
   -- The DDL must go through. Not knowing what it did, have every table read again.
   RAISE WARNING 'Tidemark could not follow this command (%), and will read its tables again', SQLERRM;
   BEGIN
@@ -164,7 +181,7 @@ EXCEPTION WHEN OTHERS THEN
   END;
 END $$;
 
--- Runs inside the application's DDL. It touches no row that another can see, so it waits for nobody.
+-- Runs inside the application's DDL. It waits for nobody, unless a table must leave the publication.
 -- Taking a note cannot fail, and must not pay for catching errors: once a transaction has altered
 -- many tables, ending a subtransaction walks through all of them.
 CREATE OR REPLACE FUNCTION @name@.on_ddl() RETURNS event_trigger
