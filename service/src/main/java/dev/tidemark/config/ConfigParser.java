@@ -130,7 +130,7 @@ final class ConfigParser {
         section.flag("debezium_schemas", false),
         section.flag("tombstones", false),
         section.flag("decimal_strings", false),
-        section.choice("transactions", "always", "auto").equals("always"));
+        section.choice("transactions", "auto", "always").equals("always"));
   }
 
   private static Config.Node node(Section section, Path folder) {

@@ -115,7 +115,7 @@ final class Ledger {
    * is left says how far those went, so it goes by the time, which nothing else in the merge does.
    */
   void jump(long wallMillis) {
-    // No replay would make the next records again, and a deposed owner also sees data as lost.
+    // No replay makes these seqs again, and a successor with a slower clock would jump below them.
     shard.output.withhold();
     long byTime = (wallMillis - JUMP_EPOCH_MILLIS) * SEQS_PER_MILLI;
     seq = Math.max(seq, byTime);

@@ -42,7 +42,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private boolean damaged = true;
   private boolean hasDamagedNewcomer;
   private boolean replaying;
-  private boolean catchingUp;
   private boolean eventful;
   private boolean reshaped;
   private boolean replayable = true;
@@ -73,14 +72,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     events.mute(isReplaying);
   }
 
-  /** Earlier owners' records may lie ahead, so lost data is still not answered. */
-  public void beginCatchingUp() {
-    catchingUp = true;
-  }
-
   /** The changes to these tables above {@code pos} may not have reached their topics. */
-  public void endCatchingUp(Set<String> brokenTables, long pos) {
-    catchingUp = false;
+  public void outputBroken(Set<String> brokenTables, long pos) {
     for (LaneState lane : lanes.all()) {
       if (brokenTables.contains(lane.placement.table().toString())) {
         events.broken(lane);
@@ -395,7 +388,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     damaged = false;
     hasDamagedNewcomer = false;
     for (LaneState lane : lanes.all()) {
-      if (lane.damage() == LaneState.Damage.LOST && (replaying || catchingUp)) {
+      if (lane.damage() == LaneState.Damage.LOST && replaying) {
         damaged = true;
       } else if (lane.damage() != LaneState.Damage.NONE) {
         touch(lane);

@@ -7,6 +7,7 @@ import dev.tidemark.progress.LaneProgress;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.progress.TableState;
 import dev.tidemark.table.Capture;
+import dev.tidemark.table.Placement;
 import dev.tidemark.table.Shape;
 import java.util.List;
 
@@ -39,6 +40,14 @@ public record MergerState(
         !last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused),
         true,
         last.lanes().stream().map(lane -> salvaged(lane, last.pos())).toList());
+  }
+
+  /** The tables that may have records in their topics. */
+  public List<Placement> started() {
+    return lanes.stream()
+        .filter(lane -> lane.capture() != null)
+        .map(LaneState.Saved::placement)
+        .toList();
   }
 
   private static LaneState.Saved salvaged(LaneProgress lane, long pos) {

@@ -201,7 +201,6 @@ final class Playback implements AutoCloseable {
       if (new Checkpoint.Place(here(), merger.emitted()).equals(committed)) {
         phase = Phase.CATCH_UP;
         merger.setOutput(log.output(), false);
-        merger.beginCatchingUp();
       } else {
         diverged();
       }
@@ -218,7 +217,7 @@ final class Playback implements AutoCloseable {
 
   private void endCatchingUp() {
     phase = Phase.EMIT;
-    merger.endCatchingUp(tails.broken(), committed.at().cursor().pos() - 1);
+    merger.outputBroken(tails.broken(), committed.at().cursor().pos() - 1);
     tails.close();
   }
 

@@ -21,10 +21,11 @@ public interface ShardLog extends AutoCloseable {
   Optional<Saved> recover();
 
   /**
-   * Shuts earlier owners out of the output, and has it leave out what they wrote after their last
-   * commit. Call it once, after {@link #recover}. Without it, all output goes in transactions.
+   * Shuts earlier owners out of these tables' output, and has it leave out what they wrote after
+   * their last commit. Call it once, after {@link #recover}. Without it, all output goes in
+   * transactions.
    */
-  default Tails readTails() {
+  default Tails readTails(List<Placement> started) {
     return Tails.none();
   }
 

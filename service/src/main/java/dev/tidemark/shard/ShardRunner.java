@@ -2,6 +2,7 @@ package dev.tidemark.shard;
 
 import dev.tidemark.delivery.Tails;
 import dev.tidemark.merger.Merger;
+import dev.tidemark.merger.MergerState;
 import dev.tidemark.merger.TableEvent;
 import dev.tidemark.progress.ShardProgress;
 import dev.tidemark.table.Placement;
@@ -71,9 +72,16 @@ public final class ShardRunner implements AutoCloseable {
     try {
       Optional<ShardLog.Saved> saved = log.recover();
       hasState = saved.isPresent();
-      Tails tails = log.readTails();
-      Checkpoint checkpoint =
-          saved.map(found -> Checkpoint.decode(found.state())).orElseGet(() -> afresh(log));
+      Optional<Checkpoint> last = saved.map(found -> Checkpoint.decode(found.state()));
+      Optional<ShardProgress> report = hasState ? Optional.empty() : log.lastReport();
+      // A salvage goes by the last records of the topics, so earlier owners are shut out first.
+      Tails tails =
+          log.readTails(
+              last.map(Checkpoint::merger)
+                  .or(() -> report.map(MergerState::salvaged))
+                  .orElse(MergerState.EMPTY)
+                  .started());
+      Checkpoint checkpoint = last.orElseGet(() -> afresh(report, log));
       Checkpoint.Place place =
           saved
               .map(found -> Checkpoint.Place.decode(found.place()))
@@ -95,8 +103,7 @@ public final class ShardRunner implements AutoCloseable {
     }
   }
 
-  private static Checkpoint afresh(ShardLog log) {
-    Optional<ShardProgress> report = log.lastReport();
+  private static Checkpoint afresh(Optional<ShardProgress> report, ShardLog log) {
     report.ifPresent(last ->
         LOG.warn("Shard {} has lost its checkpoints; its tables are copied again", last.shard()));
     return report.map(last -> Checkpoint.salvaged(last, log)).orElse(Checkpoint.FIRST);
@@ -194,6 +201,10 @@ public final class ShardRunner implements AutoCloseable {
       committedEmitted = merger.emitted();
       uncommittedMillis = nowMillis;
       partlyCommitted = true;
+      if (merger.mustSave()) {
+        // A successor looks for tails only in the topics of tables that the saved state has.
+        log.output().withhold();
+      }
     }
   }
 

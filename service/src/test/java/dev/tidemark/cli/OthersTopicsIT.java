@@ -51,6 +51,9 @@ class OthersTopicsIT extends OnGuardedKafka {
     assertThat(await("theirs", "failed")).contains("did not write", "another name");
     assertThat(await("earlier", "failed")).contains("did not write");
     sql("INSERT INTO theirs VALUES (0); INSERT INTO earlier VALUES (0)");
+    // A takeover puts a marker in each topic that its shard has written to.
+    operator.ok("down");
+    up();
     operator.ok("verify", "free");
     operator.ok("down");
     kafka.write(topic("joined"));

@@ -144,7 +144,7 @@ class TailsIT extends OnOneBroker {
   private ShardLog owner(Pipeline on) {
     ShardLog log = on.openShard(0, "node");
     log.recover();
-    tails = log.readTails();
+    tails = log.readTails(List.of(Samples.placement(name, "orders", 0)));
     tails.beginAfter(Cursor.after(5));
     return log;
   }

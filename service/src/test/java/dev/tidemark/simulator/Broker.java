@@ -72,6 +72,9 @@ final class Broker {
 
   final double markerLossRate;
 
+  /** Slow commits make for long tails. */
+  final int commitMillis;
+
   /** How many of each lane's first records have expired. */
   final Map<Oracle.LaneId, Integer> expiredRecords = new HashMap<>();
 
@@ -81,6 +84,7 @@ final class Broker {
     journaled = world.new Bell();
     sharedTopic = world.chance(0.3);
     plain = world.chance(0.9);
+    commitMillis = world.pick(List.of(0, 30, 100));
     markerLossRate = world.pick(List.of(0.0, 0.3));
     while (shards.size() < shardCount) {
       shards.add(new Topics());

@@ -36,11 +36,14 @@ final class Faults {
     LOSE_CHECKPOINTS,
     LOSE_CHECKPOINTS_AND_JOURNAL,
     LOSE_BINDING,
+    PAUSE_BEFORE_A_BATCH,
     FORGET_EPOCHS,
     NEW_PRODUCER_ID,
     DELETE_TAIL,
     RENAME_OR_REFUSE
   }
+
+  private static final double SHARE_OF_KINDS = 0.25;
 
   private static final Set<Kind> NEED_TRUNCATE =
       Set.of(
@@ -72,7 +75,8 @@ final class Faults {
     broker = simulation.broker;
     meanGapMillis = world.pick(List.of(150, 500, 1500));
     for (Kind kind : Kind.values()) {
-      if (world.chance(0.25) && (simulation.setup.canTruncate() || !NEED_TRUNCATE.contains(kind))) {
+      if (world.chance(SHARE_OF_KINDS)
+          && (simulation.setup.canTruncate() || !NEED_TRUNCATE.contains(kind))) {
         kinds.add(kind);
       }
     }
@@ -132,14 +136,16 @@ final class Faults {
         broker.oracle.kafkaLostData = true;
         inject(Kind.KILL_ALL);
       }
+      case PAUSE_BEFORE_A_BATCH ->
+          host.ambush = () -> host.pausedUntil = world.now() + Broker.LEASE_MILLIS * 7 / 8;
       case FORGET_EPOCHS -> {
-        long millis = Broker.MEMORY_MILLIS + world.random.nextInt(3000);
-        host.pausedUntil = world.now() + millis;
-        world.after(millis - 1, this::forgetEpochs);
+        if (simulation.nodes.stream().allMatch(node -> node.host.pausedUntil < world.now())) {
+          host.ambush = () -> pauseWhileEpochsAreForgotten(host);
+        }
       }
       case NEW_PRODUCER_ID -> {
         shard.nextOwnerGetsNewId = kinds.stream().noneMatch(LOSE_NOTE::contains);
-        host.pausedUntil = world.now() + world.random.nextInt((int) Broker.LEASE_MILLIS);
+        inject(Kind.PAUSE_BEFORE_A_BATCH);
       }
       case DELETE_TAIL -> {
         shard.output.forEach((destination, partition) -> deleteTail(shard, destination, partition));
@@ -190,8 +196,14 @@ final class Faults {
     }
   }
 
-  private void forgetEpochs() {
-    broker.shards.forEach(shard -> shard.output.values().forEach(OutputPartition::forgetEpochs));
+  private void pauseWhileEpochsAreForgotten(Host host) {
+    long millis = Broker.MEMORY_MILLIS + 1500;
+    host.pausedUntil = world.now() + millis;
+    world.after(
+        millis - 1,
+        () ->
+            broker.shards.forEach(
+                one -> one.output.values().forEach(OutputPartition::forgetEpochs)));
   }
 
   /** A topic can be known for another only once a commit has named its id. */

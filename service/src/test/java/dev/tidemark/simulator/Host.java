@@ -5,6 +5,10 @@ final class Host {
   final String name;
   boolean dead;
   long pausedUntil;
+
+  /** Strikes just before its next plain batch, where a pause is most dangerous. */
+  Runnable ambush;
+
   long cutFromSourceUntil;
   long cutFromKafkaUntil;
 

@@ -16,8 +16,11 @@ final class OutputPartition {
   /** What one offset holds. A marker has no record. */
   record Stored(Producer producer, boolean transactional, Oracle.Sent record) {}
 
-  /** The producer's latest epoch, and how many plain batches of that epoch have come. */
-  private record Memory(int epoch, int batches, long end, long learntAt) {}
+  /** The latest epoch of a producer id. */
+  private record Memory(int epoch, long learntAt) {}
+
+  /** How many plain batches of one epoch have come, and where the last one ends. */
+  private record Batches(int count, long end) {}
 
   final Partition<Stored> log = new Partition<>();
 
@@ -27,6 +30,7 @@ final class OutputPartition {
   private final World world;
   private final Consumer<Oracle.Sent> consumer;
   private final Map<Long, Memory> memories = new HashMap<>();
+  private final Map<Producer, Batches> batches = new HashMap<>();
 
   OutputPartition(World world, Consumer<Oracle.Sent> consumer) {
     this.world = world;
@@ -40,14 +44,14 @@ final class OutputPartition {
       world.count("plain batch fenced");
       return OptionalLong.empty();
     }
-    boolean known = memory != null && memory.epoch() == producer.epoch();
-    if (known && number < memory.batches()) {
+    Batches earlier = batches.get(producer);
+    if (earlier != null && number < earlier.count()) {
       world.count("plain batch came again");
-      return OptionalLong.of(memory.end());
+      return OptionalLong.of(earlier.end());
     }
     world.count("plain batch");
     append(producer, false, records);
-    memories.put(producer.id(), new Memory(producer.epoch(), number + 1, log.end(), world.now()));
+    batches.put(producer, new Batches(number + 1, log.end()));
     return OptionalLong.of(log.end());
   }
 
@@ -55,10 +59,6 @@ final class OutputPartition {
   long commit(Producer producer, List<Oracle.Sent> records) {
     append(producer, true, records);
     log.append(new Stored(producer, true, null));
-    Memory memory = memories.get(producer.id());
-    if (memory == null || memory.epoch() < producer.epoch()) {
-      memories.put(producer.id(), new Memory(producer.epoch(), 0, log.end(), world.now()));
-    }
     return log.end();
   }
 
@@ -78,6 +78,10 @@ final class OutputPartition {
   }
 
   private void append(Producer producer, boolean transactional, List<Oracle.Sent> records) {
+    memories.merge(
+        producer.id(),
+        new Memory(producer.epoch(), world.now()),
+        (known, fresh) -> known.epoch() < fresh.epoch() ? fresh : known);
     for (Oracle.Sent record : records) {
       consumer.accept(record);
       log.append(new Stored(producer, transactional, record));

@@ -4,7 +4,7 @@ import dev.tidemark.delivery.Destination;
 import dev.tidemark.delivery.Offsets;
 import dev.tidemark.delivery.TailScan;
 import dev.tidemark.delivery.Takeover;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.table.Placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +16,12 @@ import java.util.TreeSet;
 final class SimulatedProducer implements Takeover.Partitions {
   private static final int TRIES = 4;
 
+  List<Placement> started = List.of();
+
   private final Broker broker;
   private final World world;
   private final Host host;
+  private final Host wire = new Host("wire");
   private final int shard;
   private final Broker.Topics topics;
   private final OutputPartition.Producer own;
@@ -59,18 +62,26 @@ final class SimulatedProducer implements Takeover.Partitions {
   Offsets.Next write(Destination destination, List<Oracle.Sent> records, Runnable guard) {
     OutputPartition partition = broker.partition(destination);
     int number = batches.merge(destination, 1, Integer::sum) - 1;
+    Runnable ambush = host.ambush;
+    if (ambush != null && world.stormy) {
+      host.ambush = null;
+      ambush.run();
+      world.sleep(0);
+    }
     for (int attempt = 0; attempt < TRIES; attempt++) {
       guard.run();
       Offsets.Next[] answer = {null};
       long latency = world.latency();
       boolean reachable = broker.reachable(host);
       if (reachable) {
-        world.after(
-            latency,
-            () ->
-                partition
-                    .appendPlain(own, number, records)
-                    .ifPresent(end -> answer[0] = new Offsets.Next(partition.topicId, end)));
+        world.spawn(
+            wire,
+            () -> {
+              world.sleep(latency);
+              partition
+                  .appendPlain(own, number, records)
+                  .ifPresent(end -> answer[0] = new Offsets.Next(partition.topicId, end));
+            });
       }
       world.sleep(reachable ? Math.min(latency, 300) + 1 : 300);
       if (answer[0] != null && !(world.stormy && world.chance(10 * world.failureRate))) {
@@ -98,9 +109,7 @@ final class SimulatedProducer implements Takeover.Partitions {
   @Override
   public Set<Destination> destinations() {
     Set<Destination> all = new TreeSet<>();
-    for (Catalog.Route route : broker.call(host, () -> List.copyOf(broker.routes))) {
-      all.add(broker.destination(route.placement().table(), false, shard));
-    }
+    started.forEach(table -> all.add(broker.destination(table.table(), false, shard)));
     all.add(broker.destination(null, true, shard));
     return all;
   }

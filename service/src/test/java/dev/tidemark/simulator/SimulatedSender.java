@@ -163,6 +163,8 @@ final class SimulatedSender {
       int described = schemasInTransaction;
       schemasInTransaction = 0;
       commits.add(() -> {
+        // Commits that wait are made together, as a node's are.
+        world.sleep(world.stormy && commits.size() < 3 ? broker.commitMillis : 0);
         broker.call(host, () -> store(included, offsets));
         uncommittedSchemas.subList(0, described).clear();
         then.run();

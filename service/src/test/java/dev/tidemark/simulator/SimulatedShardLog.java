@@ -68,7 +68,8 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public Tails readTails() {
+  public Tails readTails(List<Placement> started) {
+    producer.started = started;
     tails =
         new Takeover(producer, sender.delivery()).run(hasCheckpoint, savedOffsets, broker.plain);
     return tails;

@@ -14,8 +14,8 @@ import org.apache.kafka.common.compress.Compression;
 public final class Drafts {
   private static final int BYTES_PER_GAP_MILLI = 40 << 10;
   private static final int BULK_GAP_MILLIS = 100;
-  private static final int LONGEST_GAP_MILLIS = Integer.getInteger("gap", 250);
-  private static final int GAP_MICROS_PER_PARTITION = Integer.getInteger("per", 1000);
+  private static final int LONGEST_GAP_MILLIS = 250;
+  private static final int GAP_MICROS_PER_PARTITION = 1000;
 
   private final Outlet sender;
   private final Compression compression;

@@ -61,7 +61,6 @@ public final class KafkaShardLog implements ShardLog {
   private final Links links;
   private final Transactions transactions;
   private final Clients clients;
-  private final Catalog catalog;
   private final Link link;
   private final Committer committer;
   private final Delivery delivery = new Delivery(() -> System.nanoTime() / 1_000_000, LEASE_MILLIS);
@@ -90,7 +89,6 @@ public final class KafkaShardLog implements ShardLog {
     links = clients.links();
     patienceMillis = clients.settings().transactionTimeoutMillis() / 4;
     this.clients = clients;
-    this.catalog = catalog;
     link = clients.link(node);
     Link outputLink = clients.link(node);
     try {
@@ -148,7 +146,7 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public Tails readTails() {
+  public Tails readTails(List<Placement> started) {
     Checkpoints.Found last = found;
     found = null;
     Function<Offsets, Draft> save =
@@ -169,7 +167,7 @@ public final class KafkaShardLog implements ShardLog {
               topics,
               transactions,
               committer,
-              partitions(placements(catalog), Topic.EARLY),
+              partitions(started, Topic.EARLY),
               partition(Topic.JOURNAL),
               save);
       Tails tails =
@@ -321,12 +319,8 @@ public final class KafkaShardLog implements ShardLog {
 
   /** Every partition that an owner of this shard can have written to. */
   private Set<TopicPartition> written(Catalog catalog) {
-    return partitions(
-        placements(catalog), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY);
-  }
-
-  private static List<Placement> placements(Catalog catalog) {
-    return catalog.routes().stream().map(Catalog.Route::placement).toList();
+    List<Placement> tables = catalog.routes().stream().map(Catalog.Route::placement).toList();
+    return partitions(tables, Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY);
   }
 
   /**

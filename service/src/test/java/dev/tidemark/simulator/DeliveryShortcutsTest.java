@@ -1,0 +1,78 @@
+package dev.tidemark.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Breaks each rule of delivery in a copy of the real code, and expects the simulator to see it. */
+class DeliveryShortcutsTest {
+  /** Each names the faults that its rule is for, which saves seeds, and then its edits. */
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Shortcut {
+    COMMIT_BEFORE_BATCHES_ARE_STORED(
+        "KILL",
+        "delivery/Delivery",
+        "next.putAll(turn.writePlain(",
+        "if (turn.commits()) { turn.commit(offsets(), () -> {}); } next.putAll(turn.writePlain("),
+    PLAIN_BEFORE_WITHHELD_IS_COMMITTED(
+        "KILL", "delivery/Delivery", "next.putAll(turn.awaitCommits());", ""),
+    NO_LEASE(
+        "FORGET_EPOCHS",
+        "delivery/Delivery",
+        "nowMillis() - provenMillis.get()",
+        "provenMillis.get() == NEVER ? Long.MAX_VALUE : 0"),
+    NO_WAIT_UNDER_A_NEW_ID(
+        "NEW_PRODUCER_ID", "delivery/Takeover", "partitions.pause(delivery.lingerMillis());", ""),
+    READ_BEFORE_FENCING(
+        "PAUSE_BEFORE_A_BATCH",
+        "delivery/Takeover",
+        "fenceAndRead(scans, hasCheckpoint ? start : null);",
+        "partitions.read(scans); partitions.commitOver(all, hasCheckpoint ? start : null);",
+        "delivery/TailScan",
+        "whole && fenced",
+        "whole"),
+    TRUST_THAT_MARKERS_ARRIVE(
+        "PAUSE_BEFORE_A_BATCH",
+        "delivery/Takeover",
+        "scan.isFenced() || !scan.hasBegun()",
+        "true",
+        "delivery/TailScan",
+        "whole && fenced",
+        "whole"),
+    IGNORE_TAILS("KILL", "delivery/Tails", "awaited.isEmpty() && doubted.isEmpty()", "true"),
+    TRUST_A_TRIMMED_TAIL("DELETE_TAIL", "delivery/TailScan", "whole &= offset == next;", ""),
+    TRUST_A_TOPIC_MADE_AGAIN("DELETE_TAIL", "delivery/TailScan", "presentId != topicId", "false"),
+    COMMIT_WHILE_CATCHING_UP(
+        "KILL_ALL PAUSE_BEFORE_A_BATCH",
+        "shard/Playback",
+        "phase == Phase.EMIT && sequencer",
+        "phase.compareTo(Phase.CATCH_UP) >= 0 && sequencer"),
+    GO_ON_BELOW_THE_TAILS(
+        "KILL LOSE_JOURNAL", "shard/Playback", "? tails.lastPos() : 0", "? 0 : 0"),
+    RECORDS_BEFORE_THEIR_SCHEMA(
+        "ALTER",
+        "merger/Ledger",
+        "shard.output.withhold();\n    shard.output.schema(",
+        "shard.output.schema(");
+
+    private final List<String> edits;
+
+    Shortcut(String faults, String... changes) {
+      edits = new ArrayList<>(List.of(changes));
+      edits.add("../../../../test/java/dev/tidemark/simulator/Faults");
+      edits.add("world.chance(SHARE_OF_KINDS)");
+      edits.add("List.of(\"%s\".split(\" \")).contains(kind.name())".formatted(faults));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void isCaught(Shortcut shortcut, @TempDir Path folder) throws Exception {
+    assertThat(new Planted(folder).breaksAPromise(shortcut.edits)).isTrue();
+  }
+}
