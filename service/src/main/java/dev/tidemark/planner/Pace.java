@@ -20,6 +20,9 @@ final class Pace {
    */
   private static final double LONGEST_PRESUMED_MILLIS = 1000;
 
+  /** With the default on top, the wait still leaves room under the promised five seconds. */
+  private static final double LONGEST_EXCUSED_MILLIS = 3000;
+
   private final int addedLagMillis;
   private double chunks = AT_FIRST;
   private int ceiling = AT_FIRST;
@@ -27,6 +30,7 @@ final class Pace {
   private double recentMillis;
   private double unqueuedMillis = LONGEST_PRESUMED_MILLIS;
   private double share = 1;
+  private int used = Integer.MAX_VALUE;
   private boolean met;
 
   Pace(int addedLagMillis) {
@@ -36,6 +40,11 @@ final class Pace {
   /** Sets the part of the allowed lag that it aims for. */
   void setShare(double share) {
     this.share = share;
+  }
+
+  /** Sets how much of the allowance is in use. */
+  void setUsed(int chunks) {
+    used = chunks;
   }
 
   int chunks(int most) {
@@ -48,9 +57,15 @@ final class Pace {
     merged++;
     recentMillis += (waitedMillis - recentMillis) / Math.min(merged, AT_FIRST);
     // The fewest chunks make no queue. What they wait for is not the copy, which must not starve.
-    unqueuedMillis = chunks <= FEWEST ? recentMillis : Math.min(unqueuedMillis, recentMillis);
+    unqueuedMillis =
+        Math.min(recentMillis, chunks <= FEWEST ? LONGEST_EXCUSED_MILLIS : unqueuedMillis);
     double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / (share * addedLagMillis), -1, 1);
     met |= room < 0;
+    if (room > 0 && chunks > 2.0 * used) {
+      // Something else holds the copy back, and an allowance that it never used is not known to be
+      // safe.
+      return;
+    }
     // The allowance can double in a round until the limit has been met, and is then eased.
     chunks = Math.clamp(chunks + (met ? room / 3 : room), FEWEST, ceiling);
   }

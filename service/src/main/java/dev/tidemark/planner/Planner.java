@@ -46,7 +46,7 @@ public final class Planner implements Planning {
   private final int addedLagMillis;
   private final Dispatcher dispatcher;
   private final NavigableMap<String, Message.Report> inbox = new ConcurrentSkipListMap<>();
-  private final Uncommitted mergedSmall = new Uncommitted();
+  private final Uncommitted mergedSmall;
   private final Map<String, Long> sequences = new HashMap<>();
   private Map<TableName, TablePlan> tables = new LinkedHashMap<>();
   private OptionalLong startedMillis = OptionalLong.empty();
@@ -69,6 +69,7 @@ public final class Planner implements Planning {
     this.runs = runs;
     this.chunkBytes = chunkBytes;
     pace = new Pace(addedLagMillis);
+    mergedSmall = new Uncommitted(chunkBytes);
     dispatcher = new Dispatcher(shard, mailbox, random);
   }
 
@@ -183,14 +184,22 @@ public final class Planner implements Planning {
     List<TablePlan> small = others.stream().filter(TablePlan::small).toList();
     others.removeIf(TablePlan::small);
     long smallBytes = issueSmall(small, scanner);
-    issue(others, (int) (smallBytes / chunkBytes), scanner);
+    int smallChunks = (int) (smallBytes / chunkBytes);
+    issue(others, smallChunks, scanner);
+    int uncommitted =
+        tables.values().stream()
+            .filter(table -> !table.small())
+            .mapToInt(TablePlan::uncommitted)
+            .sum();
+    pace.setUsed(smallChunks + uncommitted);
   }
 
   /**
    * Begins small tables while their bytes fit the allowance, and returns the bytes on their way.
    */
   private long issueSmall(List<TablePlan> small, Optional<TablePlan> scanner) {
-    long bytes = mergedSmall.bytes(progress.pos(shard), dispatcher.nowMillis());
+    mergedSmall.review(progress.pos(shard), dispatcher.nowMillis(), pace);
+    long bytes = mergedSmall.bytes();
     bytes += small.stream().filter(table -> table.unmerged() > 0).mapToLong(Planner::size).sum();
     long mostBytes = pace.chunks(MAX_TASKS_PER_LANE) * chunkBytes;
     int tasks = small.stream().mapToInt(TablePlan::unmerged).sum();

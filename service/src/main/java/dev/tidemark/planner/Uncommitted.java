@@ -14,19 +14,33 @@ final class Uncommitted {
   private record Merged(long bytes, long pos, long millis) {}
 
   private final Deque<Merged> tables = new ArrayDeque<>();
+  private final long chunkBytes;
   private long bytes;
+  private long untoldBytes;
+
+  Uncommitted(long chunkBytes) {
+    this.chunkBytes = chunkBytes;
+  }
 
   void add(long tableBytes, long pos, long nowMillis) {
     tables.add(new Merged(tableBytes, pos, nowMillis));
     bytes += tableBytes;
   }
 
-  long bytes(long committedPos, long nowMillis) {
+  long bytes() {
+    return bytes;
+  }
+
+  /** Tells the pace how long each chunk's worth has waited. */
+  void review(long committedPos, long nowMillis, Pace pace) {
     while (!tables.isEmpty()
         && (tables.getFirst().pos() <= committedPos
             || nowMillis - tables.getFirst().millis() > FORGET_MILLIS)) {
-      bytes -= tables.removeFirst().bytes();
+      Merged table = tables.removeFirst();
+      bytes -= table.bytes();
+      for (untoldBytes += table.bytes(); untoldBytes >= chunkBytes; untoldBytes -= chunkBytes) {
+        pace.merged(nowMillis - table.millis());
+      }
     }
-    return bytes;
   }
 }

@@ -59,6 +59,18 @@ class PaceTest {
     assertThat(pace.chunks(MOST)).isLessThan(atFirst);
   }
 
+  @Test
+  void anAllowanceThatIsNotUsedDoesNotGrow() {
+    Pace pace = new Pace(300);
+    pace.setUsed(5);
+    assertThat(settle(pace, 10_000, 50)).isBetween(10, 11);
+  }
+
+  @Test
+  void addsNothingToALagThatIsNearThePromise() {
+    assertThat(settle(new Pace(1_000), 10_000, 4_500)).isEqualTo(3);
+  }
+
   /** Each chunk waits for all the others that are allowed. */
   private static int settle(Pace pace, int mergedPerSecond, long unqueuedMillis) {
     for (int chunk = 0; chunk < 20_000; chunk++) {
