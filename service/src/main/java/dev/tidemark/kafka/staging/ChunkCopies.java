@@ -7,7 +7,6 @@ import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Attempts;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;
-import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.staging.Staged;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.slf4j.Logger;
@@ -47,13 +45,6 @@ final class ChunkCopies {
 
   /** So a small pipeline never gets the topic, and one that is refused it seldom asks. */
   private static final long TRY_AFTER_BYTES = 8 << 20;
-
-  /** Not flushed to disk, as another broker has each record too. */
-  private static final Map<String, String> SETTINGS =
-      Map.of(
-          TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE),
-          TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(Topic.STAGING.segmentBytes()),
-          TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
 
   private final Links links;
   private final Topics topics;
@@ -123,7 +114,9 @@ final class ChunkCopies {
 
   private void prepare() {
     try {
-      open = topics.createUnreplicated(topic, topics.shards() * PARTITIONS_PER_SHARD, SETTINGS);
+      open =
+          topics.createUnreplicated(
+              topic, topics.shards() * PARTITIONS_PER_SHARD, KafkaRuns.SETTINGS);
     } catch (PipelineException e) {
       LOG.debug("Chunks go on being staged in the replicated topic", e);
     } finally {

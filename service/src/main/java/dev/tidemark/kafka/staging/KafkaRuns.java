@@ -31,8 +31,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 public final class KafkaRuns implements Runs {
   private static final int PARTITIONS_PER_SHARD = 4;
 
-  /** Not flushed to disk, because a run that is lost is only read again. */
-  private static final Map<String, String> SETTINGS =
+  /** Not flushed to disk: a run that is lost is only read again, and a chunk has a second copy. */
+  static final Map<String, String> SETTINGS =
       Map.of(
           TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE),
           TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(Topic.STAGING.segmentBytes()),
