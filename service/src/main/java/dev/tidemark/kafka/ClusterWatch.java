@@ -65,8 +65,7 @@ public final class ClusterWatch implements AutoCloseable {
         listenAfresh();
       }
       if (listening) {
-        listen();
-        if (!hasHeardAll() && isThrottled()) {
+        if (listen() || (!hasHeardAll() && isThrottled())) {
           return recall();
         }
       }
@@ -92,11 +91,19 @@ public final class ClusterWatch implements AutoCloseable {
     }
   }
 
-  private void listen() {
+  /** Returns whether a node has said that a quota holds it back. */
+  private boolean listen() {
+    boolean[] throttled = {false};
     // The first poll may bring only what was fetched before the last call returned.
     for (int polls = 0; polls < 3 || !complete(); polls++) {
-      reader.poll(20, record -> hear(Signal.decode(Slice.of(record.value()))));
+      reader.poll(
+          20,
+          record -> {
+            throttled[0] |= isThrottled(record);
+            hear(Signal.decode(Slice.of(record.value())));
+          });
     }
+    return throttled[0];
   }
 
   private boolean complete() {
@@ -112,9 +119,12 @@ public final class ClusterWatch implements AutoCloseable {
   /** Kafka forgets an excess sooner than it lets the node that caused it speak again. */
   private boolean isThrottled() {
     boolean[] said = {false};
-    readRecent(
-        1, record -> said[0] |= record.headers().lastHeader(ControlTopics.THROTTLED) != null);
+    readRecent(1, record -> said[0] |= isThrottled(record));
     return said[0] || pipeline.isOverQuota(partitions);
+  }
+
+  private static boolean isThrottled(ConsumerRecord<byte[], byte[]> record) {
+    return record.headers().lastHeader(ControlTopics.THROTTLED) != null;
   }
 
   private ClusterView recall() {

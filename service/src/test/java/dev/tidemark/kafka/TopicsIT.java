@@ -12,6 +12,7 @@ import dev.tidemark.control.Checks;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.output.Lane;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -37,6 +39,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +55,32 @@ class TopicsIT extends OnOneBroker {
     assertThat(pipeline.catalog().binding()).contains(new Catalog.Binding("db:5432/d", "id", 3));
     assertThat(pipeline.catalog().routes())
         .containsExactly(new Catalog.Route(7, Samples.placement("p", "t", 0)));
+  }
+
+  /** Their settings are more records than Kafka's controller takes in one request. */
+  @Test
+  @Tag("long")
+  void thousandsOfExistingTopicsGetTheirSettings() throws Exception {
+    List<Placement> tables =
+        IntStream.range(0, 2_600)
+            .mapToObj(index -> Samples.placement(name, "t" + index, 0))
+            .toList();
+    admin
+        .createTopics(
+            tables.stream().map(table -> new NewTopic(table.topic(), 1, (short) 1)).toList())
+        .all()
+        .get();
+
+    pipeline.createTopics(tables);
+
+    var last = new ConfigResource(ConfigResource.Type.TOPIC, tables.getLast().topic());
+    await(() ->
+        Futures.await("describe", admin.describeConfigs(List.of(last)).all())
+            .get(last)
+            .get("retention.ms")
+            .value()
+            .equals("-1"));
+    pipeline.destroy(true);
   }
 
   @Test

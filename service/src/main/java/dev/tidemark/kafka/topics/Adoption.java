@@ -111,10 +111,7 @@ final class Adoption {
         growth.put(topic.name(), NewPartitions.increaseTo(topic.numPartitions()));
       }
     }
-    clients
-        .admin()
-        .createPartitions(growth)
-        .values()
+    TopicMaker.inRequests(growth, some -> clients.admin().createPartitions(some).values())
         .forEach((name, result) ->
             Futures.refusal("set up " + name, result)
                 .filter(refusal -> !(refusal instanceof InvalidPartitionsException))
@@ -125,10 +122,7 @@ final class Adoption {
   private void configure(List<NewTopic> wanted, Map<String, String> refusals) {
     Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
     changes(wanted).forEach((name, some) -> changes.put(TopicMaker.resource(name), some));
-    clients
-        .admin()
-        .incrementalAlterConfigs(changes)
-        .values()
+    TopicMaker.inRequests(changes, some -> clients.admin().incrementalAlterConfigs(some).values())
         .forEach((topic, result) ->
             Futures.refusal("set up " + topic.name(), result)
                 .ifPresent(refusal ->

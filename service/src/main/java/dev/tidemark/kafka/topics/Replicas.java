@@ -72,9 +72,7 @@ final class Replicas {
       }
     }
     Set<String> refused = new HashSet<>();
-    admin
-        .alterPartitionReassignments(moves)
-        .values()
+    TopicMaker.inRequests(moves, some -> admin.alterPartitionReassignments(some).values())
         .forEach((partition, result) ->
             Futures.refusal("add replicas to " + partition, result)
                 .ifPresent(_ -> refused.add(partition.topic())));

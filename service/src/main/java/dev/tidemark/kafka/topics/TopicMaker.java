@@ -49,11 +49,32 @@ public final class TopicMaker {
     this.admin = admin;
   }
 
+  /** Cuts topics, or partitions, into groups that are small enough for one request. */
+  static <T> List<List<T>> inRequests(Collection<T> topics) {
+    return topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_REQUEST)).toList();
+  }
+
+  /** Sends these changes in as many requests as it takes, and returns the result for each. */
+  static <K, V> Map<K, KafkaFuture<Void>> inRequests(
+      Map<K, V> changes, Function<Map<K, V>, Map<K, KafkaFuture<Void>>> request) {
+    Map<K, KafkaFuture<Void>> results = new HashMap<>();
+    for (List<Map.Entry<K, V>> some : inRequests(changes.entrySet())) {
+      var sent =
+          request.apply(
+              some.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+      // The next request's time limit would otherwise run while the controller works on this one.
+      sent.forEach((topic, result) -> {
+        var _ = Futures.refusal("set up " + topic, result);
+      });
+      results.putAll(sent);
+    }
+    return results;
+  }
+
   /** Returns once Kafka describes the new ones. */
   Outcome create(List<NewTopic> topics) {
     Outcome outcome = new Outcome(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
-    for (List<NewTopic> some :
-        topics.stream().gather(Gatherers.windowFixed(TOPICS_PER_REQUEST)).toList()) {
+    for (List<NewTopic> some : inRequests(topics)) {
       var results =
           admin.createTopics(some, new CreateTopicsOptions().timeoutMs(CREATE_MILLIS)).values();
       List<String> created = new ArrayList<>();
@@ -76,12 +97,14 @@ public final class TopicMaker {
    */
   Map<String, TopicDescription> replace(List<NewTopic> topics, List<TopicDescription> old) {
     Set<Uuid> ids = old.stream().map(TopicDescription::topicId).collect(Collectors.toSet());
-    admin
-        .deleteTopics(TopicCollection.ofTopicIds(ids))
-        .topicIdValues()
-        .values()
-        .forEach(
-            result -> Futures.failsWith(UnknownTopicIdException.class, "replace a topic", result));
+    for (List<Uuid> some : inRequests(ids)) {
+      admin
+          .deleteTopics(TopicCollection.ofTopicIds(some))
+          .topicIdValues()
+          .values()
+          .forEach(result ->
+              Futures.failsWith(UnknownTopicIdException.class, "replace a topic", result));
+    }
     create(topics);
     return awaitAll(names(topics), topic -> !ids.contains(topic.topicId()));
   }

@@ -251,12 +251,14 @@ public final class Topics {
   }
 
   public void delete(List<String> topics) {
-    clients
-        .admin()
-        .deleteTopics(topics, new DeleteTopicsOptions().timeoutMs(120_000))
-        .topicNameValues()
-        .forEach((name, result) ->
-            Futures.failsWith(UnknownTopicOrPartitionException.class, "delete " + name, result));
+    for (List<String> some : TopicMaker.inRequests(topics)) {
+      clients
+          .admin()
+          .deleteTopics(some, new DeleteTopicsOptions().timeoutMs(120_000))
+          .topicNameValues()
+          .forEach((name, result) ->
+              Futures.failsWith(UnknownTopicOrPartitionException.class, "delete " + name, result));
+    }
     knownLayout = null;
     maker().awaitNone(topics);
   }
