@@ -88,6 +88,11 @@ public final class Tails {
             && (awaited.isEmpty() || cursor.compareTo(Cursor.after(lastPos)) >= 0));
   }
 
+  /** Whether records may have been deleted from a tail. */
+  public boolean hasDoubts() {
+    return !doubted.isEmpty();
+  }
+
   /** The highest position in any tail, or zero. */
   public long lastPos() {
     return lastPos;

@@ -37,16 +37,22 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
    */
   static Checkpoint salvaged(ShardProgress last, ShardLog log) {
     Cursor emitted = Cursor.after(emittedPos(last, log));
-    Bookmark[] at = {new Bookmark(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted)};
+    Bookmark at = journalEnd(log, new Bookmark(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted));
+    return new Checkpoint(at, at, MergerState.salvaged(last));
+  }
+
+  /** The furthest place in the journal of the same history, or this one if none is further. */
+  static Bookmark journalEnd(ShardLog log, Bookmark known) {
+    Bookmark[] at = {known};
     // The last batch need not be the furthest, as a relay that was replaced may write late.
     log.scanJournal(batch ->
         BatchParser.parseIfIntact(batch)
             .map(Checkpoint::endOf)
             .filter(end ->
-                Epochs.shareHistory(end.epoch(), last.epoch())
+                Epochs.shareHistory(end.epoch(), known.epoch())
                     && end.cursor().compareTo(at[0].cursor()) >= 0)
-            .ifPresent(end -> at[0] = new Bookmark(-1, last.epoch(), end.boot(), end.cursor())));
-    return new Checkpoint(at[0], at[0], MergerState.salvaged(last));
+            .ifPresent(end -> at[0] = new Bookmark(-1, known.epoch(), end.boot(), end.cursor())));
+    return at[0];
   }
 
   /**

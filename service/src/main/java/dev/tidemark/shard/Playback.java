@@ -212,11 +212,15 @@ final class Playback implements AutoCloseable {
         LOG.warn("The last records of {} cannot be found or made again; it is copied again", table);
       }
       endCatchingUp();
+      merger.setOutput(log.output(), false);
     }
   }
 
+  /** Leaves the output muted. */
   private void endCatchingUp() {
     phase = Phase.EMIT;
+    // A record that is held back is not known to be the last at its position, so it is dropped.
+    merger.setOutput(log.output().muted(), true);
     merger.outputBroken(tails.broken(), committed.at().cursor().pos() - 1);
     tails.close();
   }
@@ -237,8 +241,8 @@ final class Playback implements AutoCloseable {
 
   /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
   private void giveUpHistory() {
-    // A record that is held back is not known to be the last at its position.
-    merger.setOutput(log.output().muted(), true);
+    // Deleted records can have gone as far as the journal does.
+    long deletedPos = tails.hasDoubts() ? Checkpoint.journalEnd(log, committed.at()).cursor().pos() : 0;
     endCatchingUp();
     Bookmark last = committed.at();
     boolean behind =
@@ -246,7 +250,7 @@ final class Playback implements AutoCloseable {
             ? sequencer.epoch() < last.epoch()
             : sequencer.cursor().compareTo(last.cursor()) < 0;
     Bookmark from = behind ? last : here();
-    long tailsPos = Epochs.shareHistory(from.epoch(), last.epoch()) ? tails.lastPos() : 0;
+    long tailsPos = Epochs.shareHistory(from.epoch(), last.epoch()) ? Math.max(tails.lastPos(), deletedPos) : 0;
     Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));
     sequencer = new Sequencer(from.epoch(), from.boot(), furthest);
     merger.journalLost(sequencer.epoch());
