@@ -80,6 +80,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         lane.ledger.release(Ending.LAST);
         lane.interrupt(Math.max(0, Math.min(pos, shard.pos() - 1)), LaneState.Damage.LOST);
         damaged = true;
+        // A replay would take the records that were dropped for sent.
+        replayable = false;
       }
     }
   }

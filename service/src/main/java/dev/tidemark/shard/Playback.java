@@ -242,7 +242,8 @@ final class Playback implements AutoCloseable {
   /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
   private void giveUpHistory() {
     // Deleted records can have gone as far as the journal does.
-    long deletedPos = tails.hasDoubts() ? Checkpoint.journalEnd(log, committed.at()).cursor().pos() : 0;
+    long deletedPos =
+        tails.hasDoubts() ? Checkpoint.journalEnd(log, committed.at()).cursor().pos() : 0;
     endCatchingUp();
     Bookmark last = committed.at();
     boolean behind =
@@ -250,7 +251,8 @@ final class Playback implements AutoCloseable {
             ? sequencer.epoch() < last.epoch()
             : sequencer.cursor().compareTo(last.cursor()) < 0;
     Bookmark from = behind ? last : here();
-    long tailsPos = Epochs.shareHistory(from.epoch(), last.epoch()) ? Math.max(tails.lastPos(), deletedPos) : 0;
+    long tailsPos =
+        Epochs.shareHistory(from.epoch(), last.epoch()) ? Math.max(tails.lastPos(), deletedPos) : 0;
     Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));
     sequencer = new Sequencer(from.epoch(), from.boot(), furthest);
     merger.journalLost(sequencer.epoch());

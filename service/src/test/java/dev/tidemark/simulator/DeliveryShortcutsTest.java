@@ -53,7 +53,8 @@ class DeliveryShortcutsTest {
         "phase == Phase.EMIT && sequencer",
         "phase.compareTo(Phase.CATCH_UP) >= 0 && sequencer"),
     GO_ON_BELOW_THE_TAILS("KILL LOSE_JOURNAL", "shard/Playback", "tails.lastPos()", "0"),
-    GO_ON_BELOW_A_DELETED_TAIL("DELETE_TAIL LOSE_STAGING RESNAPSHOT", "shard/Playback", "tails.hasDoubts()", "false"),
+    GO_ON_BELOW_A_DELETED_TAIL(
+        "DELETE_TAIL LOSE_STAGING RESNAPSHOT", "shard/Playback", "tails.hasDoubts()", "false"),
     RECORDS_BEFORE_THEIR_SCHEMA(
         "ALTER",
         "merger/Ledger",
