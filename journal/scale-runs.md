@@ -156,3 +156,7 @@ Another run had the store alone, on seven machines with 4 cores each, and a buil
 The recovery times that the fault tests printed for 0.3.0 were taken at a load average of 30 to 100, on 16 of 32 cores. A quiet
 machine is quicker: it gave the lower figures for full disks. At a load average of 95 to 135 the medians for
 one node were up to 4.3 s, and the worst was 10.3 s.
+
+## The load beside the store's benchmark
+
+The [store's figures](../docs/store.md#speed) were taken at a load average of 15 to 19, and its 120,000 writes/s at one of 50.
