@@ -174,6 +174,10 @@ final class LaneState {
     return next;
   }
 
+  boolean isJoining() {
+    return following.isJoining();
+  }
+
   boolean isFollowing() {
     return following.isActive();
   }
@@ -232,6 +236,7 @@ final class LaneState {
   }
 
   void unfollowAbove(long pos) {
+    shard.followingChanged |= following.isActive();
     following.stop(pos);
     next = null;
   }
@@ -239,6 +244,7 @@ final class LaneState {
   /** Every transaction that was open when the present copy began has ended. */
   void passBarrier() {
     if (copy != null && !copy.retracting()) {
+      shard.followingChanged |= following.isJoining();
       following.passBarrier(shard.pos());
     }
   }
@@ -252,7 +258,8 @@ final class LaneState {
    * another name or taken it out of the log, so only a new start can say whose changes follow.
    */
   void interrupt(long pos, Damage cause) {
-    unfollowAbove(pos);
+    // Zero stands for a lane that was itself lost.
+    unfollowAbove(cause == Damage.LOST && pos > 0 ? Math.max(pos, shard.committedPos) : pos);
     watch = null;
     freeze();
     damage = cause.compareTo(damage) > 0 ? cause : damage;

@@ -27,6 +27,15 @@ final class Shard {
   int epoch;
   boolean paused;
 
+  /** Where the last commit before this run ended. A replay is behind it. */
+  long committedPos;
+
+  /**
+   * Whether a lane has begun or ceased to miss events since the state was saved. The next commit
+   * then saves it, so what a saved lane says of its events holds up to the last commit.
+   */
+  boolean followingChanged;
+
   /** Counts the seqs handed out, so that a replay can be checked against the first run. */
   long emitted;
 

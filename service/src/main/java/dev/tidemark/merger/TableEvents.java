@@ -47,11 +47,11 @@ final class TableEvents {
     String text =
         switch (lane.state()) {
           case PENDING -> "will be read again" + truncated + ", as " + cause(entry);
-          case COPYING -> "is being copied" + truncated + start(entry);
+          case COPYING -> "is being copied" + truncated + start(lane, entry);
           case REPAIRING ->
               Objects.requireNonNull(lane.copy()).retracting()
                   ? "has its emitted rows deleted one by one"
-                  : "is being repaired" + start(entry);
+                  : "is being repaired" + start(lane, entry);
           case LIVE ->
               "is live after its %s, with %d rows"
                   .formatted(
@@ -94,12 +94,12 @@ final class TableEvents {
     };
   }
 
-  private static String start(@Nullable Entry entry) {
+  private static String start(LaneState lane, @Nullable Entry entry) {
     return entry instanceof Entry.Marked(long _, Mark.Start start)
         ? " (about %d rows)%s"
             .formatted(
                 start.estimatedRows(),
-                start.late() ? "; its changes so far may have no events" : "")
+                lane.isJoining() ? "; its changes so far may have no events" : "")
         : "";
   }
 

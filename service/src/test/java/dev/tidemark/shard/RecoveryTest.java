@@ -208,6 +208,26 @@ class RecoveryTest {
   }
 
   @Test
+  void theGapOfALostJournalBeginsAtTheLastCommit() {
+    goLive();
+    shard.insert("a");
+    shard.insert("b");
+    shard.hurry();
+    shard.hurry();
+    assertThat(values()).containsExactly("a", "b");
+    long committed = shard.cursor.pos();
+    shard.insert("lost");
+    shard.loseJournal();
+    shard.takeOver();
+    heartbeat();
+    shard.settle();
+    beginRead();
+    finishRead();
+
+    assertThat(shard.gaps).map(LaneProgress.Gap::from).containsOnly(committed);
+  }
+
+  @Test
   void lostCheckpointsAreAnsweredAboveAllThatWasEmitted() {
     goLive();
     shard.insert("a");
