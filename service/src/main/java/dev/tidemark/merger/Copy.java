@@ -72,6 +72,7 @@ final class Copy implements CopyView, AutoCloseable {
   private long barrier;
   private boolean pastBarrier;
   private boolean paused;
+  private int scanPercent;
   private long copiedRows;
   private long copiedBytes;
   private @Nullable List<List<String>> regions;
@@ -115,6 +116,16 @@ final class Copy implements CopyView, AutoCloseable {
 
   String map() {
     return CopyMap.draw(plane, List.copyOf(regionPoints.keySet()), uncovered(), windows().values());
+  }
+
+  /** Zero unless a scan is reading the source, so that no rows come out yet. */
+  int scanPercent() {
+    return windows.all().isEmpty() || !scans().isEmpty() ? 0 : scanPercent;
+  }
+
+  @Override
+  public void showScan(int percent) {
+    scanPercent = percent;
   }
 
   boolean isPastBarrier() {

@@ -44,6 +44,9 @@ public interface CopyView {
   /** The open windows: each read's id, and its range. */
   Map<Long, Range> windows();
 
+  /** Tells operators how much of the scan under way has been read. It decides nothing. */
+  default void showScan(int percent) {}
+
   /** The finished scans whose windows are open, oldest first. */
   List<Mark.Scanned> scans();
 }

@@ -333,7 +333,8 @@ final class LaneState {
         failure != null && failure.retry(),
         following.gap(),
         following.eventsTo(),
-        copy == null ? "" : copy.map());
+        copy == null ? "" : copy.map(),
+        copy == null ? 0 : copy.scanPercent());
   }
 
   /** Whether the table has ever been started. */

@@ -77,6 +77,7 @@ final class ScanPlan {
       // With the last holder went the snapshot, and pieces of another would not fit these.
       reset();
     }
+    table.showScan(scan == null ? 0 : 100 * done.size() / scan.layout().pieces());
     if (scan != null) {
       direct(table, repair, scan.layout(), scan.opened(), holders);
     } else if (tasks().stream().allMatch(Claim::raced) && !claims.backingOff()) {

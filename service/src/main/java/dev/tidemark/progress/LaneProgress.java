@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param gap the latest stretch of the log that was lost, or in which the table was not followed
  * @param eventsTo changes above this position may have no events; null while every change has one
  * @param map a {@link dev.tidemark.chunk.CopyMap}; empty outside a copy or a repair
+ * @param scanPercent how much of a scan has been read, while that goes on; else zero
  */
 public record LaneProgress(
     Placement placement,
@@ -43,7 +44,8 @@ public record LaneProgress(
     boolean retry,
     @Nullable Gap gap,
     @Nullable Long eventsTo,
-    String map) {
+    String map,
+    int scanPercent) {
 
   /** Whether the lane is deleting what it has emitted, row by row. */
   public boolean retracting() {

@@ -114,6 +114,7 @@ public final class ProgressJson {
       long copiedBytes,
       long estimatedRows,
       @Nullable String map,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int scanPercent,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
@@ -156,6 +157,7 @@ public final class ProgressJson {
           lane.copiedBytes(),
           lane.estimatedRows(),
           lane.map().isEmpty() ? null : lane.map(),
+          lane.scanPercent(),
           placement.shared(),
           lane.paused(),
           lane.waiting(),
@@ -194,7 +196,8 @@ public final class ProgressJson {
           retry,
           gap == null ? null : new LaneProgress.Gap(gap.from(), gap.to()),
           eventsTo,
-          map == null ? "" : map);
+          map == null ? "" : map,
+          scanPercent);
     }
   }
 }

@@ -43,6 +43,7 @@ public record Status(
    * @param copiedRows by the copy under way; all of them once the table is live
    * @param waiting whether the copy waits for transactions that were open when it started
    * @param map a {@link dev.tidemark.chunk.CopyMap}
+   * @param scanPercent how much of a scan has been read, while that goes on; else zero
    */
   public record Table(
       String name,
@@ -58,6 +59,7 @@ public record Status(
       boolean paused,
       boolean waiting,
       String map,
+      int scanPercent,
       LaneProgress.@Nullable Gap gap) {
 
     public boolean live() {

@@ -180,6 +180,7 @@ final class StatusBuilder {
             own.stream().anyMatch(LaneProgress::paused),
             own.stream().anyMatch(LaneProgress::waiting),
             map,
+            own.isEmpty() ? 0 : own.getFirst().scanPercent(),
             first(own, LaneProgress::gap)));
   }
 

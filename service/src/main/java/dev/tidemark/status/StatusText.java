@@ -96,6 +96,7 @@ public final class StatusText {
     } else {
       detail =
           progress(table.copiedRows(), table.rowsLeft(), rates.rowsPerSecond(table.name()))
+              + (table.scanPercent() > 0 ? "  scanned " + table.scanPercent() + "%" : "")
               + (table.paused() ? "  paused" : "")
               + (table.waiting() ? "  waiting for transactions open in the source" : "");
     }

@@ -116,6 +116,7 @@ function copyCell(table) {
   if (table.error) return element("td", "failed", table.error);
   const notes = [
     table.map && percent(table.copied_rows, table.rows_left),
+    table.scan_percent > 0 && `scanned ${table.scan_percent}%`,
     table.state !== "live" && table.paused && "paused",
     table.waiting && "waiting for transactions open in the source",
     table.gap && `changes from ${table.gap.from} to ${table.gap.to} may have no events`,

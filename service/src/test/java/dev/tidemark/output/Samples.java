@@ -99,6 +99,6 @@ public final class Samples {
         false,
         null,
         null,
-        "");
+        "", 0);
   }
 }

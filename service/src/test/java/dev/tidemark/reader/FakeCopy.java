@@ -156,7 +156,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
             false,
             null,
             null,
-            ""));
+            "", 0));
   }
 
   @Override

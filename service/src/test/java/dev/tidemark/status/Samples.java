@@ -46,7 +46,7 @@ final class Samples {
         false,
         null,
         null,
-        map);
+        map, 0);
   }
 
   static Optional<ShardProgress> shard(

@@ -111,7 +111,7 @@ final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
         refusal != null,
         null,
         null,
-        "");
+        "", 0);
   }
 
   @Override
