@@ -72,6 +72,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     events.mute(isReplaying);
   }
 
+  /** An earlier owner has committed the events up to this position, whatever is lost since. */
+  public void committedThrough(long pos) {
+    shard.committedPos = pos;
+  }
+
   /** The changes to these tables above {@code pos} may not have reached their topics. */
   public void outputBroken(Set<String> brokenTables, long pos) {
     for (LaneState lane : lanes.all()) {
@@ -153,6 +158,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     // Positions may fall now, and a successor goes by the highest that it finds.
     shard.output.withhold();
     refusals.clear();
+    shard.committedPos = 0;
     shard.epoch = epoch;
     interrupt(pos, pos, LaneState.Damage.RESTORED);
   }
@@ -195,6 +201,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   public MergerState save() {
     reshaped = false;
+    shard.followingChanged = false;
     replayable = true;
     List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
     return new MergerState(
@@ -230,7 +237,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   /** Whether the next commit must save the state, as a replay might not lead to it. */
   public boolean mustSave() {
-    return reshaped;
+    return reshaped || shard.followingChanged;
   }
 
   /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */

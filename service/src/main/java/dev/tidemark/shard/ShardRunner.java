@@ -1,6 +1,7 @@
 package dev.tidemark.shard;
 
 import dev.tidemark.delivery.Tails;
+import dev.tidemark.journal.Cursor;
 import dev.tidemark.merger.Merger;
 import dev.tidemark.merger.MergerState;
 import dev.tidemark.merger.TableEvent;
@@ -95,6 +96,8 @@ public final class ShardRunner implements AutoCloseable {
               budgetBytes,
               spillDirectory,
               wallMillis);
+      Cursor cursor = place.at().cursor();
+      merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);
       playback = new Playback(shard, log, merger, checkpoint, place, tails);
       reported = Bookmark.START;
     } catch (RuntimeException e) {

@@ -99,6 +99,7 @@ public final class Samples {
         false,
         null,
         null,
-        "", 0);
+        "",
+        0);
   }
 }

@@ -66,7 +66,8 @@ class GenerationTest {
             false,
             null,
             null,
-            "", 0);
+            "",
+            0);
     progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(repairing)));
   }
 }

@@ -54,7 +54,8 @@ class ProgressJsonTest {
             true,
             new LaneProgress.Gap(100, 200),
             null,
-            "09", 0);
+            "09",
+            0);
     ShardProgress progress = new ShardProgress(5, 1, 900, 77, 12, true, List.of(lane));
     assertThat(new String(ProgressJson.encode(progress), UTF_8)).isEqualTo(SAVED);
     assertThat(ProgressJson.decode(SAVED.getBytes(UTF_8))).isEqualTo(progress);

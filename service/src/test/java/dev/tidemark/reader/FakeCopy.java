@@ -156,7 +156,8 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
             false,
             null,
             null,
-            "", 0));
+            "",
+            0));
   }
 
   @Override

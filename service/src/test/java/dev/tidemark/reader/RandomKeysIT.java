@@ -75,7 +75,9 @@ class RandomKeysIT {
           });
       rig.startNodes();
       rig.watch()
-          .await("status shows the scan", () -> rig.run("status").out().matches("(?s).*scanned \\d+%.*"));
+          .await(
+              "status shows the scan",
+              () -> rig.run("status").out().matches("(?s).*scanned \\d+%.*"));
       rig.run("status", "--wait-live=120").succeeded();
       copying.set(false);
       writer.join();

@@ -46,7 +46,8 @@ final class Samples {
         false,
         null,
         null,
-        map, 0);
+        map,
+        0);
   }
 
   static Optional<ShardProgress> shard(

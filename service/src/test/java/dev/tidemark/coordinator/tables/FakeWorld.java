@@ -111,7 +111,8 @@ final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
         refusal != null,
         null,
         null,
-        "", 0);
+        "",
+        0);
   }
 
   @Override
