@@ -38,6 +38,13 @@ The first idea was to watch before the one description. It fails twice: publishi
 logged as DDL, and a watch routes the table's rows into the journal before its excluded columns have
 been checked.
 
+## Found afterwards
+
+- One seed in 14,000 dropped a key between the description and the watch, so that early changes went
+  to the wrong lane. The second description now compares the key too.
+- After a lost journal, the gap began at the checkpoint and so disowned events that had been delivered.
+  It now begins at the last commit, and any change in what a lane follows forces a checkpoint.
+
 ## What remains
 
 The tables that a new pipeline finds get no gap, because consumers would otherwise have to ignore one
