@@ -17,14 +17,14 @@ import org.apache.kafka.clients.admin.NewTopic;
  */
 final class Leaders {
   /** Smaller tables are many and alike, so chance spreads them well enough. */
-  private static final long LEAST_BYTES = 16 << 20;
+  private static final long LEAST_BYTES = 2 << 20;
 
   private Leaders() {}
 
   /** Those of the topics that are worth it, the largest first on the least loaded brokers. */
   static List<NewTopic> choose(
       List<NewTopic> topics, Map<String, Long> bytes, List<Integer> brokers) {
-    Map<Integer, Long> led = new TreeMap<>();
+    Map<Integer, Double> led = new TreeMap<>();
     List<NewTopic> chosen = new ArrayList<>();
     List<NewTopic> large =
         topics.stream()
@@ -35,18 +35,28 @@ final class Leaders {
     if (large.size() < 2 || brokers.size() < 2) {
       return List.of();
     }
+    double evenBytes =
+        large.stream().mapToDouble(topic -> bytes.getOrDefault(topic.name(), 0L)).sum() / brokers.size();
     for (NewTopic topic : large) {
       Map<Integer, List<Integer>> replicas = new TreeMap<>();
       for (int partition = 0; partition < topic.numPartitions(); partition++) {
         // The runner-up comes second, so a broker's successors are spread by load as well.
         List<Integer> order = new ArrayList<>(brokers);
-        order.sort(Comparator.comparingLong(broker -> led.getOrDefault(broker, 0L)));
-        led.merge(order.getFirst(), share(topic, bytes), Long::sum);
+        order.sort(Comparator.comparingDouble(broker -> led.getOrDefault(broker, 0.0)));
+        led.merge(order.getFirst(), cost(share(topic, bytes), evenBytes), Double::sum);
         replicas.put(partition, order);
       }
       chosen.add(new NewTopic(topic.name(), replicas).configs(topic.configs()));
     }
     return chosen;
+  }
+
+  /**
+   * A partition has few batches in flight, and by itself fills only about half of a connection. So
+   * one with a broker's even share of the bytes takes twice as long as many small ones would.
+   */
+  private static double cost(long bytes, double evenBytes) {
+    return bytes * (1 + bytes / evenBytes);
   }
 
   private static long share(NewTopic topic, Map<String, Long> bytes) {

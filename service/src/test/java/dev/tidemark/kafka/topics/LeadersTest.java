@@ -16,7 +16,7 @@ class LeadersTest {
   private final Map<String, Long> bytes = new HashMap<>();
 
   @Test
-  void brokersLeadEqualBytesAndEachHoldsEveryPartition() {
+  void theLargestTableHasALeaderToItselfAndTheOthersShareTheRest() {
     for (int rank = 40; rank > 0; rank--) {
       add((long) (2e9 / Math.pow(rank, 1.2)), rank == 3 ? 2 : 1);
     }
@@ -31,8 +31,18 @@ class LeadersTest {
         led[replicas.getFirst()] += bytes.get(topic.name()) / topic.replicasAssignments().size();
       }
     }
-    assertThat((double) led[4] / led[5]).isBetween(0.98, 1.02);
-    assertThat((double) led[4] / led[6]).isBetween(0.98, 1.02);
+    assertThat(led[4]).isEqualTo(2_000_000_000L);
+    assertThat((double) led[5] / led[6]).isBetween(0.85, 1.15);
+  }
+
+  @Test
+  void equalTablesAreDealtOutEvenly() {
+    for (int table = 0; table < 6; table++) {
+      add(1L << 30, 1);
+    }
+    assertThat(Leaders.choose(topics, bytes, List.of(1, 2, 3)))
+        .map(topic -> topic.replicasAssignments().get(0).getFirst())
+        .containsExactly(1, 2, 3, 1, 2, 3);
   }
 
   @Test
