@@ -18,7 +18,7 @@ final class Gauge {
   private static final double DEVIATION_PER_STEP = 0.886;
 
   private final double ratio;
-  private final double slack;
+  private double slack;
   private Mean usual = Mean.NONE;
   private Mean control = Mean.NONE;
   private Mean suspect = Mean.NONE;
@@ -39,6 +39,10 @@ final class Gauge {
   /** The copy may raise the sign to {@code ratio} times the usual, plus {@code slack}. */
   Gauge(double ratio, double slack) {
     this.ratio = ratio;
+    this.slack = slack;
+  }
+
+  void setSlack(double slack) {
     this.slack = slack;
   }
 

@@ -1,6 +1,8 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.source.Session.Writing;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,22 +20,25 @@ public final class Strain {
   private static final long COMMIT_SLACK_MICROS = 10_000;
   private static final long WORKING_SLACK = 8;
 
-  private final boolean hasMargin;
+  private static final int QUIET_COMMITS = 200;
+
+  private final double margin;
   private final Gauge writes;
   private final Gauge commits = new Gauge(2, COMMIT_SLACK_MICROS);
   private final Gauge working = new Gauge(2, WORKING_SLACK);
   private final List<Long> commitMicros = new ArrayList<>();
   private final List<Integer> workingCounts = new ArrayList<>();
+  private final Deque<Long> quietCommitMicros = new ArrayDeque<>();
   private Writing writing = Writing.NONE;
 
   /** The slowest writes lose about twice what the mean does, so the mean may lose half as much. */
   public Strain(int slowdownPercent) {
-    hasMargin = slowdownPercent > 0;
-    writes = new Gauge(1 + slowdownPercent / 200.0, 0);
+    margin = slowdownPercent / 100.0;
+    writes = new Gauge(1 + margin / 2, 0);
   }
 
   void addWriting(Writing sample) {
-    writing = hasMargin ? writing.plus(sample) : Writing.NONE;
+    writing = margin > 0 ? writing.plus(sample) : Writing.NONE;
   }
 
   void addCommit(long micros) {
@@ -50,6 +55,9 @@ public final class Strain {
   }
 
   void endRound(boolean copying) {
+    if (!copying) {
+      learnTail();
+    }
     if (writing.transactions() > 0) {
       writes.read(writing.secondsEach(), copying);
     }
@@ -81,6 +89,23 @@ public final class Strain {
   /** Whether a sign that was high fell while the copy stood still. */
   boolean endControl() {
     return any(Gauge::endControl);
+  }
+
+  /**
+   * The margin is on the writers' p99. Where commits are sometimes slow without the copy, that lies
+   * far above the mean, and a delay to every write is a smaller part of it.
+   */
+  private void learnTail() {
+    quietCommitMicros.addAll(commitMicros);
+    while (quietCommitMicros.size() > QUIET_COMMITS) {
+      quietCommitMicros.removeFirst();
+    }
+    List<Long> sorted = quietCommitMicros.stream().sorted().toList();
+    if (!sorted.isEmpty()) {
+      // The difference leaves out the round trip. So few samples would not bear a higher percentile.
+      int last = sorted.size() - 1;
+      writes.setSlack(margin * (sorted.get(last * 95 / 100) - sorted.get(last / 2)) / 1e6);
+    }
   }
 
   /** Asks every gauge, as {@link Gauge#endControl} must reach them all. */

@@ -59,6 +59,22 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void aTailOfItsOwnLeavesTheSourceMoreRoom() {
+    writeMillis = rate -> 2 + rate / 1000;
+    commitMillis = _ -> nowMillis % 1000 == 0 ? 9 : 1;
+    rest(30);
+    assertThat(mean(copy(300))).isGreaterThan(0.85 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aTailThatTheCopyCausesDoesNot() {
+    writeMillis = rate -> 2 + rate / 1000;
+    commitMillis = rate -> nowMillis % 1000 == 0 && rate > 10 ? 9 : 1;
+    rest(30);
+    assertThat(mean(copy(300))).isLessThan(200);
+  }
+
+  @RepeatedTest(SEEDS)
   void aLongCopyUsesMostOfTheRoomAndSeldomMore() {
     writeMillis = rate -> rate > 200 ? 6 : 2;
     copy(60);
