@@ -27,6 +27,15 @@ again, so the verdict found nothing to judge. The evidence now stands still once
 `BrakeTest` holds the controller to a model with sampling noise and a delay of 300 ms, over ten seeds. At a cliff it uses
 over 65% of the room and is above it for under 10% of the time. With checkpoints for 30 s in every 100 it keeps over 80% of the rate.
 
+A third option judged the 3 s after the control period instead of waiting for a second finding, as those rounds are not
+picked for being bad. It was built and dropped: in the model it settled at up to 276 MB/s, where 200 is the margin.
+
+## The mean and the tail
+The margin is on the p99, and only the mean can be seen. The first rule, that the mean may lose half the margin, came from pgbench,
+whose p99 was twice its mean. In the trial it is about five times. There that rule kept the copy near 20 MB/s for 300 s, while under a
+fixed cap of 60 MiB/s the p99 between the source's own stalls was 9 to 10 ms, against 7 to 13 with no copy. So the mean
+may also lose the margin of the tail that marks' commits show during control periods.
+
 ## The lever
 Only the rate. [The first brake](postgresql-writers-latency.md) found that a cap alone left the tail high, as eleven reads filled
 their sockets at once. Reads that share a rate evenly stay in step, so they now take turns of about a chunk.

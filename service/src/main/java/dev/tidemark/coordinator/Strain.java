@@ -2,9 +2,9 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.source.Session.Writing;
 import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -102,7 +102,8 @@ public final class Strain {
     }
     List<Long> sorted = quietCommitMicros.stream().sorted().toList();
     if (!sorted.isEmpty()) {
-      // The difference leaves out the round trip. So few samples would not bear a higher percentile.
+      // The difference leaves out the round trip. So few samples would not bear a higher
+      // percentile.
       int last = sorted.size() - 1;
       writes.setSlack(margin * (sorted.get(last * 95 / 100) - sorted.get(last / 2)) / 1e6);
     }

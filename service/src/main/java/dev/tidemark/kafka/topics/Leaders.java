@@ -36,7 +36,8 @@ final class Leaders {
       return List.of();
     }
     double evenBytes =
-        large.stream().mapToDouble(topic -> bytes.getOrDefault(topic.name(), 0L)).sum() / brokers.size();
+        large.stream().mapToDouble(topic -> bytes.getOrDefault(topic.name(), 0L)).sum()
+            / brokers.size();
     for (NewTopic topic : large) {
       Map<Integer, List<Integer>> replicas = new TreeMap<>();
       for (int partition = 0; partition < topic.numPartitions(); partition++) {
