@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * time.
  */
 public final class Draft {
-  /** Below this, setting up a compressor costs more than it saves. */
-  private static final int COMPRESS_BYTES = 4 << 10;
+  /** Below this, a batch has too few records to repeat much. */
+  private static final int COMPRESS_BYTES = 512;
 
   /** Below this, handing the work to another thread does. */
   private static final int ENCODE_AHEAD_BYTES = 64 << 10;

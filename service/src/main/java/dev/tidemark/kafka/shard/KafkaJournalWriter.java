@@ -20,8 +20,6 @@ import org.apache.kafka.common.compress.Compression;
 
 /** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
 public final class KafkaJournalWriter implements JournalWriter {
-  private static final Compression LZ4 = Compression.lz4().build();
-
   /**
    * A merger learns from the size of a fetch that it must take its turn at {@link LargeBuffers}.
    */
@@ -29,6 +27,7 @@ public final class KafkaJournalWriter implements JournalWriter {
 
   private final Topics topics;
   private final Links links;
+  private final Compression compression;
   private final Executor encoders;
   private final int shards;
   private final Sender sender;
@@ -37,6 +36,7 @@ public final class KafkaJournalWriter implements JournalWriter {
   public KafkaJournalWriter(Clients clients, Topics topics) {
     this.topics = topics;
     links = clients.links();
+    compression = clients.settings().compression();
     encoders = clients.encoders();
     shards = topics.shards();
     sender =
@@ -64,8 +64,8 @@ public final class KafkaJournalWriter implements JournalWriter {
 
   @Override
   public void append(int shard, byte[] batch) {
-    Compression compression = batch.length > PLAIN_ABOVE_BYTES ? Compression.NONE : LZ4;
-    Draft draft = new Draft(topics.names().partition(Topic.JOURNAL, shard), compression, encoders);
+    Compression codec = batch.length > PLAIN_ABOVE_BYTES ? Compression.NONE : compression;
+    Draft draft = new Draft(topics.names().partition(Topic.JOURNAL, shard), codec, encoders);
     draft.add(batch.length + 16L, true, builder -> builder.add(null, Slice.of(batch)));
     sender.awaitRoom();
     sender.commit(List.of(draft), durable::incrementAndGet);
