@@ -45,7 +45,7 @@ public record MergerState(
   /** The tables that may have records in their topics. */
   public List<Placement> started() {
     return lanes.stream()
-        .filter(lane -> lane.capture() != null)
+        .filter(lane -> lane.capture() != null && !lane.unstarted())
         .map(LaneState.Saved::placement)
         .toList();
   }

@@ -216,6 +216,24 @@ class MergerTest {
     assertThat(merger.copies()).hasSize(1);
   }
 
+  /** A takeover writes to the topics of started tables, and this one's may be someone else's. */
+  @Test
+  void aNewTableDoesNotCountAsStartedBeforeItsTopicHasBeenChecked() {
+    Capture known = merger.copies().getFirst().capture();
+    TableName name = new TableName("public", "fresh");
+    Placement placement = new Placement(name, "fresh", false, List.of(0));
+    Shape shape =
+        new Shape(name, RELATION + 1, LAYOUT, known.shape().columns(), List.of(), List.of());
+    Capture capture = new Capture(shape, placement, known.settings(), List.of());
+
+    mark(new Mark.Created(capture, false, null));
+    assertThat(merger.save().started()).containsExactly(PLACEMENT);
+
+    mark(new Mark.Start(capture, 0, txid, false, 0, 0));
+    assertThat(merger.mustSave()).isTrue();
+    assertThat(merger.save().started()).containsExactlyInAnyOrder(PLACEMENT, placement);
+  }
+
   @Test
   void aTruncateIsAnEventWhileTheTableWaitsForItsStart() {
     mark(new Mark.Resnapshot(PLACEMENT));
