@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Trait;
 import dev.tidemark.acceptance.promises.Verdict;
 import dev.tidemark.acceptance.trial.Fault;
 import dev.tidemark.acceptance.trial.Trial;
@@ -98,10 +99,67 @@ class LongTrialsIT {
             : List.of(Fault.CRASH_SOURCE));
     judge(
         new Trial(
-            new Setup("trial", source, format, "per-table", 4, true),
+            new Setup(source, format, "per-table", 4, Trait.BULKY),
             1,
             List.of(Fault.KILL_MERGER, Fault.CRASH_SOURCE),
             amidCopies));
+  }
+
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @CsvSource({
+    "postgres, json, per-table, 4, NEIGHBOURS",
+    "postgres, debezium, per-table, 4, NEIGHBOURS",
+    "postgres, arrow, shared, 4, NEIGHBOURS",
+    "postgres, mixed, per-table, 3, WHOLE_TABLES",
+    "postgres, mixed, per-table, 4, THREE_BROKERS",
+    "postgres, json, per-table, 4, THREE_BROKERS BULKY",
+    "store, mixed, per-table, 3, THREE_BROKERS WHOLE_TABLES",
+    "store, debezium, shared, 4, THREE_BROKERS",
+    "store, arrow, per-table, 4, THREE_BROKERS BULKY"
+  })
+  void withStorms(String source, String format, String topics, int shards, String traits)
+      throws Exception {
+    Setup setup =
+        new Setup(
+            source,
+            format,
+            topics,
+            shards,
+            Stream.of(traits.split(" ")).map(Trait::valueOf).toArray(Trait[]::new));
+    judge(
+        new Trial(
+            setup,
+            setup.bulky() ? 2 : 0.3,
+            Collections.nCopies(2, Fault.STORM),
+            Collections.nCopies(8, Fault.STORM)));
+  }
+
+  /** No failover excuses anything: every change must be an event, and no table be copied again. */
+  @ParameterizedTest
+  @Execution(CONCURRENT)
+  @CsvSource({"json", "debezium", "arrow"})
+  void withAStandby(String format) throws Exception {
+    judge(
+        new Trial(
+            new Setup("postgres", format, "per-table", 4, Trait.STANDBY),
+            0.03,
+            List.of(
+                Fault.PAUSE_REPLAY,
+                Fault.REWRITE_UNDER_READ,
+                Fault.CRASH_STANDBY,
+                Fault.TRUNCATE,
+                Fault.CRASH_SOURCE,
+                Fault.FAIL_OVER),
+            List.of(
+                Fault.FAIL_OVER,
+                Fault.KILL_RELAY,
+                Fault.RESNAPSHOT,
+                Fault.CRASH_STANDBY,
+                Fault.STORM,
+                Fault.STORM,
+                Fault.REWRITE_UNDER_READ,
+                Fault.PAUSE_REPLAY)));
   }
 
   private void inBothPhases(Setup setup, Fault... faults) throws Exception {

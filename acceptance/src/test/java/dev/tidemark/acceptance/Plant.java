@@ -35,6 +35,7 @@ enum Plant {
   EVENT_IN_BOTH_TOPICS(Promise.NOTHING_LOST),
   ROLLED_BACK_BUT_EMITTED(Promise.NOTHING_LOST),
   NEEDLESS_GAP(Promise.NOTHING_LOST),
+  GAP_ANNOUNCED_LATE(Promise.NOTHING_LOST),
   SWAPPED_RECORDS(Promise.STABLE),
   DIFFERENT_RESEND(Promise.STABLE),
   REPEATED_EARLY_EVENT(Promise.EARLY),
@@ -94,7 +95,14 @@ enum Plant {
               last(
                   events,
                   e -> e.lane().table() == Table.EMPTIED && (e.is("truncate") || e.is("delete"))));
-      case LOST_EARLY_EVENT -> history.early.removeLast();
+      case LOST_EARLY_EVENT ->
+          history.early.remove(
+              last(
+                  history.early,
+                  e ->
+                      e.isBusiness()
+                          && history.excuses.stream()
+                              .noneMatch(one -> one.positions().holds(e.pos()))));
       case EVENT_IN_BOTH_TOPICS -> history.early.add(last(events, Event::isBusiness));
       case ROLLED_BACK_BUT_EMITTED -> {
         long pos = last(events, Event::isBusiness).pos();
@@ -105,6 +113,11 @@ enum Plant {
       }
       case NEEDLESS_GAP ->
           replace(history.claims, Claim::live, c -> c.with(new Stretch(0, c.pos())));
+      case GAP_ANNOUNCED_LATE -> {
+        Claim live = last(history.claims, c -> c.lane().table() == Table.PEOPLE);
+        history.claims.replaceAll(
+            c -> c.lane().equals(live.lane()) && c.pos() < live.pos() ? c.with(null) : c);
+      }
       case SWAPPED_RECORDS -> events.add(events.removeFirst());
       case DIFFERENT_RESEND -> {
         Delivery sent = history.committed.getFirst();
@@ -229,6 +242,7 @@ enum Plant {
         e.last(),
         exact,
         e.key(),
+        e.brokerMillis(),
         e.arrivalMillis() + delayMillis);
   }
 
@@ -251,6 +265,7 @@ enum Plant {
         true,
         false,
         null,
+        0,
         0);
   }
 
@@ -265,6 +280,7 @@ enum Plant {
         c.earlySeq(),
         c.rows(),
         c.digest(),
-        gap);
+        gap,
+        c.eventsTo());
   }
 }

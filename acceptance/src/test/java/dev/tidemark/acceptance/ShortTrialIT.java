@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Trait;
 import dev.tidemark.acceptance.promises.Verdict;
 import dev.tidemark.acceptance.trial.Fault;
 import dev.tidemark.acceptance.trial.Trial;
@@ -27,7 +28,7 @@ class ShortTrialIT {
   static void runTrial() throws Exception {
     history =
         new Trial(
-                new Setup("postgres", "mixed", "per-table", 4),
+                new Setup("postgres", "mixed", "per-table", 4, Trait.NEIGHBOURS),
                 0.04,
                 List.of(
                     Fault.KILL_RELAY,
@@ -39,7 +40,8 @@ class ShortTrialIT {
                     Fault.REWRITE_UNDER_READ,
                     Fault.RESNAPSHOT,
                     Fault.CRASH_BROKER,
-                    Fault.REWRITE_WITH_TRIGGERS_OFF))
+                    Fault.REWRITE_WITH_TRIGGERS_OFF,
+                    Fault.BRIEF_STORM))
             .run(folder);
   }
 

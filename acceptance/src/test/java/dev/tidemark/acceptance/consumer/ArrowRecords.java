@@ -54,6 +54,7 @@ final class ArrowRecords {
                   (Boolean) field.apply("last"),
                   (Boolean) field.apply("exact"),
                   key,
+                  record.timestamp(),
                   System.currentTimeMillis()));
         }
       }

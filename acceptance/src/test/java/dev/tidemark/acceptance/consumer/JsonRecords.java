@@ -38,6 +38,7 @@ final class JsonRecords {
         value.get("last").booleanValue(),
         value.get("exact").booleanValue(),
         key(record),
+        record.timestamp(),
         System.currentTimeMillis());
   }
 
@@ -59,6 +60,7 @@ final class JsonRecords {
           false,
           false,
           key(record),
+          record.timestamp(),
           System.currentTimeMillis());
     }
     JsonNode value = parse(record.value());
@@ -77,6 +79,7 @@ final class JsonRecords {
         source.path("last").asBoolean(false),
         source.path("exact").asBoolean(false),
         key(record),
+        record.timestamp(),
         System.currentTimeMillis());
   }
 

@@ -48,7 +48,8 @@ final class Reports {
         lane.get("early_seq").longValue(),
         lane.get("rows").longValue(),
         lane.get("digest").stringValue(),
-        gap == null ? null : new Stretch(gap.get("from").longValue(), gap.get("to").longValue()));
+        gap == null ? null : new Stretch(gap.get("from").longValue(), gap.get("to").longValue()),
+        lane.has("events_to") ? lane.get("events_to").longValue() : null);
   }
 
   static Shape shape(ConsumerRecord<byte[], byte[]> record) {

@@ -1,6 +1,6 @@
 package dev.tidemark.acceptance.history;
 
-/** What a report in the progress topic says about one lane. The gap may be null. */
+/** What a report in the progress topic says about one lane. The last two may be null. */
 public record Claim(
     Lane lane,
     long pos,
@@ -11,10 +11,22 @@ public record Claim(
     long earlySeq,
     long rows,
     String digest,
-    Stretch gap) {
+    Stretch gap,
+    Long eventsTo) {
 
+  /** With this gap, and none that is still open. */
   public Claim with(Stretch otherGap) {
-    return new Claim(lane, pos, state, generation, seq, firstSeq, earlySeq, rows, digest, otherGap);
+    return new Claim(
+        lane, pos, state, generation, seq, firstSeq, earlySeq, rows, digest, otherGap, null);
+  }
+
+  public boolean inGap(long changePos) {
+    return gap != null && gap.from() < changePos && changePos <= gap.to();
+  }
+
+  /** Whether it tells a consumer that the change may have no event. */
+  public boolean disclaims(long changePos) {
+    return inGap(changePos) || (eventsTo != null && changePos > eventsTo);
   }
 
   public boolean live() {

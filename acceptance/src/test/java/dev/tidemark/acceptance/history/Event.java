@@ -1,6 +1,11 @@
 package dev.tidemark.acceptance.history;
 
-/** A record of any format, with the fields of json. The key is the id in its Kafka key, or null. */
+/**
+ * A record of any format, with the fields of json.
+ *
+ * @param key the id in its Kafka key, or null
+ * @param brokerMillis when the broker appended it, by the broker's clock
+ */
 public record Event(
     Lane lane,
     long seq,
@@ -15,6 +20,7 @@ public record Event(
     boolean last,
     boolean exact,
     String key,
+    long brokerMillis,
     long arrivalMillis) {
 
   public static final String TOMBSTONE = "tombstone";
@@ -34,6 +40,7 @@ public record Event(
         last,
         exact,
         key,
+        brokerMillis,
         arrivalMillis);
   }
 

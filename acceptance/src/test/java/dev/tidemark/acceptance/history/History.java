@@ -20,6 +20,9 @@ public final class History {
   /** Errors that writers got while the source was up. */
   public final List<String> writeErrors = new ArrayList<>();
 
+  /** What was done to the topics of other programs. */
+  public final List<String> harms = new ArrayList<>();
+
   /** The source's tables and columns, read once the writers had stopped. */
   public final Map<Table, List<Row>> finalRows = new EnumMap<>(Table.class);
 
@@ -76,6 +79,7 @@ public final class History {
     History copy = new History(setup);
     copy.sent.addAll(sent);
     copy.writeErrors.addAll(writeErrors);
+    copy.harms.addAll(harms);
     copy.finalRows.putAll(finalRows);
     copy.finalColumns.putAll(finalColumns);
     copy.events.addAll(events);

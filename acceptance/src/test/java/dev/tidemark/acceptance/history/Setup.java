@@ -1,23 +1,30 @@
 package dev.tidemark.acceptance.history;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/**
- * A trial's settings. The format "mixed" gives the tables all three in turn.
- *
- * @param bulky whether the {@link #BULKY} tables are large, and the nodes have ordinary heaps
- */
+/** A trial's settings. The format "mixed" gives the tables all three in turn. */
 public record Setup(
-    String pipeline, String source, String format, String topics, int shards, boolean bulky) {
+    String pipeline, String source, String format, String topics, int shards, Set<Trait> traits) {
   public static final int MAX_CONNECTIONS = 10;
   public static final List<Table> BULKY = List.of(Table.RESHAPED, Table.SCANS);
 
-  public Setup(String source, String format, String topics, int shards) {
-    this("trial", source, format, topics, shards, false);
+  public Setup(String source, String format, String topics, int shards, Trait... traits) {
+    this("trial", source, format, topics, shards, Set.of(traits));
+  }
+
+  public boolean has(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  public boolean bulky() {
+    return has(Trait.BULKY);
   }
 
   public boolean isBulky(Table table) {
-    return bulky && BULKY.contains(table);
+    return bulky() && BULKY.contains(table);
   }
 
   public String formatOf(Table table) {
@@ -36,6 +43,14 @@ public record Setup(
 
   @Override
   public String toString() {
-    return source + "-" + format + "-" + topics + (bulky ? "-bulky" : "");
+    return source
+        + "-"
+        + format
+        + "-"
+        + topics
+        + traits.stream()
+            .sorted()
+            .map(trait -> "-" + trait.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining());
   }
 }

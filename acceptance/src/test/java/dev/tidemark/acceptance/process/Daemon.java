@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** A tidemark command that runs until it is signalled, and can be started again. */
@@ -34,6 +35,24 @@ public final class Daemon implements AutoCloseable {
     builder.environment().put("TIDEMARK_JAVA_OPTS", javaOptions);
     start();
     Runtime.getRuntime().addShutdownHook(cleanUp);
+  }
+
+  public static void whileDead(List<Daemon> daemons, Deed deed) throws Exception {
+    daemons.forEach(Daemon::kill);
+    deed.run();
+    for (Daemon daemon : daemons) {
+      daemon.start();
+    }
+  }
+
+  public static void whileFrozen(List<Daemon> daemons, Deed deed) throws Exception {
+    for (Daemon daemon : daemons) {
+      daemon.freeze();
+    }
+    deed.run();
+    for (Daemon daemon : daemons) {
+      daemon.thaw();
+    }
   }
 
   public void start() throws IOException {

@@ -14,14 +14,15 @@ import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Stretch;
 import dev.tidemark.acceptance.history.Table;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -64,7 +65,10 @@ final class Completeness {
     });
     List<Claim> claims = history.claims.stream().filter(c -> c.lane().table() == table).toList();
     long copyingPos = copyingFrom(claims);
-    Set<Stretch> gaps = gaps(history, claims, verdict);
+    Collection<Claim> gaps = gaps(history, claims, verdict);
+    NavigableMap<Long, List<Claim>> reports =
+        claims.stream()
+            .collect(Collectors.groupingBy(Claim::pos, TreeMap::new, Collectors.toList()));
     // Only these keep every update whole: lanes and Debezium's changes of key split it in two.
     boolean whole =
         table.lanes == 1 && !(table.keyed() && history.setup.formatOf(table).equals("debezium"));
@@ -86,7 +90,18 @@ final class Completeness {
       events
           .getOrDefault(pos, List.of())
           .forEach(e -> add(missing, e.before(), e.after(), -e.count(), whole));
-      boolean owed = pos > copyingPos && gaps.stream().noneMatch(gap -> gap.holds(pos));
+      boolean owed = pos > copyingPos && gaps.stream().noneMatch(claim -> claim.inGap(pos));
+      if (pos > copyingPos && !owed && !missing.isEmpty()) {
+        verdict.count("commits in gaps", 1);
+        if (!isDisclaimedAtOnce(table, pos, reports)) {
+          verdict.broken(
+              Promise.NOTHING_LOST,
+              "%s at %d lacks events, but was passed without a word by %s",
+              table,
+              pos,
+              reports.ceilingEntry(pos));
+        }
+      }
       if (missing.items().stream().anyMatch(pair -> owed || missing.count(pair) < 0)) {
         verdict.broken(
             Promise.NOTHING_LOST,
@@ -99,6 +114,18 @@ final class Completeness {
       }
       verdict.count("commits matched to events", owed && !steps.isEmpty() ? 1 : 0);
     });
+  }
+
+  /** A gap that is announced only later is too late for a consumer that has gone past it. */
+  private static boolean isDisclaimedAtOnce(
+      Table table, long pos, NavigableMap<Long, List<Claim>> reports) {
+    return IntStream.range(0, table.lanes)
+        .anyMatch(number ->
+            reports.tailMap(pos, true).values().stream()
+                .flatMap(List::stream)
+                .filter(claim -> claim.lane().number() == number)
+                .limit(1)
+                .anyMatch(claim -> claim.disclaims(pos)));
   }
 
   private static void add(Bag<Pair> bag, Row before, Row after, long count, boolean whole) {
@@ -120,13 +147,13 @@ final class Completeness {
   }
 
   /** A gap excuses missing events, so it must itself be excused by a loss. */
-  private static Set<Stretch> gaps(History history, List<Claim> claims, Verdict verdict) {
-    Set<Stretch> gaps = new HashSet<>();
+  private static Collection<Claim> gaps(History history, List<Claim> claims, Verdict verdict) {
+    Map<Stretch, Claim> gaps = new HashMap<>();
     for (Claim claim : claims) {
       Stretch gap = claim.gap();
       Table table = claim.lane().table();
       if (gap != null
-          && gaps.add(gap)
+          && gaps.putIfAbsent(gap, claim) == null
           && Stream.of(LOST_LOG, LOST_TOPIC, UNPUBLISHED)
               .noneMatch(cause ->
                   history.excuses(cause, table, gap.from())
@@ -139,6 +166,6 @@ final class Completeness {
       }
     }
     verdict.peak("gaps", gaps.size());
-    return gaps;
+    return gaps.values();
   }
 }

@@ -56,6 +56,7 @@ public final class Conduct {
   private static void checkHarm(History history, Verdict verdict) {
     history.writeErrors.forEach(
         error -> verdict.broken(Promise.HARMLESS, "a write failed: %s", error));
+    history.harms.forEach(harm -> verdict.broken(Promise.HARMLESS, "%s", harm));
     for (Burden burden : history.burdens) {
       if (burden.connections() > Setup.MAX_CONNECTIONS
           || burden.blockedMillis() > MAX_BLOCKED_MILLIS
@@ -76,15 +77,25 @@ public final class Conduct {
     NavigableMap<Long, Sent> log = history.log();
     for (Event event : history.events) {
       Sent sent = event.isBusiness() ? log.get(event.pos()) : null;
-      verdict.peak(
-          "worst lag in ms", sent == null ? 0 : event.arrivalMillis() - sent.answerMillis());
-      if (sent != null
-          && history.calms.stream().anyMatch(calm -> calm.holds(sent.answerMillis()))) {
+      if (sent == null) {
+        continue;
+      }
+      // A record is appended before its transaction ends, so this is the least that is Tidemark's.
+      long brokerLagMillis = event.brokerMillis() - sent.answerMillis();
+      verdict.peak("worst lag in ms", event.arrivalMillis() - sent.answerMillis());
+      verdict.peak("worst lag at the broker in ms", brokerLagMillis);
+      if (history.calms.stream().anyMatch(calm -> calm.holds(sent.answerMillis()))) {
         long lagMillis = event.arrivalMillis() - sent.answerMillis();
         verdict.count("calm events", 1);
         verdict.peak("worst calm lag in ms", lagMillis);
+        verdict.peak("worst calm lag at the broker in ms", brokerLagMillis);
         if (lagMillis >= MAX_LAG_MILLIS) {
-          verdict.broken(Promise.PROMPT, "%d ms late: %s", lagMillis, event);
+          verdict.broken(
+              Promise.PROMPT,
+              "%d ms late, and %d ms at the broker: %s",
+              lagMillis,
+              brokerLagMillis,
+              event);
         }
       }
     }

@@ -42,6 +42,10 @@ final class Replay {
             write(table.published(change.after()), change.count());
           }
           case Step.Truncate _ -> rewrite(_ -> null);
+          case Step.Swap swap -> {
+            rewrite(_ -> null);
+            swap.rows().forEach(row -> write(row, 1));
+          }
           case Step.Rewrite all -> rewrite(row -> row.with("note", all.note()));
           case Step.AddColumn added -> rewrite(row -> row.with(added.name(), added.fill()));
         }

@@ -44,6 +44,9 @@ public interface Database extends AutoCloseable {
   /** Makes a table like this one, with some of its rows, in a way that lets Tidemark capture it. */
   void backUp(Table table, String name);
 
+  /** Makes a table that nothing keeps Tidemark from capturing. */
+  void makePlainTable(String name);
+
   /** Takes away the log that Tidemark has yet to read. No node may be running. */
   void discardLog() throws Exception;
 
@@ -53,6 +56,11 @@ public interface Database extends AutoCloseable {
   List<Row> rows(Table table, List<String> columns) throws Exception;
 
   List<Burden> burdens();
+
+  /** What went wrong for the database's other users. The writers must have stopped. */
+  default List<String> harmToOthers() throws Exception {
+    return List.of();
+  }
 
   @Override
   void close();

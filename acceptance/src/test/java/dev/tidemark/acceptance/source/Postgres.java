@@ -8,6 +8,7 @@ import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.history.Trait;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.promises.Conduct;
@@ -20,12 +21,27 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * PostgreSQL, which Tidemark reads as an ordinary role. A slot of the trial's own gives positions.
  */
 public final class Postgres implements Database {
+  static final String CREATE_WITNESS =
+      "SELECT pg_create_logical_replication_slot('witness', 'pgoutput')";
+
+  /** Not captured, so Tidemark never locks it. */
+  private static final String SPARE = "witness.spare";
+
   private final Superuser server;
+  private final Bystander bystander;
+  private final Optional<Neighbours> neighbours;
+
+  /** Kept, as a failover takes the slot that they came from. */
+  private final Map<Long, Sent.Stamp> stamps = new HashMap<>();
+
   private final PostgresWatch watch;
 
   /** The name of Tidemark's slot and publication. */
@@ -48,12 +64,24 @@ public final class Postgres implements Database {
         "CREATE SCHEMA witness",
         "CREATE TABLE witness.receipts (id bigint PRIMARY KEY)",
         "CREATE PUBLICATION witness FOR TABLE witness.receipts",
-        "SELECT pg_create_logical_replication_slot('witness', 'pgoutput')");
+        "CREATE TABLE " + SPARE + " (id bigint PRIMARY KEY)",
+        CREATE_WITNESS);
+    neighbours =
+        setup.has(Trait.NEIGHBOURS) ? Optional.of(new Neighbours(server)) : Optional.empty();
+    bystander =
+        new Bystander(
+            server,
+            Stream.concat(Stream.of(SPARE), Stream.of(Table.values()).map(Table::toString))
+                .toList());
+  }
+
+  static String captureUrl(String place) {
+    return "postgresql://capture:" + Conduct.SECRET + "@" + place;
   }
 
   @Override
   public String url() {
-    return "postgresql://capture:" + Conduct.SECRET + "@" + server.place();
+    return captureUrl(server.place());
   }
 
   @Override
@@ -69,6 +97,7 @@ public final class Postgres implements Database {
     try (Connection connection = server.connect()) {
       Psql.run(connection, script.output());
     }
+    neighbours.ifPresent(Neighbours::requireUnharmedBySetUp);
   }
 
   @Override
@@ -109,6 +138,33 @@ public final class Postgres implements Database {
     return connection;
   }
 
+  public void setIdentity(Table table, String identity) {
+    server.execute("ALTER TABLE " + table + " REPLICA IDENTITY " + identity);
+  }
+
+  /**
+   * An index build waits for any read's snapshot, DDL for the build, and the bystander for that.
+   */
+  public void queueBehindIndexBuild() throws Exception {
+    var build =
+        CompletableFuture.runAsync(
+            () -> server.execute("CREATE INDEX CONCURRENTLY ON " + SPARE + " (id)"));
+    // DDL that came sooner would be one of the snapshots that the build waits for: a deadlock.
+    String waiting =
+        "SELECT 1 FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots'";
+    Time.await("the index build", 20, () -> build.isDone() || server.query(waiting) != null);
+    server.execute("ALTER TABLE " + SPARE + " ALTER id SET DEFAULT 0");
+    build.join();
+  }
+
+  @Override
+  public List<String> harmToOthers() throws Exception {
+    if (neighbours.isPresent()) {
+      neighbours.get().awaitSubscriber();
+    }
+    return bystander.failures();
+  }
+
   @Override
   public void backUp(Table table, String name) {
     server.execute(
@@ -118,6 +174,13 @@ public final class Postgres implements Database {
         GRANT SELECT ON %1$s TO capture
         """
             .formatted(name, table));
+  }
+
+  @Override
+  public void makePlainTable(String name) {
+    server.execute(
+        "CREATE TABLE %1$s AS SELECT 1 AS id; ALTER TABLE %1$s REPLICA IDENTITY FULL; GRANT SELECT ON %1$s TO capture"
+            .formatted(name));
   }
 
   /**
@@ -178,7 +241,6 @@ public final class Postgres implements Database {
         FROM pg_logical_slot_peek_binary_changes(
           'witness', NULL, NULL, 'proto_version', '1', 'publication_names', 'witness')
         """;
-    Map<Long, Sent.Stamp> stamps = new HashMap<>();
     try (Connection connection = server.connect();
         Statement statement = connection.createStatement();
         ResultSet messages = statement.executeQuery(sql)) {
@@ -219,5 +281,6 @@ public final class Postgres implements Database {
   @Override
   public void close() {
     watch.close();
+    bystander.close();
   }
 }

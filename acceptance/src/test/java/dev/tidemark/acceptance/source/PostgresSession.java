@@ -59,6 +59,16 @@ final class PostgresSession implements Database.Session {
               + " text"
               + (fill == null ? "" : " DEFAULT " + literal(fill));
       case Step.Rewrite rewrite -> sql(rewrite);
+      case Step.Swap swap when swap.leads() ->
+          """
+          DO $$ BEGIN
+            ALTER TABLE %1$s RENAME TO swapping;
+            ALTER TABLE %2$s RENAME TO %1$s;
+            ALTER TABLE swapping RENAME TO %2$s;
+          END $$
+          """
+              .formatted(swap.table().simpleName(), swap.other().simpleName());
+      case Step.Swap _ -> "DO $$ BEGIN END $$";
       case Step.Change change when change.before() == null ->
           "INSERT INTO %s (%s) SELECT %s FROM generate_series(1, %d)"
               .formatted(

@@ -24,7 +24,8 @@ final class PostgresWatch implements AutoCloseable {
            locks AS (SELECT * FROM pg_locks)
       SELECT (SELECT count(*) FROM own),
              (SELECT max(extract(epoch FROM statement_timestamp() - waitstart) * 1000)::bigint FROM locks
-              WHERE NOT granted AND pid NOT IN (TABLE own) AND pg_blocking_pids(pid) && ARRAY(TABLE own)),
+              WHERE NOT granted AND pid NOT IN (TABLE own) AND pg_blocking_pids(pid) && ARRAY(TABLE own)
+                AND pid NOT IN (SELECT pid FROM pg_stat_activity WHERE query LIKE 'CREATE INDEX CONCURRENTLY%')),
              (SELECT string_agg(DISTINCT mode, ' ') FROM locks JOIN pg_class c ON c.oid = relation
               WHERE relnamespace = 'public'::regnamespace AND pid IN (TABLE own)),
              (SELECT string_agg(concat_ws(' ', application_name, backend_start::time, state, left(query, 30)),

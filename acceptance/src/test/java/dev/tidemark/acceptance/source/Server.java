@@ -1,17 +1,21 @@
 package dev.tidemark.acceptance.source;
 
+import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Trait;
 import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Ports;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.testing.PostgresServer;
+import java.util.List;
 
 /** An empty database on this machine, which a trial can crash. */
-public sealed interface Server extends AutoCloseable {
-  static Server start(String source, Installation installation) throws Exception {
-    if (source.equals("postgres")) {
+public interface Server extends AutoCloseable {
+  static Server start(Setup setup, Installation installation) throws Exception {
+    if (setup.source().equals("postgres")) {
       // With so little memory for decoding, the big transactions are streamed before they commit.
-      return new OfPostgres(PostgresServer.start("logical_decoding_work_mem = 256kB"));
+      PostgresServer server = PostgresServer.start("logical_decoding_work_mem = 256kB");
+      return setup.has(Trait.STANDBY) ? new StandbyPair(server) : new OfPostgres(server);
     }
     String address = "127.0.0.1:" + Ports.free();
     // Commits become visible some time after they are logged.
@@ -33,6 +37,11 @@ public sealed interface Server extends AutoCloseable {
 
   /** With an administrator's rights. */
   String url();
+
+  /** For Tidemark. */
+  default List<String> replicaUrls() {
+    return List.of();
+  }
 
   void crashAndRestart() throws Exception;
 

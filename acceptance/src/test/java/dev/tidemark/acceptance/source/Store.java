@@ -32,6 +32,11 @@ public final class Store implements Database {
   private final Map<Long, Sent.Stamp> stamps = new ConcurrentHashMap<>();
   private final long receipts;
 
+  /**
+   * After a restart the store offers expired log again, but without the definitions that it needs.
+   */
+  private long expiredPos;
+
   Store(String url) {
     this.url = url;
     try (StoreClient client = client()) {
@@ -107,10 +112,24 @@ public final class Store implements Database {
   }
 
   @Override
+  public void makePlainTable(String name) {
+    try (StoreClient client = client()) {
+      List<ColumnSpec> id = List.of(new ColumnSpec("id", ColumnType.INTEGER, false));
+      long relation =
+          client
+              .create(List.of(TableSpec.of("public", name, id, List.of(0), List.of())))
+              .getFirst()
+              .relation();
+      client.commit(new Transaction().insert(relation, Image.of(List.of("1"))));
+    }
+  }
+
+  @Override
   public void discardLog() {
     readLog();
     try (StoreClient client = client()) {
       client.expireLog();
+      expiredPos = client.status().logStart();
     }
   }
 
@@ -151,7 +170,7 @@ public final class Store implements Database {
         };
     long endPos = position();
     try (StoreClient client = client()) {
-      LogReader log = client.log(client.status().logStart());
+      LogReader log = client.log(Math.max(expiredPos, client.status().logStart()));
       while (log.pos() < endPos) {
         log.poll(handler, 100);
       }

@@ -49,7 +49,8 @@ record StoreSession(
             new Operation.AddColumn(relation, new ColumnSpec(name, ColumnType.TEXT, true), fill));
         columns.put(table, Stream.concat(names.stream(), Stream.of(name)).distinct().toList());
       }
-      case Step.Rewrite _ -> throw new IllegalArgumentException("the store has no such DDL");
+      case Step.Rewrite _, Step.Swap _ ->
+          throw new IllegalArgumentException("the store has no such DDL");
       case Step.Change change when change.before() == null ->
           transaction.insert(relation, Image.of(change.after().values(names)), change.count());
       case Step.Change change when change.after() == null ->

@@ -10,13 +10,17 @@ import java.util.Objects;
 
 /** An administrator of PostgreSQL. The URL's parameters go to the JDBC driver. */
 record Superuser(URI url) {
-  /** The host, port and database. */
+  /** The hosts with their ports, and the database. */
   String place() {
-    return url.getHost() + ":" + url.getPort() + url.getPath();
+    return url.getAuthority().substring(url.getAuthority().indexOf('@') + 1) + url.getPath();
+  }
+
+  Superuser in(String database) {
+    return new Superuser(url.resolve("/" + database));
   }
 
   Connection connect() throws SQLException {
-    String[] login = url.getUserInfo().split(":", 2);
+    String[] login = url.getAuthority().split("@", 2)[0].split(":", 2);
     return DriverManager.getConnection(
         "jdbc:postgresql://" + place() + "?" + Objects.toString(url.getRawQuery(), ""),
         login[0],

@@ -3,6 +3,7 @@ package dev.tidemark.acceptance.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.acceptance.process.Daemon;
+import dev.tidemark.acceptance.process.Deed;
 import dev.tidemark.acceptance.process.Time;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,27 +12,20 @@ import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
-/** A broker and three nodes on this machine. */
+/** Kafka and three nodes on this machine. */
 final class Cluster implements AutoCloseable {
   final List<Daemon> nodes = new ArrayList<>();
-  final Daemon broker;
+  final Brokers brokers;
   final Operator operator;
 
   Cluster(Operator operator) throws IOException {
     this.operator = operator;
-    broker =
-        new Daemon(
-            operator.installation(),
-            "broker",
-            "broker",
-            "--dir",
-            "kafka",
-            "--bootstrap",
-            operator.bootstrap());
+    brokers = new Brokers(operator);
   }
 
   void awaitBroker() throws Exception {
-    Time.await("the broker", () -> operator.run("check").exit() == 0);
+    brokers.awaitWhole();
+    Time.await("check to pass", () -> operator.run("check").exit() == 0);
   }
 
   void startNodes() throws Exception {
@@ -88,32 +82,17 @@ final class Cluster implements AutoCloseable {
     return found.isPresent() ? found.get() : nodeWith(role, awaitNodes());
   }
 
-  /** Something to do while the nodes cannot act. */
-  interface Deed {
-    void run() throws Exception;
-  }
-
   void whileDead(Deed deed) throws Exception {
-    nodes.forEach(Daemon::kill);
-    deed.run();
-    for (Daemon node : nodes) {
-      node.start();
-    }
+    Daemon.whileDead(nodes, deed);
   }
 
   void whileFrozen(Deed deed) throws Exception {
-    for (Daemon node : nodes) {
-      node.freeze();
-    }
-    deed.run();
-    for (Daemon node : nodes) {
-      node.thaw();
-    }
+    Daemon.whileFrozen(nodes, deed);
   }
 
   @Override
   public void close() {
     nodes.forEach(Daemon::close);
-    broker.close();
+    brokers.close();
   }
 }

@@ -42,6 +42,18 @@ public enum Fault {
   REWRITE_WITH_TRIGGERS_DISABLED,
   /** Takes a table out of the publication, and freezes every node as it is being added back. */
   UNPUBLISH,
+  /** This and the next two need a standby. */
+  CRASH_STANDBY,
+  PAUSE_REPLAY,
+  FAIL_OVER,
+  /**
+   * An outage, what is done to the source meanwhile, and a fault in the recovery, all at random.
+   */
+  STORM,
+  /**
+   * On PostgreSQL: a swap of names and an index build, amid a refusal and with every node frozen.
+   */
+  BRIEF_STORM,
   /** No fault: waits until every table is live, so that the next one meets them so. */
   RECOVER;
 

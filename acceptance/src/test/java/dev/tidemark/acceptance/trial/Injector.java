@@ -7,11 +7,12 @@ import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Stretch;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Daemon;
+import dev.tidemark.acceptance.process.Deed;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
 import dev.tidemark.acceptance.source.Postgres;
 import dev.tidemark.acceptance.source.Server;
-import java.io.IOException;
+import dev.tidemark.acceptance.source.StandbyPair;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,7 @@ final class Injector {
   private final Writers writers;
   private final History history;
 
+  private final Storms storms;
   private int definitions;
   private int sourceCrashes;
 
@@ -47,6 +49,7 @@ final class Injector {
     this.writers = writers;
     operator = cluster.operator;
     history = operator.history();
+    storms = new Storms(cluster, this, database, writers);
   }
 
   int sourceCrashes() {
@@ -72,8 +75,8 @@ final class Injector {
       case FREEZE_COORDINATOR -> freeze(cluster.nodeWith("coordinator", status));
       case FREEZE_MERGER -> freeze(cluster.nodeWith("merger", status));
       case CRASH_BROKER -> {
-        kill(List.of(cluster.broker));
-        cluster.awaitBroker();
+        kill(cluster.brokers.all);
+        cluster.brokers.awaitWhole();
       }
       case CRASH_SOURCE -> {
         sourceCrashes++;
@@ -89,8 +92,7 @@ final class Injector {
       case REWRITE_UNDER_READ -> {
         resnapshot(Table.RESHAPED);
         database.awaitRead(Table.RESHAPED);
-        cluster.whileFrozen(
-            () -> define(new Step.AddColumn(Table.RESHAPED, "added_" + ++definitions, "filled")));
+        cluster.whileFrozen(() -> addFilledColumn(Table.RESHAPED));
       }
       case PAUSE -> {
         operator.expect(0, "", "pause");
@@ -107,16 +109,31 @@ final class Injector {
       case REWRITE_WITH_TRIGGERS_OFF -> rewrite(Table.HEAP, Step.Triggers.OFF_IN_SESSION, status);
       case REWRITE_WITH_TRIGGERS_DISABLED -> rewrite(Table.TIES, Step.Triggers.DISABLED, status);
       case UNPUBLISH -> unpublish(Table.PINGS, status);
+      case CRASH_STANDBY -> ((StandbyPair) server).crashStandby();
+      case PAUSE_REPLAY -> ((StandbyPair) server).pauseReplay(2 * OUTAGE_MILLIS);
+      case FAIL_OVER -> failOver((StandbyPair) server);
+      case STORM -> storms.atRandom(status);
+      case BRIEF_STORM -> storms.brief(status);
       case RECOVER -> recover();
     }
   }
 
-  private static void kill(List<Daemon> daemons) throws IOException {
-    daemons.forEach(Daemon::kill);
-    Time.sleepMillis(OUTAGE_MILLIS / 2);
-    for (Daemon daemon : daemons) {
-      daemon.start();
-    }
+  /** A repair is asked for first, so that the failover meets reads on the standby. */
+  private void failOver(StandbyPair pair) throws Exception {
+    pair.prepareFailover((Postgres) database);
+    resnapshot(Table.ORDERS, Table.HEAP);
+    sourceCrashes++;
+    pair.failOver();
+    writers.awaitSettled();
+  }
+
+  /** With a default, so that the table is copied again. */
+  void addFilledColumn(Table table) throws Exception {
+    define(new Step.AddColumn(table, "added_" + ++definitions, "filled"));
+  }
+
+  private static void kill(List<Daemon> daemons) throws Exception {
+    Daemon.whileDead(daemons, () -> Time.sleepMillis(OUTAGE_MILLIS / 2));
   }
 
   private static void restart(Daemon node) throws Exception {
@@ -136,7 +153,7 @@ final class Injector {
     Table table = Setup.BULKY.get(history.strikes.size() % Setup.BULKY.size());
     long pos = database.position();
     history.disturb(pos, table);
-    define(new Step.AddColumn(table, "added_" + ++definitions, "filled"));
+    addFilledColumn(table);
     Time.await("a new copy of " + table, 5, () -> history.lastReadPos.get(table) > pos);
     history.strikes.put(database.position(), table);
   }
@@ -196,7 +213,7 @@ final class Injector {
     }
   }
 
-  private void lose(Excuse.Cause cause, JsonNode status, Cluster.Deed loss) throws Exception {
+  private void lose(Excuse.Cause cause, JsonNode status, Deed loss) throws Exception {
     history.disturb(Operator.reachedPos(status), Table.values());
     cluster.whileDead(() -> {
       Time.sleepMillis(OUTAGE_MILLIS);
@@ -250,7 +267,7 @@ final class Injector {
             new Stretch(open.positions().from(), Math.min(open.positions().to(), pos))));
   }
 
-  private void excuse(Excuse.Cause cause, long fromPos, long toPos, Table... tables) {
+  void excuse(Excuse.Cause cause, long fromPos, long toPos, Table... tables) {
     history.excuses.add(new Excuse(cause, Set.of(tables), new Stretch(fromPos, toPos)));
   }
 }

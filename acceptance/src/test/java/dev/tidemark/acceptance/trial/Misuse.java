@@ -36,6 +36,10 @@ final class Misuse {
         awaitRefusedOrCaptured(operator, name);
       }
     }
+    ForeignTopic.create(operator);
+    database.makePlainTable("lodger");
+    awaitRefusedOrCaptured(operator, ForeignTopic.TABLE);
+    ForeignTopic.noteHarm(operator);
     operator.expect(0, "failed", "status");
 
     try (Admin admin = operator.kafka()) {
@@ -88,7 +92,9 @@ final class Misuse {
           "destroy to remove the topics",
           () ->
               admin.listTopics().names().get().stream()
+                  .filter(name -> !name.equals(ForeignTopic.name(operator)))
                   .noneMatch(name -> name.startsWith(setup.topic(""))));
     }
+    ForeignTopic.noteHarm(operator);
   }
 }

@@ -39,6 +39,7 @@ final class Observation implements AutoCloseable {
     operator.awaitLive();
     recorder.finish();
     history.burdens.addAll(database.burdens());
+    history.writeErrors.addAll(database.harmToOthers());
   }
 
   /** Leaves the pipeline damaged, so it comes last. */

@@ -6,6 +6,7 @@ import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Outcome;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.history.Trait;
 import dev.tidemark.acceptance.process.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +21,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes a pipeline's config, and runs commands on it, whose outcomes go into the history. */
-record Operator(Installation installation, History history, String sourceUrl, String bootstrap) {
+record Operator(
+    Installation installation,
+    History history,
+    String sourceUrl,
+    List<String> replicaUrls,
+    String bootstrap) {
   static final String NODE_CONFIG = "node.toml";
 
   /** The same without the cap on reads, which would only make verify slow. */
@@ -41,6 +47,7 @@ record Operator(Installation installation, History history, String sourceUrl, St
             shards = %d
             [source]
             url = "%s"
+            replicas = %s
             include = ["public.*"]
             exclude = ["public.Vault", "public.safe", "public.card%%", "public.secerts"]
             max_connections = %d
@@ -60,11 +67,12 @@ record Operator(Installation installation, History history, String sourceUrl, St
                     setup.pipeline(),
                     setup.shards(),
                     sourceUrl,
+                    JsonMapper.shared().writeValueAsString(replicaUrls),
                     Setup.MAX_CONNECTIONS,
                     readCapMbS,
                     bootstrap,
                     setup.topics(),
-                    setup.bulky() ? 0.25 : 0.004));
+                    chunkMb(setup)));
     for (Table table : Table.values()) {
       config.append(
           "[tables.\"%s\"]\nformat = \"%s\"\npartitions = %d\n"
@@ -75,6 +83,13 @@ record Operator(Installation installation, History history, String sourceUrl, St
               : "");
     }
     return config.toString();
+  }
+
+  private static double chunkMb(Setup setup) {
+    if (setup.has(Trait.WHOLE_TABLES)) {
+      return 4;
+    }
+    return setup.bulky() ? 0.25 : 0.004;
   }
 
   /** Empty if the command fails, as it does while Kafka is down. */

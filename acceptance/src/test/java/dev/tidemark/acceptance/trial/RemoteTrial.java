@@ -4,6 +4,7 @@ import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.history.Trait;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.promises.Verdict;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -80,12 +82,12 @@ public final class RemoteTrial implements Callable<Integer> {
             format,
             topics,
             4,
-            bulky);
+            bulky ? Set.of(Trait.BULKY) : Set.of());
     History history = new History(setup);
     Installation installation = Installation.in(Files.createDirectories(folder.toAbsolutePath()));
     try (Database database = Database.at(sourceUrl, setup);
         Writers writers = new Writers(database, setup)) {
-      Operator operator = new Operator(installation, history, database.url(), bootstrap);
+      Operator operator = new Operator(installation, history, database.url(), List.of(), bootstrap);
       operator.configure(readCapMbS);
       database.prepare(installation, Operator.COMMAND_CONFIG);
       Time.await("the brokers", () -> operator.run("check").exit() == 0);

@@ -150,10 +150,19 @@ final class Share {
     return values.get(random.nextInt(values.size()));
   }
 
+  List<Row> rows(Table table) {
+    return rows.get(table);
+  }
+
   Step apply(Step step) {
     List<Row> own = rows.get(step.table());
     switch (step) {
       case Step.Truncate _ -> own.clear();
+      case Step.Swap swap -> {
+        if (swap.leads()) {
+          rows.put(swap.table(), rows.put(swap.other(), own));
+        }
+      }
       case Step.Rewrite rewrite -> own.replaceAll(row -> row.with("note", rewrite.note()));
       case Step.AddColumn column -> {
         added.add(column);

@@ -1,14 +1,16 @@
 package dev.tidemark.acceptance.trial;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Installation;
-import dev.tidemark.acceptance.process.Ports;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
 import dev.tidemark.acceptance.source.Server;
+import dev.tidemark.acceptance.source.StandbyPair;
 import java.nio.file.Path;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -26,11 +28,16 @@ public record Trial(
   public History run(Path folder) throws Exception {
     History history = new History(setup);
     Installation installation = Installation.in(folder);
-    try (Server server = Server.start(setup.source(), installation);
+    try (Server server = Server.start(setup, installation);
         Database database = Database.at(server.url(), setup);
         Cluster cluster =
             new Cluster(
-                new Operator(installation, history, database.url(), "127.0.0.1:" + Ports.free()));
+                new Operator(
+                    installation,
+                    history,
+                    database.url(),
+                    server.replicaUrls(),
+                    Brokers.freeAddresses(setup)));
         Writers writers = new Writers(database, setup)) {
       cluster.operator.configure(readCapMbS);
       database.prepare(installation, Operator.COMMAND_CONFIG);
@@ -39,6 +46,9 @@ public record Trial(
         cluster.startNodes();
         Injector injector = new Injector(cluster, server, database, writers);
         endure(cluster, injector);
+        if (server instanceof StandbyPair pair) {
+          assertThat(pair.standbyWasRead()).as("reads on the standby").isTrue();
+        }
         observation.finish(injector.sourceCrashes());
         new LateExclusion(cluster).run(injector);
         observation.misuse();
@@ -55,7 +65,9 @@ public record Trial(
   }
 
   private void endure(Cluster cluster, Injector injector) throws Exception {
-    Time.await("the copy to begin", () -> any(cluster.awaitNodes(), "copying"));
+    Time.await(
+        "the copy to begin",
+        () -> Operator.states(cluster.awaitNodes()).anyMatch(state -> !state.equals("pending")));
     for (Fault fault : duringCopy) {
       JsonNode status = cluster.awaitNodes();
       // On a slow machine the first copy can end before the faults do. A repair is a copy too.

@@ -3,10 +3,12 @@ package dev.tidemark.acceptance.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.process.Deed;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 
 /** The application. It records what it sends and what the source answers. */
 final class Writers implements AutoCloseable {
@@ -72,22 +75,38 @@ final class Writers implements AutoCloseable {
   }
 
   /** Tries until the DDL is committed, and returns how the earlier tries failed. */
-  List<String> define(Step step) throws Exception {
+  List<String> define(Step... steps) throws Exception {
     definitions.writeLock().lock();
     try (Line line = new Line(database, ledger)) {
-      Time.await(step.toString(), () -> line.send(ledger.nextReceipt(), List.of(step), true));
-      shares.forEach(share -> share.apply(step));
+      Time.await(steps[0].toString(), () -> line.send(ledger.nextReceipt(), List.of(steps), true));
+      shares.forEach(share -> Stream.of(steps).forEach(share::apply));
       return line.failures();
     } finally {
       definitions.writeLock().unlock();
     }
   }
 
+  /** Two tables with the same columns trade names. */
+  void swap(Table one, Table other, History history) throws Exception {
+    betweenWrites(() ->
+        history.writeErrors.addAll(
+            define(new Step.Swap(one, other, rows(other)), new Step.Swap(other, one, rows(one)))));
+  }
+
+  private List<Row> rows(Table table) {
+    return shares.stream().flatMap(share -> share.rows(table).stream()).toList();
+  }
+
   /** Returns once each writer that met a crash knows what became of its last transaction. */
-  void awaitSettled() {
+  void awaitSettled() throws Exception {
+    // A writer holds the read lock until it knows.
+    betweenWrites(() -> {});
+  }
+
+  void betweenWrites(Deed deed) throws Exception {
     definitions.writeLock().lock();
     try {
-      // A writer holds the read lock until it knows.
+      deed.run();
     } finally {
       definitions.writeLock().unlock();
     }
