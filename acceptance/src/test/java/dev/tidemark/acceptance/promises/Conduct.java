@@ -46,9 +46,10 @@ public final class Conduct {
   private static void checkExclusion(History history, Verdict verdict) {
     history.topicsWithExcludedNotes.forEach(
         topic -> verdict.broken(Promise.DISCREET, "an excluded value is in %s", topic));
-    for (String topic : List.of(history.setup.topic("_journal"), history.setup.topic("_staging"))) {
-      if (!history.topicsWithNotes.contains(topic)) {
-        verdict.broken(Promise.SOUND_TRIAL, "no value could be seen in %s", topic);
+    // With several brokers, staged chunks go to _chunks, and _staging may never be used.
+    for (List<String> topics : List.of(List.of("_journal"), List.of("_staging", "_chunks"))) {
+      if (topics.stream().map(history.setup::topic).noneMatch(history.topicsWithNotes::contains)) {
+        verdict.broken(Promise.SOUND_TRIAL, "no value could be seen in %s", topics);
       }
     }
   }

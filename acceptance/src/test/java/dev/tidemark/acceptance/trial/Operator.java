@@ -47,7 +47,7 @@ record Operator(
             shards = %d
             [source]
             url = "%s"
-            replicas = %s
+            %s
             include = ["public.*"]
             exclude = ["public.Vault", "public.safe", "public.card%%", "public.secerts"]
             max_connections = %d
@@ -67,7 +67,9 @@ record Operator(
                     setup.pipeline(),
                     setup.shards(),
                     sourceUrl,
-                    JsonMapper.shared().writeValueAsString(replicaUrls),
+                    replicaUrls.isEmpty()
+                        ? ""
+                        : "replicas = " + JsonMapper.shared().writeValueAsString(replicaUrls),
                     Setup.MAX_CONNECTIONS,
                     readCapMbS,
                     bootstrap,
