@@ -71,3 +71,15 @@ hash, which older fingerprints lack, has neither fault and costs eight bytes a c
 
 `ADD COLUMN … DEFAULT` on a `debezium` table was a repair already, but a delete, a tombstone and a read for each
 row. Pairing them in the codec would leave a hole in `seq`, so the merger pairs them: 20,001 rows now give 20,001 updates.
+
+## The triggers' cost on an idle machine
+
+The aim was under 0.5 s at 10,000 partitions, and the first figures came from a busy machine. On an
+idle one with 4 cores, in two runs, the triggers took 0.40 and 0.68 s for `ADD COLUMN`, 0.49 and 0.44 s for
+`DROP COLUMN`, and 1.44 and 1.33 s for a rewrite. So the load was not the cause, and the aim is missed for a
+rewrite and only just met for the rest.
+
+At 4,000 partitions, a rewrite's 415 ms were 171 in the `table_rewrite` trigger, which fires once for each
+partition at 43 µs a call, 74 in `alike`, 65 in `give_way` and 39 in `spread`. A handler of its own for that
+trigger, without `SECURITY DEFINER` and `SET`, should save the most. It was not built: it would not reach the aim
+alone, and replacing a trigger needs a way to carry the guard over without a gap.
