@@ -47,3 +47,25 @@ hold up commits. So one connection reads all the pieces. The sorting and the out
 Sharing one primary connection among a node's readers would allow `source.max_connections` readers on each
 standby. But then one broken read would void all the node's others, and falling back to the primary would
 need a second budget. A reader keeps its own connection to the primary instead, where it is mostly idle.
+
+## What the first runs on separate machines found
+- **A scan that never ended.** The planner gives no more pieces to a reader that has stalled once, because
+  others are to join its snapshot. On a standby none can. 400 simulator seeds with snapshots that cannot be
+  joined did not meet this, so `CopyingTest` has the case.
+- **Small tables were slow.** With a snapshot for each, 913 of 4,000 were live after 48 s. A batch now shares
+  one snapshot and one pair of stamps, and 2,557 were live after 47 s, though that build had other gains too.
+  Each table is locked in a savepoint, so that a batch cannot fill the lock table that replay needs.
+
+## Against the aims
+[The manual](../docs/standbys.md#figures) has every run. The trial's builds were fe9783b for the idle primary, and
+8870059 with the scan's fix for the rest.
+
+| aim | result |
+|---|---|
+| 75% in step from 1 to 4 standbys | 92% with two and 93% with four, by medians, for reads alone. Kafka bounded the whole copy below the rate of one small standby. |
+| A tenth of the primary's CPU for a row | Missed: 18% for reads alone on four standbys, and 35% in the trial. There, the coordinator's connection for publishing and listing 4,000 tables took 10 of the 25 s. |
+| Beside writers, 80% of the idle rate | Missed: 75% and 73%, against 61% when reading the primary. |
+| Writers' p99 within 10% of following alone | Not met in either run, on hosts too noisy to say whether the copy was the cause. |
+
+The next step for the primary's CPU is to write both stamps inside the marks' transactions, which would halve
+the commits for a chunk. It needs a read's proof to wait for the next low mark, and was not built.
