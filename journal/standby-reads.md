@@ -62,7 +62,7 @@ need a second budget. A reader keeps its own connection to the primary instead, 
 
 | aim | result |
 |---|---|
-| 75% in step from 1 to 4 standbys | 92% with two and 93% with four, by medians, for reads alone. Kafka bounded the whole copy below the rate of one small standby. |
+| 75% in step from 1 to 4 standbys | 92% with two and 93% with four, by medians, for reads alone. The whole copy ran slower than one small standby can be read, so it could not show this. |
 | A tenth of the primary's CPU for a row | Missed: 18% for reads alone on four standbys, and 35% in the trial. There, the coordinator's connection for publishing and listing 4,000 tables took 10 of the 25 s. |
 | Beside writers, 80% of the idle rate | Missed: 75% and 73%, against 61% when reading the primary. |
 | Writers' p99 within 10% of following alone | Not met in either run, on hosts too noisy to say whether the copy was the cause. |
