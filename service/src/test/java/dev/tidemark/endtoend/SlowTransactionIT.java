@@ -26,6 +26,8 @@ class SlowTransactionIT {
         Rig.on(Kind.POSTGRES)
             .nodes(1)
             .set("output.format", format)
+            // The pace and the moment of the kill go by fetched bytes.
+            .set("kafka.properties.\"compression.type\"", "lz4")
             .set("kafka.properties.\"transaction.timeout.ms\"", "5000")
             .build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
