@@ -15,6 +15,7 @@ public final class Bulletin {
   private volatile int borrowedSlots;
   private volatile long brakeBytesPerSecond;
   private volatile long readBytesPerSecond;
+  private volatile long tablesStepMillis = Long.MAX_VALUE;
   private volatile @Nullable Long headroomBytes;
   private volatile @Nullable String failover;
 
@@ -73,6 +74,15 @@ public final class Bulletin {
 
   public void setBrakeBytesPerSecond(long bytesPerSecond) {
     brakeBytesPerSecond = bytesPerSecond;
+  }
+
+  /** When the present pass over the tables began, or {@code Long.MAX_VALUE} between passes. */
+  public long tablesStepMillis() {
+    return tablesStepMillis;
+  }
+
+  public void setTablesStepMillis(long millis) {
+    tablesStepMillis = millis;
   }
 
   /** How fast all readers together are reading. */

@@ -87,6 +87,16 @@ public final class Brake {
     return writers || roundsSinceCut < FORGET_CUT_ROUNDS ? (long) allowedRate : 0;
   }
 
+  /**
+   * Starting thousands of tables loads the source too, and goes on through control periods, so it
+   * would pass for the source's own strain. Beside writers, the copy leaves its room to that.
+   */
+  void makeRoom(long nowMillis) {
+    if (nowMillis - writersMillis < WRITERS_GONE_MILLIS) {
+      allowedRate = LEAST_RATE;
+    }
+  }
+
   private void endRound(double rate, long nowMillis) {
     boolean copying = rate > 2 * CONTROL_RATE;
     strain.endRound(copying);

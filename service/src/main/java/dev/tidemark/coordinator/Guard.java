@@ -19,6 +19,9 @@ public final class Guard implements AutoCloseable {
   /** A predecessor that is alive closes its connections well within this. */
   private static final long SETTLE_MILLIS = 500;
 
+  /** A pass over the tables that takes longer than this is starting many of them. */
+  private static final long STARTING_MILLIS = 3000;
+
   private final Session session;
   private final Bulletin bulletin;
   private final Strain strain;
@@ -56,6 +59,9 @@ public final class Guard implements AutoCloseable {
       strain.addWorking(session.yieldToWriters());
     }
     strain.addWriting(session.writing());
+    if (bulletin.tablesStepMillis() < nowMillis - STARTING_MILLIS) {
+      brake.makeRoom(nowMillis);
+    }
     bulletin.setBrakeBytesPerSecond(brake.step(bulletin.readBytesPerSecond(), nowMillis));
     beating |= bulletin.cleared() && bulletin.prepared();
     if (beating && nowMillis >= nextBeatMillis) {

@@ -76,7 +76,14 @@ final class CoordinatorRoles {
               session, config, pipeline.shards(), pipeline.catalog(), pipeline.progress(), topics);
       topics.beginReviews();
       return new Run(
-          keeper::step,
+          nowMillis -> {
+            bulletin.setTablesStepMillis(nowMillis);
+            try {
+              keeper.step(nowMillis);
+            } finally {
+              bulletin.setTablesStepMillis(Long.MAX_VALUE);
+            }
+          },
           () -> {
             topics.close();
             keeper.close();

@@ -75,6 +75,17 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void theCopyMakesRoomForTablesToStartOnlyBesideWriters() {
+    brake.makeRoom(nowMillis);
+    assertThat(copy(5).min()).hasValue(FULL);
+    writeMillis = _ -> 2;
+    copy(20);
+    brake.makeRoom(nowMillis);
+    assertThat(copy(1).min().orElseThrow()).isLessThanOrEqualTo(20);
+    assertThat(copy(20).max()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
   void aLongCopyUsesMostOfTheRoomAndSeldomMore() {
     writeMillis = rate -> rate > 200 ? 6 : 2;
     copy(60);
