@@ -42,6 +42,10 @@ final class Gauge {
     this.slack = slack;
   }
 
+  double usual() {
+    return usual.value();
+  }
+
   void setSlack(double slack) {
     this.slack = slack;
   }

@@ -22,6 +22,9 @@ public final class Strain {
 
   private static final int QUIET_COMMITS = 200;
 
+  /** In mean writes. One bad moment among so few commits must not free the copy altogether. */
+  private static final double LONGEST_TAIL = 2;
+
   private final double margin;
   private final Gauge writes;
   private final Gauge commits = new Gauge(2, COMMIT_SLACK_MICROS);
@@ -105,7 +108,8 @@ public final class Strain {
       // The difference leaves out the round trip. So few samples would not bear a higher
       // percentile.
       int last = sorted.size() - 1;
-      writes.setSlack(margin * (sorted.get(last * 95 / 100) - sorted.get(last / 2)) / 1e6);
+      double tailSeconds = (sorted.get(last * 95 / 100) - sorted.get(last / 2)) / 1e6;
+      writes.setSlack(margin * Math.min(tailSeconds, LONGEST_TAIL * writes.usual()));
     }
   }
 

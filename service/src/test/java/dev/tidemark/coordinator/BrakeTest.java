@@ -60,10 +60,18 @@ class BrakeTest {
 
   @RepeatedTest(SEEDS)
   void aTailOfItsOwnLeavesTheSourceMoreRoom() {
-    writeMillis = rate -> 2 + rate / 1000;
+    writeMillis = rate -> 2 + rate / 1500;
     commitMillis = _ -> nowMillis % 1000 == 0 ? 9 : 1;
     rest(30);
     assertThat(mean(copy(300))).isGreaterThan(0.85 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aHugeTailDoesNotFreeTheCopy() {
+    writeMillis = rate -> 2 + rate / 200;
+    commitMillis = _ -> nowMillis % 1000 == 0 ? 100 : 1;
+    rest(30);
+    assertThat(mean(copy(300))).isLessThan(200);
   }
 
   @RepeatedTest(SEEDS)
