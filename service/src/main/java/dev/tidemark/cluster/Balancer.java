@@ -67,21 +67,21 @@ final class Balancer {
    * @param nodes those that may hold work, in order of preference
    * @param sourceIsUp whether a node that cannot reach the source is itself to blame
    */
-  void balance(List<Presence> nodes, boolean sourceIsUp, long nowMillis) {
+  void balance(List<LiveNode> nodes, boolean sourceIsUp, long nowMillis) {
     measure(nodes);
     if (nodes.isEmpty()) {
       return;
     }
-    List<Presence> takers = preferring(nodes, Presence::available);
-    Map<String, Presence> keepers = new HashMap<>();
+    List<LiveNode> takers = preferring(nodes, LiveNode::available);
+    Map<String, LiveNode> keepers = new HashMap<>();
     nodes.forEach(node -> keepers.put(node.id(), node));
     placeRelay(keepers.get(relay), takers, sourceIsUp);
     placeOrphans(keepers.keySet(), takers);
 
     served.retainAll(keepers.keySet());
-    List<Presence> ready =
+    List<LiveNode> ready =
         takers.stream().filter(node -> node.available() && !node.cold()).toList();
-    List<Presence> newcomers = ready.stream().filter(node -> served.add(node.id())).toList();
+    List<LiveNode> newcomers = ready.stream().filter(node -> served.add(node.id())).toList();
     boolean moved = !newcomers.isEmpty();
     while (moved) {
       moved = moveOne(lightest(newcomers), NEWCOMER_MARGIN);
@@ -92,8 +92,8 @@ final class Balancer {
     }
   }
 
-  private void measure(List<Presence> nodes) {
-    for (Presence node : nodes) {
+  private void measure(List<LiveNode> nodes) {
+    for (LiveNode node : nodes) {
       if (node.beat() != null) {
         Vitals vitals = node.beat().vitals();
         relayLoad = node.id().equals(relay) ? vitals.relayLoad() : relayLoad;
@@ -122,8 +122,8 @@ final class Balancer {
     return SHARD_WEIGHT + shardLoads[shard];
   }
 
-  private void placeRelay(@Nullable Presence holder, List<Presence> takers, boolean sourceIsUp) {
-    List<Presence> fit = preferring(takers, node -> node.reach() != Reach.LOST);
+  private void placeRelay(@Nullable LiveNode holder, List<LiveNode> takers, boolean sourceIsUp) {
+    List<LiveNode> fit = preferring(takers, node -> node.reach() != Reach.LOST);
     boolean cutOff =
         holder != null
             && holder.reach() == Reach.LOST
@@ -139,7 +139,7 @@ final class Balancer {
     }
   }
 
-  private void placeOrphans(Set<String> keepers, List<Presence> takers) {
+  private void placeOrphans(Set<String> keepers, List<LiveNode> takers) {
     List<Integer> orphans = new ArrayList<>();
     for (int shard = 0; shard < mergers.size(); shard++) {
       if (!keepers.contains(mergers.get(shard))) {
@@ -176,15 +176,15 @@ final class Balancer {
     addUp();
   }
 
-  private String lightest(List<Presence> nodes) {
+  private String lightest(List<LiveNode> nodes) {
     return Collections.min(
             nodes,
             Comparator.comparingInt(node -> load(node.id()) + (node.cold() ? COLD_WEIGHT : 0)))
         .id();
   }
 
-  private static List<Presence> preferring(List<Presence> nodes, Predicate<Presence> best) {
-    List<Presence> chosen = nodes.stream().filter(best).toList();
+  private static List<LiveNode> preferring(List<LiveNode> nodes, Predicate<LiveNode> best) {
+    List<LiveNode> chosen = nodes.stream().filter(best).toList();
     return chosen.isEmpty() ? nodes : chosen;
   }
 }

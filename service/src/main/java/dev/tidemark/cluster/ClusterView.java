@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
 import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,8 +40,8 @@ public record ClusterView(
       @Nullable String warning,
       @Nullable String http) {}
 
-  public static ClusterView of(List<Beat> beats, Optional<Decree> decree) {
-    Optional<Assignment> assignment = decree.map(Decree::assignment);
+  public static ClusterView of(List<Beat> beats, Optional<ClusterState> clusterState) {
+    Optional<Assignment> assignment = clusterState.map(ClusterState::assignment);
     List<Member> nodes = new ArrayList<>();
     for (Beat beat : beats) {
       Identity who = beat.who();
@@ -59,8 +59,11 @@ public record ClusterView(
     return new ClusterView(
         List.copyOf(nodes),
         assignment,
-        decree.map(Decree::headroomBytes).map(OptionalLong::of).orElse(OptionalLong.empty()),
-        decree.map(Decree::failover),
-        decree.map(Decree::error));
+        clusterState
+            .map(ClusterState::headroomBytes)
+            .map(OptionalLong::of)
+            .orElse(OptionalLong.empty()),
+        clusterState.map(ClusterState::failover),
+        clusterState.map(ClusterState::error));
   }
 }

@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
 import dev.tidemark.cluster.Signal.Claim;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.cluster.Signal.Ping;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * Decides who leads. Every node applies the same rules to the same ordered log, so all agree
  * without a vote.
  *
- * <p>A node that misses decrees first pings the log, and claims the next term only once its pings
- * have come back for a while with no decree among them. Deputies begin one after another and the
- * rest much later, so a large cluster does not storm.
+ * <p>A node that misses cluster states first pings the log, and claims the next term only once its
+ * pings have come back for a while with no cluster state among them. Deputies begin one after
+ * another and the rest much later, so a large cluster does not storm.
  */
 final class Election {
-  /** Two missed decrees. */
+  /** Two missed cluster states. */
   static final long SILENCE_MILLIS = 400;
 
   private static final long PROOF_MILLIS = 400;
@@ -30,9 +30,9 @@ final class Election {
   private long term;
   private @Nullable String leader;
   private boolean leaderHasSpoken;
-  private @Nullable Decree decree;
+  private @Nullable ClusterState clusterState;
   private long suspectAtMillis;
-  private @Nullable Echo echo;
+  private @Nullable RoundTripClock roundTripClock;
   private long askedMillis;
   private boolean awaitingAnswer;
 
@@ -56,20 +56,20 @@ final class Election {
   }
 
   boolean suspecting() {
-    return echo != null;
+    return roundTripClock != null;
   }
 
-  /** The latest decree that counted, which may be of an earlier term. */
-  @Nullable Decree decree() {
-    return decree;
+  /** The latest cluster state that counted, which may be of an earlier term. */
+  @Nullable ClusterState clusterState() {
+    return clusterState;
   }
 
-  long decreeNumber() {
-    return decree == null ? 0 : decree.number();
+  long clusterStateNumber() {
+    return clusterState == null ? 0 : clusterState.number();
   }
 
-  /** Returns whether the decree counts. */
-  boolean hear(Decree heard, long nowMillis) {
+  /** Returns whether the cluster state counts. */
+  boolean hear(ClusterState heard, long nowMillis) {
     String author = heard.assignment().coordinator();
     // A node that began to read between two claims takes the loser for the winner, and may be that
     // loser itself. The order of names settles this alike for everyone.
@@ -81,14 +81,14 @@ final class Election {
       term = heard.term();
       leader = author;
       leaderHasSpoken = true;
-      decree = heard;
+      clusterState = heard;
       trustUntilSilent(nowMillis);
     }
     return counts;
   }
 
   void hear(Claim claim, long nowMillis) {
-    if (claim.term() > term && claim.basis() >= decreeNumber()) {
+    if (claim.term() > term && claim.basis() >= clusterStateNumber()) {
       term = claim.term();
       leader = claim.node();
       leaderHasSpoken = false;
@@ -97,8 +97,8 @@ final class Election {
   }
 
   void hear(Ping ping, long nowMillis) {
-    if (echo != null && ping.node().equals(self) && ping.sentMillis() == askedMillis) {
-      echo.hear(ping.sentMillis(), nowMillis);
+    if (roundTripClock != null && ping.node().equals(self) && ping.sentMillis() == askedMillis) {
+      roundTripClock.hear(ping.sentMillis(), nowMillis);
       awaitingAnswer = false;
     }
   }
@@ -113,12 +113,12 @@ final class Election {
         // Kafka is in trouble, and the coordinator will need time to find it again.
         trustUntilSilent(nowMillis + PING_LOST_MILLIS);
       }
-    } else if (echo == null) {
-      echo = new Echo(nowMillis);
+    } else if (roundTripClock == null) {
+      roundTripClock = new RoundTripClock(nowMillis);
       ask(new Ping(self, nowMillis), nowMillis);
-    } else if (echo.provenMillis() >= PROOF_MILLIS) {
-      ask(new Claim(term + 1, self, decreeNumber()), nowMillis);
-    } else if (nowMillis - askedMillis >= Echo.INTERVAL_MILLIS) {
+    } else if (roundTripClock.provenMillis() >= PROOF_MILLIS) {
+      ask(new Claim(term + 1, self, clusterStateNumber()), nowMillis);
+    } else if (nowMillis - askedMillis >= RoundTripClock.INTERVAL_MILLIS) {
       ask(new Ping(self, nowMillis), nowMillis);
     }
   }
@@ -136,21 +136,21 @@ final class Election {
   }
 
   private void trustUntilSilent(long nowMillis) {
-    echo = null;
+    roundTripClock = null;
     awaitingAnswer = false;
     suspectAtMillis = nowMillis + turnMillis();
   }
 
   private long turnMillis() {
-    if (decree == null) {
+    if (clusterState == null) {
       return term == 0 ? 0 : SILENCE_MILLIS;
     }
-    int rank = decree.deputies().indexOf(self);
+    int rank = clusterState.deputies().indexOf(self);
     if (rank >= 0) {
       return SILENCE_MILLIS + rank * DEPUTY_GAP_MILLIS;
     }
     return SILENCE_MILLIS
-        + decree.deputies().size() * DEPUTY_GAP_MILLIS
-        + random.nextLong(1 + decree.nodes() * SPREAD_PER_NODE_MILLIS);
+        + clusterState.deputies().size() * DEPUTY_GAP_MILLIS
+        + random.nextLong(1 + clusterState.nodes() * SPREAD_PER_NODE_MILLIS);
   }
 }

@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
 import dev.tidemark.cluster.Signal.Claim;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.Comparator;
@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One term of a coordinator: it turns the census into decrees. */
+/**
+ * One term of a coordinator: it assigns roles to the live nodes, and publishes the cluster state.
+ */
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
-  private static final long DECREE_MILLIS = 200;
+  private static final long CLUSTER_STATE_MILLIS = 200;
   private static final int DEPUTIES = 4;
 
   /** Long enough for the others to notice too, if the source itself is down. */
@@ -25,16 +27,16 @@ final class Leader {
   private final String self;
   private final long term;
   private final Quotas quotas;
-  private final Census census;
+  private final LivenessTracker livenessTracker;
   private final Consumer<Signal> voice;
   private final Balancer balancer;
-  private final Slots slots;
+  private final ConnectionBudget slots;
   private final ProbePermit permit = new ProbePermit();
-  private final Bulletin bulletin;
-  private final Dismissals dismissals;
+  private final CoordinatorState coordinatorState;
+  private final PendingDisconnects pendingDisconnects;
   private Fitness fittest = Fitness.FIT;
   private long number;
-  private long nextDecreeMillis;
+  private long nextClusterStateMillis;
   private long notLostMillis;
   private boolean resigned;
   private boolean announcedReady;
@@ -43,51 +45,51 @@ final class Leader {
       String self,
       long term,
       Quotas quotas,
-      Census census,
-      @Nullable Decree inherited,
+      LivenessTracker livenessTracker,
+      @Nullable ClusterState inherited,
       Consumer<Signal> voice,
       long nowMillis) {
     this.self = self;
     this.term = term;
     this.quotas = quotas;
-    this.census = census;
+    this.livenessTracker = livenessTracker;
     this.voice = voice;
     Assignment old = inherited == null ? null : inherited.assignment();
     balancer = new Balancer(self, quotas.shards(), old, nowMillis);
-    slots = new Slots(quotas.readerSlots(), inherited);
-    bulletin = new Bulletin(inherited != null && inherited.prepared());
+    slots = new ConnectionBudget(quotas.readerSlots(), inherited);
+    coordinatorState = new CoordinatorState(inherited != null && inherited.prepared());
 
-    dismissals = bulletin.dismissals();
-    nextDecreeMillis = nowMillis;
+    pendingDisconnects = coordinatorState.pendingDisconnects();
+    nextClusterStateMillis = nowMillis;
     notLostMillis = nowMillis;
-    census.presume(self, 0);
+    livenessTracker.presume(self, 0);
     if (inherited != null) {
       inherit(inherited, nowMillis);
     }
   }
 
-  private void inherit(Decree decree, long nowMillis) {
-    Assignment old = decree.assignment();
-    number = decree.number();
-    fittest = decree.fittest();
-    if (decree.heir() == null) {
-      census.presume(old.coordinator(), Election.SILENCE_MILLIS);
-      dismissals.mayConnect(old.coordinator());
+  private void inherit(ClusterState clusterState, long nowMillis) {
+    Assignment old = clusterState.assignment();
+    number = clusterState.number();
+    fittest = clusterState.fittest();
+    if (clusterState.heir() == null) {
+      livenessTracker.presume(old.coordinator(), Election.SILENCE_MILLIS);
+      pendingDisconnects.mayConnect(old.coordinator());
     }
-    Roles.holders(old).forEach(node -> census.presume(node, 0));
-    decree.draining().keySet().forEach(node -> census.presume(node, 0));
-    census.setBusy(Roles.holders(old));
-    dismissals.mayConnect(old.relay());
-    decree.dismissed().forEach(node -> dismissals.add(node, nowMillis));
-    bulletin.setHeadroomBytes(decree.headroomBytes());
+    Roles.holders(old).forEach(node -> livenessTracker.presume(node, 0));
+    clusterState.draining().keySet().forEach(node -> livenessTracker.presume(node, 0));
+    livenessTracker.setBusy(Roles.holders(old));
+    pendingDisconnects.mayConnect(old.relay());
+    clusterState.dismissed().forEach(node -> pendingDisconnects.add(node, nowMillis));
+    coordinatorState.setHeadroomBytes(clusterState.headroomBytes());
   }
 
   long term() {
     return term;
   }
 
-  Bulletin bulletin() {
-    return bulletin;
+  CoordinatorState coordinatorState() {
+    return coordinatorState;
   }
 
   /** Whether it has named a successor, and only waits to hear that. */
@@ -95,18 +97,18 @@ final class Leader {
     return resigned;
   }
 
-  /** Has the next step decree at once. */
+  /** Has the next step publish the cluster state at once. */
   void hurry() {
-    nextDecreeMillis = Long.MIN_VALUE;
+    nextClusterStateMillis = Long.MIN_VALUE;
   }
 
   void step(Reach reach, long nowMillis) {
     if (resigned) {
       return;
     }
-    for (String node : census.expire()) {
+    for (String node : livenessTracker.expire()) {
       LOG.info("node {} has fallen silent", node);
-      dismissals.died(node, slots.mayHold(node), nowMillis);
+      pendingDisconnects.died(node, slots.mayHold(node), nowMillis);
       if (node.equals(balancer.relay()) || balancer.mergers().contains(node)) {
         hurry();
       }
@@ -115,66 +117,67 @@ final class Leader {
       notLostMillis = nowMillis;
     }
     // A new relay needs the spare connection, as does a new coordinator before it.
-    boolean ready = bulletin.prepared() && bulletin.settled();
-    if (nowMillis >= nextDecreeMillis || ready != announcedReady) {
+    boolean ready = coordinatorState.prepared() && coordinatorState.settled();
+    if (nowMillis >= nextClusterStateMillis || ready != announcedReady) {
       announcedReady = ready;
-      nextDecreeMillis = nowMillis + DECREE_MILLIS;
-      decree(reach, nowMillis);
+      nextClusterStateMillis = nowMillis + CLUSTER_STATE_MILLIS;
+      clusterState(reach, nowMillis);
     }
   }
 
-  private void decree(Reach reach, long nowMillis) {
-    List<Presence> nodes = census.nodes();
+  private void clusterState(Reach reach, long nowMillis) {
+    List<LiveNode> nodes = livenessTracker.nodes();
     number++;
     Assignment assignment = assign(nodes, reach, nowMillis);
-    List<Presence> successors = successors(nodes);
+    List<LiveNode> successors = successors(nodes);
     boolean leaving = nodes.stream().anyMatch(node -> node.id().equals(self) && !node.staying());
     boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
     String heir =
         successors.stream()
             .filter(node -> leaving || (cutOff && node.reach() == Reach.REACHED))
-            .map(Presence::id)
+            .map(LiveNode::id)
             .findFirst()
             .orElse(null);
     String prober = permit.holder(nodes, reach == Reach.LOST, nowMillis);
     if (prober != null) {
-      dismissals.mayConnect(prober);
+      pendingDisconnects.mayConnect(prober);
     }
     voice.accept(
-        new Decree(
+        new ClusterState(
             term,
             number,
             assignment,
-            successors.stream().limit(DEPUTIES).map(Presence::id).toList(),
+            successors.stream().limit(DEPUTIES).map(LiveNode::id).toList(),
             heir,
             nodes.size(),
             fittest,
             slots.draining(),
-            dismissals.nodes(),
+            pendingDisconnects.nodes(),
             prober,
             announcedReady,
-            bulletin.headroomBytes(),
-            bulletin.failover(),
-            bulletin.error()));
+            coordinatorState.headroomBytes(),
+            coordinatorState.failover(),
+            coordinatorState.error()));
     if (heir != null) {
       resigned = true;
       voice.accept(new Claim(term + 1, heir, number));
     }
   }
 
-  private Assignment assign(List<Presence> nodes, Reach reach, long nowMillis) {
+  private Assignment assign(List<LiveNode> nodes, Reach reach, long nowMillis) {
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
-    dismissals.review(nodes, self, sourceIsUp, nowMillis);
-    bulletin.setReadBytesPerSecond(nodes.stream().mapToLong(Presence::readBytesPerSecond).sum());
-    List<Presence> workers = workers(nodes);
+    pendingDisconnects.review(nodes, self, sourceIsUp, nowMillis);
+    coordinatorState.setReadBytesPerSecond(
+        nodes.stream().mapToLong(LiveNode::readBytesPerSecond).sum());
+    List<LiveNode> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
-    int room = Math.max(0, quotas.readerSlots() - bulletin.borrowedSlots());
+    int room = Math.max(0, quotas.readerSlots() - coordinatorState.borrowedSlots());
     slots.plan(workers, room, sourceIsUp, balancer::load);
-    slots.grant(nodes, number, dismissals.nodes().isEmpty());
-    dismissals.mayConnect(balancer.relay());
+    slots.grant(nodes, number, pendingDisconnects.nodes().isEmpty());
+    pendingDisconnects.mayConnect(balancer.relay());
 
     long cap =
-        LongStream.of(quotas.readBytesPerSecond(), bulletin.brakeBytesPerSecond())
+        LongStream.of(quotas.readBytesPerSecond(), coordinatorState.brakeBytesPerSecond())
             .filter(rate -> rate > 0)
             .min()
             .orElse(0);
@@ -182,30 +185,30 @@ final class Leader {
     long capEach = ReadShares.perSlot(cap, nodes, readers);
     Assignment assignment =
         new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach);
-    census.setBusy(Roles.holders(assignment));
+    livenessTracker.setBusy(Roles.holders(assignment));
     return assignment;
   }
 
   /** The nodes that may hold work. Until all have been heard, the predecessor's standard holds. */
-  private List<Presence> workers(List<Presence> nodes) {
-    List<Presence> staying = nodes.stream().filter(Presence::staying).toList();
+  private List<LiveNode> workers(List<LiveNode> nodes) {
+    List<LiveNode> staying = nodes.stream().filter(LiveNode::staying).toList();
     if (staying.stream().allMatch(node -> node.beat() != null)) {
       fittest =
-          staying.stream().map(Presence::fitness).min(Comparator.naturalOrder()).orElse(fittest);
+          staying.stream().map(LiveNode::fitness).min(Comparator.naturalOrder()).orElse(fittest);
     }
     return staying.stream().filter(node -> node.fitness().compareTo(fittest) <= 0).toList();
   }
 
   /** The relay comes last, so that one death rarely takes both roles. */
-  private List<Presence> successors(List<Presence> nodes) {
+  private List<LiveNode> successors(List<LiveNode> nodes) {
     return nodes.stream()
         .filter(node -> node.available() && !node.id().equals(self))
         .sorted(
-            Comparator.<Presence, Boolean>comparing(node -> node.reach() == Reach.LOST)
-                .thenComparing(Presence::fitness)
+            Comparator.<LiveNode, Boolean>comparing(node -> node.reach() == Reach.LOST)
+                .thenComparing(LiveNode::fitness)
                 .thenComparing(node -> node.id().equals(balancer.relay()))
                 .thenComparing(node -> balancer.load(node.id()) > 0)
-                .thenComparing(Presence::id))
+                .thenComparing(LiveNode::id))
         .toList();
   }
 }

@@ -2,7 +2,7 @@ package dev.tidemark.cluster;
 
 import dev.tidemark.cluster.Signal.Beat;
 import dev.tidemark.cluster.Signal.Claim;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.cluster.Signal.Phase;
 import dev.tidemark.cluster.Signal.Ping;
 import java.util.Optional;
@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in the cluster, for one thread. Give it each message that arrives, make the node
- * obey its {@link #decree}, and then call {@link #step}, no later than {@link #waitMillis} from
- * now.
+ * obey its {@link #clusterState}, and then call {@link #step}, no later than {@link #waitMillis}
+ * from now.
  */
 public final class Membership {
-  /** For this long after hearing a decree, a node may start roles and connect to the source. */
+  /**
+   * For this long after hearing a cluster state, a node may start roles and connect to the source.
+   */
   public static final long LEASE_MILLIS = 1000;
 
   static final long BUSY_BEAT_MILLIS = 200;
@@ -25,14 +27,14 @@ public final class Membership {
   /** Longer than Kafka takes to replace a broker. */
   private static final long DEAF_LEADER_MILLIS = 20_000;
 
-  /** After a pause or a break, the first decrees to arrive may be old ones. */
+  /** After a pause or a break, the first cluster states to arrive may be old ones. */
   private static final long BACKLOG_MILLIS = 300;
 
   private final Identity self;
   private final Quotas quotas;
   private final Consumer<Signal> voice;
   private final Election election;
-  private @Nullable Census census;
+  private @Nullable LivenessTracker livenessTracker;
   private @Nullable Leader leader;
   private Phase phase = Phase.RUNNING;
   private @Nullable Vitals lastVitals;
@@ -40,7 +42,7 @@ public final class Membership {
   private boolean beatNow = true;
   private long lastBeatMillis;
   private long lastCallMillis;
-  private long lastDecreeMillis;
+  private long lastClusterStateMillis;
   private long wokeMillis;
   private long leaseEndsMillis;
 
@@ -56,7 +58,7 @@ public final class Membership {
     this.voice = voice;
     election = new Election(self.id(), voice, random, nowMillis);
     lastCallMillis = nowMillis;
-    lastDecreeMillis = nowMillis;
+    lastClusterStateMillis = nowMillis;
     wokeMillis = nowMillis - BACKLOG_MILLIS;
     leaseEndsMillis = nowMillis;
   }
@@ -64,17 +66,17 @@ public final class Membership {
   public void hear(Signal message, long nowMillis) {
     noticePause(nowMillis);
     switch (message) {
-      case Decree decree -> {
-        long before = election.decreeNumber();
-        if (election.hear(decree, nowMillis)) {
-          obey(decree, before, nowMillis);
+      case ClusterState clusterState -> {
+        long before = election.clusterStateNumber();
+        if (election.hear(clusterState, nowMillis)) {
+          obey(clusterState, before, nowMillis);
         }
       }
       case Claim claim -> election.hear(claim, nowMillis);
       case Ping ping -> election.hear(ping, nowMillis);
       case Beat beat -> {
-        if (census != null
-            && census.hear(beat, election.decreeNumber(), nowMillis)
+        if (livenessTracker != null
+            && livenessTracker.hear(beat, election.clusterStateNumber(), nowMillis)
             && leader != null) {
           leader.hurry();
         }
@@ -82,14 +84,14 @@ public final class Membership {
     }
   }
 
-  private void obey(Decree decree, long previousNumber, long nowMillis) {
+  private void obey(ClusterState clusterState, long previousNumber, long nowMillis) {
     boolean wasBusy = busy;
-    busy = !Roles.of(self.id(), decree.assignment()).isEmpty();
+    busy = !Roles.of(self.id(), clusterState.assignment()).isEmpty();
     beatNow |= busy != wasBusy || previousNumber == 0;
-    if (nowMillis - lastDecreeMillis > LEASE_MILLIS + BACKLOG_MILLIS) {
+    if (nowMillis - lastClusterStateMillis > LEASE_MILLIS + BACKLOG_MILLIS) {
       wokeMillis = nowMillis;
     }
-    lastDecreeMillis = nowMillis;
+    lastClusterStateMillis = nowMillis;
     if (nowMillis - wokeMillis >= BACKLOG_MILLIS) {
       leaseEndsMillis = nowMillis + LEASE_MILLIS;
     }
@@ -111,14 +113,14 @@ public final class Membership {
       leader = null;
     }
     if (!election.leading() && !election.suspecting()) {
-      census = null;
-    } else if (census == null) {
-      census = new Census(self.id(), nowMillis);
+      livenessTracker = null;
+    } else if (livenessTracker == null) {
+      livenessTracker = new LivenessTracker(self.id(), nowMillis);
       beatNow = true;
     }
     beat(vitals, nowMillis);
-    if (census != null && election.leading()) {
-      lead(census, vitals, nowMillis);
+    if (livenessTracker != null && election.leading()) {
+      lead(livenessTracker, vitals, nowMillis);
     }
   }
 
@@ -132,24 +134,24 @@ public final class Membership {
       beatNow = false;
       lastBeatMillis = nowMillis;
       lastVitals = vitals;
-      long heard = election.decreeNumber();
+      long heard = election.clusterStateNumber();
       voice.accept(new Beat(self, nowMillis, heard, phase, vitals));
     }
   }
 
   private long beatMillis(Vitals vitals) {
-    if (census != null) {
-      return Echo.INTERVAL_MILLIS;
+    if (livenessTracker != null) {
+      return RoundTripClock.INTERVAL_MILLIS;
     }
     boolean watched = busy || vitals.readerSessions() > 0 || phase != Phase.RUNNING;
     return watched ? BUSY_BEAT_MILLIS : IDLE_BEAT_MILLIS;
   }
 
-  private void lead(Census known, Vitals vitals, long nowMillis) {
+  private void lead(LivenessTracker known, Vitals vitals, long nowMillis) {
     if (leader == null) {
       leader =
           new Leader(
-              self.id(), election.term(), quotas, known, election.decree(), voice, nowMillis);
+              self.id(), election.term(), quotas, known, election.clusterState(), voice, nowMillis);
     }
     boolean deaf = nowMillis - known.lastEchoMillis() > DEAF_LEADER_MILLIS;
     if (!deaf) {
@@ -158,7 +160,7 @@ public final class Membership {
     if (deaf || leader.resigned()) {
       election.standDown(nowMillis);
       leader = null;
-      census = null;
+      livenessTracker = null;
     }
   }
 
@@ -177,8 +179,8 @@ public final class Membership {
 
   /** How long the caller may wait for messages before the next step. */
   public long waitMillis(long nowMillis) {
-    if (census != null || lastVitals == null) {
-      return Echo.INTERVAL_MILLIS / 5;
+    if (livenessTracker != null || lastVitals == null) {
+      return RoundTripClock.INTERVAL_MILLIS / 5;
     }
     long dueMillis = Math.min(lastBeatMillis + beatMillis(lastVitals), election.suspectAtMillis());
     return Math.clamp(dueMillis - nowMillis, 10, Election.SILENCE_MILLIS);
@@ -186,20 +188,20 @@ public final class Membership {
 
   /** Whether this node needs to hear the beats. It needs none from before it said so. */
   public boolean wantsBeats() {
-    return census != null;
+    return livenessTracker != null;
   }
 
-  public Optional<Decree> decree() {
-    return Optional.ofNullable(election.decree());
+  public Optional<ClusterState> clusterState() {
+    return Optional.ofNullable(election.clusterState());
   }
 
-  /** Until when the decree can be taken to be current. */
+  /** Until when the cluster state can be taken to be current. */
   public long leaseEndsMillis() {
     return leaseEndsMillis;
   }
 
   /** Present while this node leads, and another object in each term. */
-  public Optional<Bulletin> bulletin() {
-    return Optional.ofNullable(leader).map(Leader::bulletin);
+  public Optional<CoordinatorState> coordinatorState() {
+    return Optional.ofNullable(leader).map(Leader::coordinatorState);
   }
 }

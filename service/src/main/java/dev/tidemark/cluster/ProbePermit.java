@@ -26,7 +26,7 @@ final class ProbePermit {
    *
    * @param anyone whether nodes that have no doubt should try too
    */
-  @Nullable String holder(List<Presence> nodes, boolean anyone, long nowMillis) {
+  @Nullable String holder(List<LiveNode> nodes, boolean anyone, long nowMillis) {
     if (holder != null) {
       if (nowMillis - grantedMillis < LONGEST_TURN_MILLIS
           && nodes.stream().anyMatch(this::isProbing)) {
@@ -41,9 +41,9 @@ final class ProbePermit {
             .filter(node -> node.reach() != Reach.REACHED)
             .filter(node -> anyone || node.reach() != Reach.UNKNOWN)
             .min(
-                Comparator.<Presence, Boolean>comparing(node -> node.reach() != Reach.DOUBTED)
+                Comparator.<LiveNode, Boolean>comparing(node -> node.reach() != Reach.DOUBTED)
                     .thenComparingLong(this::lastTurnMillis))
-            .map(Presence::beat)
+            .map(LiveNode::beat)
             .orElse(null);
     holder = next == null ? null : next.node();
     probesBefore = next == null ? 0 : next.vitals().probes();
@@ -51,12 +51,12 @@ final class ProbePermit {
     return holder;
   }
 
-  private boolean isProbing(Presence node) {
+  private boolean isProbing(LiveNode node) {
     Beat beat = node.beat();
     return beat != null && node.id().equals(holder) && beat.vitals().probes() == probesBefore;
   }
 
-  private long lastTurnMillis(Presence node) {
+  private long lastTurnMillis(LiveNode node) {
     return turnEndedMillis.getOrDefault(node.id(), Long.MIN_VALUE);
   }
 }

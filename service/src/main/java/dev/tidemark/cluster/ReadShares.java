@@ -18,7 +18,7 @@ final class ReadShares {
   }
 
   /** The bytes a second that a node may read for each of its slots. A cap of zero is none. */
-  static long perSlot(long cap, List<Presence> nodes, Map<String, Integer> granted) {
+  static long perSlot(long cap, List<LiveNode> nodes, Map<String, Integer> granted) {
     if (cap == 0) {
       return 0;
     }

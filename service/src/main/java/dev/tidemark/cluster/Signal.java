@@ -1,6 +1,7 @@
 package dev.tidemark.cluster;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.Vitals.Fitness;
@@ -19,7 +20,7 @@ public sealed interface Signal {
   /**
    * A node is alive.
    *
-   * @param heard the number of the latest decree that the node has obeyed
+   * @param heard the number of the latest cluster state that the node has obeyed
    */
   record Beat(Identity who, long sentMillis, long heard, Phase phase, Vitals vitals)
       implements Signal {
@@ -29,11 +30,11 @@ public sealed interface Signal {
   }
 
   /**
-   * The coordinator is alive, and this is its word. A decree is complete in itself.
+   * The coordinator is alive, and this is its word. A cluster state is complete in itself.
    *
-   * @param number rises with every decree, also from one term to the next
+   * @param number rises with every cluster state, also from one term to the next
    * @param deputies the order in which nodes try to succeed this coordinator
-   * @param heir the successor that this coordinator, with its last decree, hands over to
+   * @param heir the successor that this coordinator, with its last cluster state, hands over to
    * @param nodes how many nodes are alive
    * @param fittest the best fitness among them
    * @param draining nodes that may still have more readers' connections than they are granted
@@ -41,7 +42,8 @@ public sealed interface Signal {
    * @param prober the one node that may open a connection just to see whether it can
    * @param prepared whether the source has been set up, and has room for a new relay
    */
-  record Decree(
+  @JsonTypeName("Decree") // Its name in the topic, which earlier releases wrote.
+  record ClusterState(
       long term,
       long number,
       Assignment assignment,
@@ -58,13 +60,14 @@ public sealed interface Signal {
       @Nullable String error)
       implements Signal {}
 
-  /** A node misses the coordinator, and tests whether the log that carries decrees works. */
+  /** A node misses the coordinator, and tests whether the log that carries cluster states works. */
   record Ping(String node, long sentMillis) implements Signal {}
 
   /**
    * The first claim of a term wins it.
    *
-   * @param basis the number of the last decree that the writer knew. A later one voids the claim.
+   * @param basis the number of the last cluster state that the writer knew. A later one voids the
+   *     claim.
    */
   record Claim(long term, String node, long basis) implements Signal {}
 

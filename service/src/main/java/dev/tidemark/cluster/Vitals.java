@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param capped whether the cap on reading holds its readers back
  * @param shardLoads in thousandths of a core, as is {@code relayLoad}
  * @param cold whether a shard would have to wait there, as the node has yet to compile the code
- *     that takes one over, or to hear a decree that it knows to be current
+ *     that takes one over, or to hear a cluster state that it knows to be current
  * @param warning what its reads have found, such as a standby that cannot be used
  */
 public record Vitals(

@@ -4,12 +4,12 @@
  * declared after about a second.
  *
  * <pre>
- * every node ── beats ──► coordinator ── decrees ──► every node
+ * every node ── beats ──► coordinator ── cluster states ──► every node
  * </pre>
  *
  * <p>A node writes one stream and reads one, and neither grows with the cluster. No clock is
- * compared with another. Silence is measured by an {@link dev.tidemark.cluster.Echo}, which stands
- * still while a node cannot hear its own writes, so trouble in Kafka moves no roles.
+ * compared with another. Silence is measured by a {@link dev.tidemark.cluster.RoundTripClock},
+ * which stands still while a node cannot hear its own writes, so trouble in Kafka moves no roles.
  *
  * <p>{@link dev.tidemark.cluster.Membership} is the entry. It does no I/O and is told the time.
  */

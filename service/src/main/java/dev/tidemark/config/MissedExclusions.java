@@ -1,6 +1,6 @@
 package dev.tidemark.config;
 
-import dev.tidemark.source.Doubts;
+import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.table.TableName;
 import java.util.Arrays;
@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * Finds the included tables that {@code source.exclude} was probably meant for. Output cannot be
  * taken back, so such a table waits until it is excluded, or included more closely.
  */
-record MissedExclusions(TablePatterns include, TablePatterns exclude) implements Doubts {
+record MissedExclusions(TablePatterns include, TablePatterns exclude) implements ExclusionCheck {
   private static final Pattern NOISE = Pattern.compile("[\"\\\\\\h\\p{Cf}]");
 
   /** A shorter pattern, such as {@code tmp_*}, is one slip from too many honest names. */

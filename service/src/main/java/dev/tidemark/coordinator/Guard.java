@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.cluster.Bulletin;
+import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.source.Session;
 import java.util.OptionalLong;
 
@@ -23,7 +23,7 @@ public final class Guard implements AutoCloseable {
   private static final long STARTING_MILLIS = 3000;
 
   private final Session session;
-  private final Bulletin bulletin;
+  private final CoordinatorState coordinatorState;
   private final Strain strain;
   private final Brake brake;
   private final Heartbeats heartbeats;
@@ -33,11 +33,15 @@ public final class Guard implements AutoCloseable {
   private OptionalLong firstMillis = OptionalLong.empty();
 
   public Guard(
-      Session session, Bulletin bulletin, Strain strain, Brake brake, Heartbeats heartbeats) {
+      Session session,
+      CoordinatorState coordinatorState,
+      Strain strain,
+      Brake brake,
+      Heartbeats heartbeats) {
     this.heartbeats = heartbeats;
     this.brake = brake;
     this.session = session;
-    this.bulletin = bulletin;
+    this.coordinatorState = coordinatorState;
     this.strain = strain;
   }
 
@@ -46,24 +50,25 @@ public final class Guard implements AutoCloseable {
       firstMillis = OptionalLong.of(nowMillis);
       session.expireWhenIdle();
     }
-    bulletin.dismissals().carryOut(session::disconnect, nowMillis);
-    if (!bulletin.settled()) {
+    coordinatorState.pendingDisconnects().carryOut(session::disconnect, nowMillis);
+    if (!coordinatorState.settled()) {
       if (session.places().free() < NEEDED_PLACES
           && nowMillis - firstMillis.getAsLong() < SETTLE_MILLIS) {
         return;
       }
-      bulletin.settle();
+      coordinatorState.settle();
     }
     if (nowMillis >= nextYieldMillis) {
       nextYieldMillis = nowMillis + YIELD_MILLIS;
       strain.addWorking(session.yieldToWriters());
     }
     strain.addWriting(session.writing());
-    if (bulletin.tablesStepMillis() < nowMillis - STARTING_MILLIS) {
+    if (coordinatorState.tablesStepMillis() < nowMillis - STARTING_MILLIS) {
       brake.makeRoom(nowMillis);
     }
-    bulletin.setBrakeBytesPerSecond(brake.step(bulletin.readBytesPerSecond(), nowMillis));
-    beating |= bulletin.cleared() && bulletin.prepared();
+    coordinatorState.setBrakeBytesPerSecond(
+        brake.step(coordinatorState.readBytesPerSecond(), nowMillis));
+    beating |= coordinatorState.cleared() && coordinatorState.prepared();
     if (beating && nowMillis >= nextBeatMillis) {
       nextBeatMillis = nowMillis + Heartbeats.INTERVAL_MILLIS;
       heartbeats.step(nowMillis);

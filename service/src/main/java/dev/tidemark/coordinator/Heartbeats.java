@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.cluster.Bulletin;
+import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.FailoverOutlook;
 import dev.tidemark.source.Session;
@@ -22,7 +22,7 @@ public final class Heartbeats implements AutoCloseable {
   private static final long HEADROOM_MILLIS = 1000;
 
   private final Session session;
-  private final Bulletin bulletin;
+  private final CoordinatorState coordinatorState;
   private final Strain strain;
   private final Activity activity;
   private final LongSupplier nanoClock;
@@ -32,13 +32,13 @@ public final class Heartbeats implements AutoCloseable {
 
   public Heartbeats(
       Session session,
-      Bulletin bulletin,
+      CoordinatorState coordinatorState,
       Strain strain,
       Activity activity,
       LongSupplier nanoClock) {
     this.activity = activity;
     this.session = session;
-    this.bulletin = bulletin;
+    this.coordinatorState = coordinatorState;
     this.strain = strain;
     this.nanoClock = nanoClock;
   }
@@ -59,10 +59,11 @@ public final class Heartbeats implements AutoCloseable {
     strain.addCommit((nanoClock.getAsLong() - startNanos) / 1000);
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
-      bulletin.setBorrowedSlots(session.places().borrowed());
+      coordinatorState.setBorrowedSlots(session.places().borrowed());
       OptionalLong headroom = session.headroomBytes();
-      bulletin.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
-      bulletin.setFailover(session.failoverOutlook().map(FailoverOutlook::sentence).orElse(null));
+      coordinatorState.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
+      coordinatorState.setFailover(
+          session.failoverOutlook().map(FailoverOutlook::sentence).orElse(null));
     }
   }
 

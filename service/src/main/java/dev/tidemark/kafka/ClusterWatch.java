@@ -4,7 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.cluster.Signal;
 import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.kafka.topics.TopicNames;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class ClusterWatch implements AutoCloseable {
   private final ControlReader reader;
   private final List<TopicPartition> partitions;
   private final Map<String, Heard<Beat>> beats = new TreeMap<>();
-  private @Nullable Heard<Decree> decree;
+  private @Nullable Heard<ClusterState> clusterState;
   private long listeningSinceMillis;
   private long lastViewMillis;
   private boolean listening;
@@ -75,15 +75,16 @@ public final class ClusterWatch implements AutoCloseable {
     }
     lastViewMillis = nowMillis();
     beats.values().removeIf(heard -> lastViewMillis - heard.millis() > 2 * LISTEN_MILLIS);
-    boolean current = decree != null && lastViewMillis - decree.millis() <= LISTEN_MILLIS;
+    boolean current =
+        clusterState != null && lastViewMillis - clusterState.millis() <= LISTEN_MILLIS;
     return ClusterView.of(
         beats.values().stream().map(Heard::message).toList(),
-        Optional.ofNullable(current ? decree : null).map(Heard::message));
+        Optional.ofNullable(current ? clusterState : null).map(Heard::message));
   }
 
   private void listenAfresh() {
     beats.clear();
-    decree = null;
+    clusterState = null;
     listening = partitions.stream().allMatch(part -> reader.exists(part.topic(), TIMEOUT));
     if (listening) {
       partitions.forEach(partition -> reader.followFromBehind(partition, 0, 0, TIMEOUT));
@@ -111,9 +112,9 @@ public final class ClusterWatch implements AutoCloseable {
   }
 
   private boolean hasHeardAll() {
-    return decree != null
-        && nowMillis() - decree.millis() <= LISTEN_MILLIS
-        && beats.size() >= decree.message().nodes();
+    return clusterState != null
+        && nowMillis() - clusterState.millis() <= LISTEN_MILLIS
+        && beats.size() >= clusterState.message().nodes();
   }
 
   /** Kafka forgets an excess sooner than it lets the node that caused it speak again. */
@@ -133,7 +134,7 @@ public final class ClusterWatch implements AutoCloseable {
     ClusterView view =
         ClusterView.of(
             beats.values().stream().map(Heard::message).toList(),
-            Optional.ofNullable(decree).map(Heard::message));
+            Optional.ofNullable(clusterState).map(Heard::message));
     String warning =
         "a quota in Kafka holds back this user's writes, so output lags and nodes are heard late; raise it";
     return new ClusterView(
@@ -168,9 +169,9 @@ public final class ClusterWatch implements AutoCloseable {
       if (beat.phase() == Signal.Phase.GONE) {
         beats.remove(beat.node());
       }
-    } else if (message instanceof Decree heard
-        && (decree == null || heard.term() >= decree.message().term())) {
-      decree = new Heard<>(heard, nowMillis());
+    } else if (message instanceof ClusterState heard
+        && (clusterState == null || heard.term() >= clusterState.message().term())) {
+      clusterState = new Heard<>(heard, nowMillis());
     }
   }
 

@@ -35,7 +35,7 @@ final class ControlReader implements AutoCloseable {
     settings.put("isolation.level", "read_uncommitted");
     settings.put("fetch.min.bytes", 1);
     settings.put("fetch.max.wait.ms", 300);
-    // After a break, old decrees must arrive together with the ones that overrule them.
+    // After a break, old cluster states must arrive together with the ones that overrule them.
     settings.put("max.poll.records", 100_000);
     settings.remove("group.id");
     consumer =

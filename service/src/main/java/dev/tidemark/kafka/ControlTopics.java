@@ -3,7 +3,7 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.cluster.Letter;
+import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.cluster.Signal;
 import java.time.Duration;
 import java.util.Arrays;
@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's end of the control topics: {@code _lead} for decrees and elections, {@code _beats},
- * and {@code _mail}. They are written outside transactions, so nothing can hide a record, and
- * without retries, as a late message is worth less than none. Any thread may write; one reads.
+ * One node's end of the control topics: {@code _lead} for cluster states and elections, {@code
+ * _beats}, and {@code _mail}. They are written outside transactions, so nothing can hide a record,
+ * and without retries, as a late message is worth less than none. Any thread may write; one reads.
  */
 public final class ControlTopics implements AutoCloseable {
   static final String LEAD = "lead";
@@ -75,7 +75,7 @@ public final class ControlTopics implements AutoCloseable {
   public interface Listener {
     void hear(Signal message);
 
-    void deliver(Letter letter);
+    void deliver(MailboxMessage letter);
   }
 
   /** Creates the topics unless they exist. */
@@ -109,7 +109,7 @@ public final class ControlTopics implements AutoCloseable {
     reader = new ControlReader(pipeline);
   }
 
-  /** Finds the brokers, and hears the latest decrees. Call it once, before anything else. */
+  /** Finds the brokers, and hears the latest cluster states. Call it once, before anything else. */
   public void join(Listener listener) {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     try {
@@ -144,7 +144,7 @@ public final class ControlTopics implements AutoCloseable {
     send(record);
   }
 
-  public void post(String node, Letter letter) {
+  public void post(String node, MailboxMessage letter) {
     send(
         new ProducerRecord<>(
             mail.topic(), mailPartition(node), node.getBytes(UTF_8), letter.encode()));
@@ -187,7 +187,7 @@ public final class ControlTopics implements AutoCloseable {
     }
   }
 
-  /** Chooses what to read besides the decrees. A node with no role reads nothing else. */
+  /** Chooses what to read besides the cluster states. A node with no role reads nothing else. */
   public void listen(boolean toBeats, boolean toMail) {
     reader.follow(beats, toBeats);
     if (toMail && !readingMail) {
@@ -217,7 +217,7 @@ public final class ControlTopics implements AutoCloseable {
     }
     nextMailOffset = record.offset() + 1;
     if (Arrays.equals(record.key(), self)) {
-      listener.deliver(Letter.decode(Slice.of(record.value())));
+      listener.deliver(MailboxMessage.decode(Slice.of(record.value())));
     }
   }
 

@@ -1,13 +1,13 @@
 package dev.tidemark.node;
 
-import dev.tidemark.cluster.Bulletin;
+import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.config.Config;
 import dev.tidemark.coordinator.Activity;
 import dev.tidemark.coordinator.Brake;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
 import dev.tidemark.coordinator.Strain;
-import dev.tidemark.coordinator.tables.TableKeeper;
+import dev.tidemark.coordinator.tables.TableReconciler;
 import dev.tidemark.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
@@ -22,23 +22,24 @@ final class CoordinatorRoles {
   private final Config config;
   private final Pipeline pipeline;
   private final Gate gate;
-  private final Bulletin bulletin;
+  private final CoordinatorState coordinatorState;
   private final Strain strain;
   private final Brake brake;
   private volatile boolean opened;
 
-  CoordinatorRoles(String self, Config config, Pipeline pipeline, Gate gate, Bulletin bulletin) {
+  CoordinatorRoles(
+      String self, Config config, Pipeline pipeline, Gate gate, CoordinatorState coordinatorState) {
     this.self = self;
     this.config = config;
     this.pipeline = pipeline;
     this.gate = gate;
-    this.bulletin = bulletin;
+    this.coordinatorState = coordinatorState;
     strain = new Strain(config.source().maxSlowdownPercent());
     brake = new Brake(strain);
   }
 
-  Bulletin bulletin() {
-    return bulletin;
+  CoordinatorState coordinatorState() {
+    return coordinatorState;
   }
 
   /** Whether the source has been set up in this term. */
@@ -47,13 +48,13 @@ final class CoordinatorRoles {
   }
 
   /** The guard goes first, so that a dead predecessor's connections make room for the tables'. */
-  List<Role> duties() {
+  List<Role> roleSupervisor() {
     return List.of(
         new Role("guard", Guard.INTERVAL_MILLIS, gate::hasRoom, this::guard, gate::abort),
         new Role(
             "tables",
-            TableKeeper.INTERVAL_MILLIS,
-            () -> gate.hasRoom() && bulletin.cleared(),
+            TableReconciler.INTERVAL_MILLIS,
+            () -> gate.hasRoom() && coordinatorState.cleared(),
             this::tables,
             () -> {}));
   }
@@ -61,8 +62,9 @@ final class CoordinatorRoles {
   private Run guard() {
     Session session = gate.connect(self);
     Activity activity = new Activity(pipeline.progress(), pipeline.shards());
-    Heartbeats heartbeats = new Heartbeats(session, bulletin, strain, activity, System::nanoTime);
-    Guard guard = new Guard(session, bulletin, strain, brake, heartbeats);
+    Heartbeats heartbeats =
+        new Heartbeats(session, coordinatorState, strain, activity, System::nanoTime);
+    Guard guard = new Guard(session, coordinatorState, strain, brake, heartbeats);
     return new Run(guard::step, guard::close);
   }
 
@@ -71,17 +73,17 @@ final class CoordinatorRoles {
     try {
       prepare(session);
       KafkaTableTopics topics = new KafkaTableTopics(pipeline);
-      TableKeeper keeper =
-          new TableKeeper(
+      TableReconciler keeper =
+          new TableReconciler(
               session, config, pipeline.shards(), pipeline.catalog(), pipeline.progress(), topics);
       topics.beginReviews();
       return new Run(
           nowMillis -> {
-            bulletin.setTablesStepMillis(nowMillis);
+            coordinatorState.setTablesStepMillis(nowMillis);
             try {
               keeper.step(nowMillis);
             } finally {
-              bulletin.setTablesStepMillis(Long.MAX_VALUE);
+              coordinatorState.setTablesStepMillis(Long.MAX_VALUE);
             }
           },
           () -> {
@@ -106,7 +108,7 @@ final class CoordinatorRoles {
       prepared = true;
       opened = true;
     } finally {
-      bulletin.setPrepared(prepared);
+      coordinatorState.setPrepared(prepared);
     }
   }
 }

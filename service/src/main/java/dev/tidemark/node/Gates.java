@@ -1,11 +1,14 @@
 package dev.tidemark.node;
 
 import dev.tidemark.cluster.Assignment;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.cluster.Vitals.Reach;
 import dev.tidemark.source.Source;
 
-/** Holds a node's connections to the source to what the decree grants. For the control thread. */
+/**
+ * Holds a node's connections to the source to what the cluster state grants. For the control
+ * thread.
+ */
 final class Gates {
   private static final int COORDINATOR_CONNECTIONS = 2;
   private static final long QUIET_READ_MILLIS = 5000;
@@ -25,8 +28,8 @@ final class Gates {
     readers = health.newGate(QUIET_READ_MILLIS);
   }
 
-  void obey(Decree decree, boolean leading, long leaseEndsMillis, long nowMillis) {
-    Assignment assignment = decree.assignment();
+  void obey(ClusterState clusterState, boolean leading, long leaseEndsMillis, long nowMillis) {
+    Assignment assignment = clusterState.assignment();
     int slots = assignment.readers().getOrDefault(self, 0);
     relay.allow(assignment.relay().equals(self) ? 1 : 0, leaseEndsMillis);
     coordinator.allow(leading ? COORDINATOR_CONNECTIONS : 0, leaseEndsMillis);
@@ -35,7 +38,7 @@ final class Gates {
       // These reads would hang, and their tasks would seem to be running.
       readers.abort();
     }
-    boolean permitted = self.equals(decree.prober()) && nowMillis < leaseEndsMillis;
+    boolean permitted = self.equals(clusterState.prober()) && nowMillis < leaseEndsMillis;
     if (permitted && !mayProbe) {
       health.probe(nowMillis);
     }

@@ -3,18 +3,18 @@ package dev.tidemark.node;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Identity;
-import dev.tidemark.cluster.Letter;
 import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.cluster.Membership;
 import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.Roles;
 import dev.tidemark.cluster.Signal;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.ControlTopics;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.reader.Reading;
+import dev.tidemark.reader.CopyService;
 import dev.tidemark.source.Source;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -34,17 +34,19 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final long HANDOVER_MILLIS = 700;
 
-  /** A relay works on until its successor has connected, which takes longer than the decree. */
+  /**
+   * A relay works on until its successor has connected, which takes longer than the cluster state.
+   */
   private static final long RELAY_HANDOVER_MILLIS = 1500;
 
   private static final long WIND_DOWN_MILLIS = 1000;
 
   private final Identity identity;
   private final ControlTopics control;
-  private final Duties duties;
+  private final RoleSupervisor roleSupervisor;
   private final Membership membership;
   private final Inbox inbox = new Inbox();
-  private final Probation probation;
+  private final StartUpCheck startUpCheck;
   private volatile Optional<Assignment> assignment = Optional.empty();
   private volatile @Nullable String error;
   private volatile long leaseEndsMillis;
@@ -82,14 +84,14 @@ public final class Node implements AutoCloseable {
     String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
     identity = new Identity(id, hostName(), ProcessHandle.current().pid(), http);
     control = new ControlTopics(pipeline, id);
-    duties = new Duties(config, pipeline, source, inbox, this::fail);
+    roleSupervisor = new RoleSupervisor(config, pipeline, source, inbox, this::fail);
     Quotas quotas =
         new Quotas(
             pipeline.shards(),
             config.source().maxConnections(),
             config.source().maxReadBytesPerSecond());
     long startedMillis = Clock.nowMillis();
-    probation = new Probation(reachedBefore, startedMillis);
+    startUpCheck = new StartUpCheck(reachedBefore, startedMillis);
     membership = new Membership(identity, quotas, control::say, random, startedMillis);
     leaseEndsMillis = startedMillis + Membership.LEASE_MILLIS;
   }
@@ -109,10 +111,10 @@ public final class Node implements AutoCloseable {
     LOG.info("node {} is running", identity.id());
     while (!leaving) {
       turn();
-      probation.check(duties::setUpFailure, Clock.nowMillis());
+      startUpCheck.check(roleSupervisor::setUpFailure, Clock.nowMillis());
     }
     membership.leave();
-    duties.leave();
+    roleSupervisor.leave();
     long leftMillis = Clock.nowMillis();
     do {
       turn();
@@ -121,7 +123,7 @@ public final class Node implements AutoCloseable {
 
   private boolean isHandingOver(long elapsedMillis) {
     return roles().isEmpty()
-        ? duties.relaying() && elapsedMillis < RELAY_HANDOVER_MILLIS
+        ? roleSupervisor.relaying() && elapsedMillis < RELAY_HANDOVER_MILLIS
         : elapsedMillis < HANDOVER_MILLIS;
   }
 
@@ -131,13 +133,13 @@ public final class Node implements AutoCloseable {
       throw new IllegalStateException("stopped by a bug: " + failure, failure);
     }
     long nowMillis = Clock.nowMillis();
-    Decree decree = membership.decree().orElse(null);
-    if (decree != null) {
-      assignment = Optional.of(decree.assignment());
+    ClusterState clusterState = membership.clusterState().orElse(null);
+    if (clusterState != null) {
+      assignment = Optional.of(clusterState.assignment());
       leaseEndsMillis = membership.leaseEndsMillis();
-      duties.obey(decree, membership.bulletin(), leaseEndsMillis, nowMillis);
+      roleSupervisor.obey(clusterState, membership.coordinatorState(), leaseEndsMillis, nowMillis);
     }
-    Vitals vitals = duties.vitals(nowMillis);
+    Vitals vitals = roleSupervisor.vitals(nowMillis);
     error = vitals.error();
     membership.step(vitals, nowMillis);
     // Reads outlast their slots, and still need to hear from planners.
@@ -150,7 +152,7 @@ public final class Node implements AutoCloseable {
   }
 
   private boolean alone() {
-    return membership.decree().map(decree -> decree.nodes() <= 1).orElse(true);
+    return membership.clusterState().map(clusterState -> clusterState.nodes() <= 1).orElse(true);
   }
 
   /** Makes {@link #run} hand over and return. May be called from any thread. */
@@ -168,7 +170,7 @@ public final class Node implements AutoCloseable {
 
   /** May be called from any thread. */
   public Health health() {
-    Reading reading = duties.reading();
+    CopyService reading = roleSupervisor.reading();
     return new Health(
         identity.id(),
         roles(),
@@ -183,13 +185,13 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     try (control) {
-      duties.stop();
+      roleSupervisor.stop();
       long deadlineMillis = Clock.nowMillis() + WIND_DOWN_MILLIS;
-      while (!duties.stopped() && Clock.nowMillis() < deadlineMillis) {
+      while (!roleSupervisor.stopped() && Clock.nowMillis() < deadlineMillis) {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
       }
-      if (duties.stopped()) {
-        membership.depart(duties.vitals(Clock.nowMillis()), Clock.nowMillis());
+      if (roleSupervisor.stopped()) {
+        membership.depart(roleSupervisor.vitals(Clock.nowMillis()), Clock.nowMillis());
       }
     }
   }
@@ -203,9 +205,9 @@ public final class Node implements AutoCloseable {
     @Override
     public void send(String node, int shard, byte[] message) {
       if (node.equals(self())) {
-        duties.reading().deliver(node, shard, message);
+        roleSupervisor.reading().deliver(node, shard, message);
       } else {
-        control.post(node, new Letter(self(), shard, Slice.of(message)));
+        control.post(node, new MailboxMessage(self(), shard, Slice.of(message)));
       }
     }
 
@@ -217,16 +219,16 @@ public final class Node implements AutoCloseable {
     @Override
     public void hear(Signal message) {
       if (joined
-          && message instanceof Decree decree
-          && !decree.assignment().coordinator().equals(self())) {
-        probation.end();
+          && message instanceof ClusterState clusterState
+          && !clusterState.assignment().coordinator().equals(self())) {
+        startUpCheck.end();
       }
       membership.hear(message, Clock.nowMillis());
     }
 
     @Override
-    public void deliver(Letter letter) {
-      duties.reading().deliver(letter.from(), letter.shard(), letter.body().toArray());
+    public void deliver(MailboxMessage letter) {
+      roleSupervisor.reading().deliver(letter.from(), letter.shard(), letter.body().toArray());
     }
   }
 }

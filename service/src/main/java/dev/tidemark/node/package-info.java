@@ -6,9 +6,9 @@
  * that meets a passing failure throws its state away and starts over, exactly as a successor on
  * another node would. Any other exception is a bug, and stops the process.
  *
- * <p>{@link dev.tidemark.node.Node} is the entry. Each turn its {@code Duties} apply the decree to
- * the {@code Gates}, which limit connections to the source, and to the {@code Workers}. A {@code
- * Checkup} gathers what the node says about itself.
+ * <p>{@link dev.tidemark.node.Node} is the entry. Each turn its {@code RoleSupervisor} apply the
+ * cluster state to the {@code Gates}, which limit connections to the source, and to the {@code
+ * Workers}. A {@code RoleHealth} gathers what the node says about itself.
  */
 @NullMarked
 package dev.tidemark.node;

@@ -97,7 +97,7 @@ final class Dispatcher {
     return readers.keySet().stream().anyMatch(other -> !other.equals(node) && load(other) <= 1);
   }
 
-  Claim issue(CopyView table, Task.Urgency urgency, Work work) {
+  IssuedTask issue(CopyView table, Task.Urgency urgency, Work work) {
     // Starting anywhere keeps the planners of all shards from breaking ties alike.
     List<String> nodes = new ArrayList<>(readers.keySet());
     Collections.rotate(nodes, random.nextInt(nodes.size()));
@@ -111,9 +111,9 @@ final class Dispatcher {
     return adopt(node, TaskStatus.queued(task));
   }
 
-  Claim adopt(String node, TaskStatus status) {
+  IssuedTask adopt(String node, TaskStatus status) {
     outstanding.computeIfAbsent(node, _ -> new HashSet<>()).add(status.id());
-    return new Claim(node, status, nowMillis);
+    return new IssuedTask(node, status, nowMillis);
   }
 
   void release(String node, long id) {

@@ -28,18 +28,18 @@ final class RangePlan {
   private static final long DEFAULT_ROW_BYTES = 256;
   private static final long HUGE_ROW_BYTES = 2 << 20;
 
-  private final Claims claims;
+  private final IssuedTasks issuedTasks;
   private final long chunkBytes;
   private int issued;
-  private @Nullable Claim latest;
+  private @Nullable IssuedTask latest;
   private double seenRows;
   private double seenBytes;
 
   /** The bytes that had been copied once half of the regions were done; negative until then. */
   private long halfwayBytes = -1;
 
-  RangePlan(Claims claims, long chunkBytes) {
-    this.claims = claims;
+  RangePlan(IssuedTasks issuedTasks, long chunkBytes) {
+    this.issuedTasks = issuedTasks;
     this.chunkBytes = chunkBytes;
   }
 
@@ -55,18 +55,20 @@ final class RangePlan {
     boolean ordered = repair == null && !table.capture().chunkColumns().isEmpty();
     long chunks = table.estimatedBytes() / chunkBytes;
     if (ordered && table.regions().isEmpty() && Math.max(chunks, issued) >= SURVEY_FROM_CHUNKS) {
-      if (claims.standing(Kind.SURVEY).findAny().isPresent()) {
+      if (issuedTasks.standing(Kind.SURVEY).findAny().isPresent()) {
         return 0;
       }
-      claims.issue(table, Urgency.CHORE, new Work.Survey(Math.clamp(chunks / 8, 16, 256)));
+      issuedTasks.issue(table, Urgency.CHORE, new Work.Survey(Math.clamp(chunks / 8, 16, 256)));
       return 1;
     }
     long rowBytes = rowBytes(table);
-    long allowed = hasHugeRows(table) ? 1 - claims.inFlight(Long.MAX_VALUE) : room;
+    long allowed = hasHugeRows(table) ? 1 - issuedTasks.inFlight(Long.MAX_VALUE) : room;
     List<List<String>> bounds = table.regions().orElse(List.of());
     boolean whole = !ordered || outgrown(table, uncovered, bounds);
     Collection<List<Chunk>> ranges = free(table, uncovered, allowed);
-    if (latest != null && latest.is(TaskStatus.Phase.QUEUED) && claims.all().findAny().isEmpty()) {
+    if (latest != null
+        && latest.is(TaskStatus.Phase.QUEUED)
+        && issuedTasks.all().findAny().isEmpty()) {
       // It was only taken back from a busy node, which says nothing about the table.
       issued--;
       latest = null;
@@ -75,7 +77,7 @@ final class RangePlan {
       // Above the highest value seen there is only growth, which must not be chased.
       boolean top = !bounds.isEmpty() && free.getFirst().range().to().isEmpty();
       Work work = new Work.Read(free, whole || top, rowBytes, repair);
-      latest = claims.issue(table, top ? Urgency.CHORE : urgency, work);
+      latest = issuedTasks.issue(table, top ? Urgency.CHORE : urgency, work);
     }
     issued += ranges.size();
     return ranges.size();
@@ -119,7 +121,7 @@ final class RangePlan {
   private Collection<List<Chunk>> free(CopyView table, List<Chunk> uncovered, long most) {
     RangeSet claimed =
         new RangeSet(new Plane(table.capture().shape(), table.capture().chunkColumns()));
-    claims.standing(Kind.READ).forEach(claim -> claimed.add(claim.status().claim().range()));
+    issuedTasks.standing(Kind.READ).forEach(claim -> claimed.add(claim.status().claim().range()));
     List<Chunk> ordered = new ArrayList<>(uncovered);
     ordered.sort(Comparator.comparing(chunk -> !chunk.range().to().isEmpty()));
     Map<Range, List<Chunk>> free = new LinkedHashMap<>();

@@ -40,15 +40,15 @@ final class ScanPlan {
 
   private record Sent(Work.Scan work, long millis) {}
 
-  private final Claims claims;
+  private final IssuedTasks issuedTasks;
   private final Dispatcher dispatcher;
   private final long chunkBytes;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private final Map<Long, Sent> sent = new HashMap<>();
   private @Nullable ScanState scan;
 
-  ScanPlan(Claims claims, Dispatcher dispatcher, long chunkBytes) {
-    this.claims = claims;
+  ScanPlan(IssuedTasks issuedTasks, Dispatcher dispatcher, long chunkBytes) {
+    this.issuedTasks = issuedTasks;
     this.dispatcher = dispatcher;
     this.chunkBytes = chunkBytes;
   }
@@ -68,10 +68,10 @@ final class ScanPlan {
   }
 
   void scan(CopyView table, @Nullable Repair repair) {
-    if (claims.standing(Kind.SCAN).anyMatch(claim -> claim.status().pos() > 0)) {
+    if (issuedTasks.standing(Kind.SCAN).anyMatch(claim -> claim.status().pos() > 0)) {
       return;
     }
-    List<Claim> holders =
+    List<IssuedTask> holders =
         new ArrayList<>(tasks().stream().filter(claim -> claim.status().scan() != null).toList());
     if (scan != null && holders.isEmpty()) {
       // With the last holder went the snapshot, and pieces of another would not fit these.
@@ -80,7 +80,7 @@ final class ScanPlan {
     table.showScan(scan == null ? 0 : 100 * done.size() / scan.layout().pieces());
     if (scan != null) {
       direct(table, repair, scan.layout(), scan.opened(), holders);
-    } else if (tasks().stream().allMatch(Claim::raced) && !claims.backingOff()) {
+    } else if (tasks().stream().allMatch(IssuedTask::raced) && !issuedTasks.backingOff()) {
       ScanLayout layout =
           ScanLayout.of(table.estimatedBytes() / chunkBytes, dispatcher.slots(), repair != null);
       issue(table, new Work.Scan(layout, repair, null, List.of(), List.of(0), List.of(), true));
@@ -88,7 +88,7 @@ final class ScanPlan {
   }
 
   void reset() {
-    claims.dropIf(claim -> claim.is(Kind.SCAN));
+    issuedTasks.dropIf(claim -> claim.is(Kind.SCAN));
     scan = null;
     done.clear();
     sent.clear();
@@ -98,7 +98,7 @@ final class ScanPlan {
   int fold(CopyView table, Mark.Scanned scanned, List<Chunk> uncovered, int room) {
     int stretches = scanned.stretches();
     Set<Chunk> claimed = new HashSet<>();
-    claims.standing(Kind.FOLD).forEach(claim -> claimed.add(claim.status().claim()));
+    issuedTasks.standing(Kind.FOLD).forEach(claim -> claimed.add(claim.status().claim()));
     Map<Integer, List<Chunk>> free = new TreeMap<>();
     for (Chunk chunk : uncovered) {
       int last = ScanLayout.stretchOf(chunk.toHash() - 1, stretches);
@@ -113,12 +113,12 @@ final class ScanPlan {
       }
     }
     free.forEach(
-        (at, chunks) -> claims.issue(table, Urgency.BULK, new Work.Fold(scanned, at, chunks)));
+        (at, chunks) -> issuedTasks.issue(table, Urgency.BULK, new Work.Fold(scanned, at, chunks)));
     return free.size();
   }
 
-  private List<Claim> tasks() {
-    return claims
+  private List<IssuedTask> tasks() {
+    return issuedTasks
         .all()
         .filter(claim -> claim.is(Kind.SCAN) && !claim.status().phase().ended())
         .toList();
@@ -129,9 +129,9 @@ final class ScanPlan {
       @Nullable Repair repair,
       ScanLayout layout,
       Opened opened,
-      List<Claim> holders) {
+      List<IssuedTask> holders) {
     // The sort is stable, so the anchor stays the same until it stalls or dies.
-    holders.sort(Comparator.comparing(Claim::raced).thenComparing(claim -> !anchors(claim)));
+    holders.sort(Comparator.comparing(IssuedTask::raced).thenComparing(claim -> !anchors(claim)));
     List<String> shared =
         holders.stream()
             .limit(3)
@@ -139,19 +139,20 @@ final class ScanPlan {
             .toList();
     boolean joinable = opened.byKey() || !shared.contains(Snapshot.UNSHARED);
     // If nobody can take its place, a holder that has stalled once must still do all the rest.
-    Predicate<Claim> relieved = holder -> joinable && holder.raced();
-    Map<Claim, List<Integer>> todo = new LinkedHashMap<>();
+    Predicate<IssuedTask> relieved = holder -> joinable && holder.raced();
+    Map<IssuedTask, List<Integer>> todo = new LinkedHashMap<>();
     TreeSet<Integer> free = new TreeSet<>(IntStream.range(0, layout.pieces()).boxed().toList());
     free.removeAll(done.keySet());
-    for (Claim holder : holders) {
+    for (IssuedTask holder : holders) {
       List<Integer> pieces = new ArrayList<>(promised(holder));
       pieces.removeIf(piece -> relieved.test(holder) ? !free.contains(piece) : !free.remove(piece));
       todo.put(holder, pieces);
     }
-    List<Claim> joining = tasks().stream().filter(claim -> claim.status().scan() == null).toList();
+    List<IssuedTask> joining =
+        tasks().stream().filter(claim -> claim.status().scan() == null).toList();
     // A second piece hides the round trip, but near the end it would leave other slots idle.
     for (int depth = 1; depth <= 2; depth++) {
-      for (Map.Entry<Claim, List<Integer>> entry : todo.entrySet()) {
+      for (Map.Entry<IssuedTask, List<Integer>> entry : todo.entrySet()) {
         int kept = depth == 1 ? 0 : dispatcher.slots();
         if (!relieved.test(entry.getKey())
             && entry.getValue().size() < depth
@@ -162,11 +163,11 @@ final class ScanPlan {
     }
     List<Piece> staged = List.copyOf(done.values());
     for (int index = 0; index < holders.size(); index++) {
-      Claim holder = holders.get(index);
+      IssuedTask holder = holders.get(index);
       List<Integer> pieces = requireNonNull(todo.get(holder));
       // Two stay to the end, so that the snapshot outlives one of them.
       if (pieces.isEmpty() && (index >= 2 || (index == 1 && holder.raced()))) {
-        claims.drop(holder);
+        issuedTasks.drop(holder);
       } else {
         amend(holder, new Work.Scan(layout, repair, opened, List.of(), pieces, staged, index == 0));
       }
@@ -174,22 +175,22 @@ final class ScanPlan {
     long working = holders.stream().filter(claim -> !claim.raced()).count();
     long room = joinable ? dispatcher.slots() - holders.size() : 0;
     long wanted = Math.min(room, Math.max(free.size(), 1 - working));
-    for (long count = joining.size(); count < wanted && !claims.backingOff(); count++) {
+    for (long count = joining.size(); count < wanted && !issuedTasks.backingOff(); count++) {
       issue(table, new Work.Scan(layout, repair, opened, shared, List.of(), List.of(), false));
     }
     if (wanted <= 0) {
-      joining.stream().filter(claim -> claim.is(Phase.QUEUED)).forEach(claims::drop);
+      joining.stream().filter(claim -> claim.is(Phase.QUEUED)).forEach(issuedTasks::drop);
     }
-    sent.keySet().retainAll(tasks().stream().map(Claim::id).toList());
+    sent.keySet().retainAll(tasks().stream().map(IssuedTask::id).toList());
   }
 
-  private boolean anchors(Claim claim) {
+  private boolean anchors(IssuedTask claim) {
     Sent last = sent.get(claim.id());
     return last != null && last.work().anchor();
   }
 
   /** An adopted task shows only the piece that it has in hand. */
-  private List<Integer> promised(Claim holder) {
+  private List<Integer> promised(IssuedTask holder) {
     Sent last = sent.get(holder.id());
     return last != null
         ? last.work().todo()
@@ -197,10 +198,11 @@ final class ScanPlan {
   }
 
   private void issue(CopyView table, Work.Scan work) {
-    sent.put(claims.issue(table, Urgency.BULK, work).id(), new Sent(work, dispatcher.nowMillis()));
+    sent.put(
+        issuedTasks.issue(table, Urgency.BULK, work).id(), new Sent(work, dispatcher.nowMillis()));
   }
 
-  private void amend(Claim holder, Work.Scan work) {
+  private void amend(IssuedTask holder, Work.Scan work) {
     Sent last = sent.get(holder.id());
     boolean due =
         last == null

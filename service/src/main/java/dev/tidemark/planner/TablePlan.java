@@ -46,7 +46,7 @@ final class TablePlan {
   private final ProgressView progress;
   private final long chunkBytes;
   private final Pace pace;
-  private final Claims claims;
+  private final IssuedTasks issuedTasks;
   private final RangePlan ranges;
   private final ScanPlan scans;
   private final long readyMillis;
@@ -64,9 +64,9 @@ final class TablePlan {
     this.chunkBytes = chunkBytes;
     generation = table.generation();
     this.pace = pace;
-    claims = new Claims(dispatcher, this::merged);
-    ranges = new RangePlan(claims, chunkBytes);
-    scans = new ScanPlan(claims, dispatcher, chunkBytes);
+    issuedTasks = new IssuedTasks(dispatcher, this::merged);
+    ranges = new RangePlan(issuedTasks, chunkBytes);
+    scans = new ScanPlan(issuedTasks, dispatcher, chunkBytes);
     readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);
   }
 
@@ -84,18 +84,18 @@ final class TablePlan {
 
   void hear(String node, TaskStatus status) {
     if (status.scan() != null && !scans.learn(status.scan())) {
-      claims.dropIf(claim -> claim.id() == status.id());
+      issuedTasks.dropIf(claim -> claim.id() == status.id());
       dispatcher.release(node, status.id());
       return;
     }
-    claims.hear(node, status);
+    issuedTasks.hear(node, status);
     if (status.kind() == Kind.READ && status.phase() == Phase.FINISHED) {
       ranges.learn(status);
     }
   }
 
   void abandon() {
-    claims.dropIf(_ -> true);
+    issuedTasks.dropIf(_ -> true);
   }
 
   /** Ends what is no longer of use. */
@@ -108,14 +108,14 @@ final class TablePlan {
       mergedPos = Math.min(mergedPos, progress.pos(shard));
     }
     Set<Long> windows = table.windows().keySet();
-    claims.review(mergedPos, windows, unwatchedMillis);
+    issuedTasks.review(mergedPos, windows, unwatchedMillis);
     if (!table.readable()) {
-      claims.dropIf(claim -> !claim.is(Kind.GIVE_UP));
+      issuedTasks.dropIf(claim -> !claim.is(Kind.GIVE_UP));
     }
-    claims.dropIf(claim -> claim.raced() && overtaken(claim));
+    issuedTasks.dropIf(claim -> claim.raced() && overtaken(claim));
     closeOrphans(windows);
-    unmerged = claims.inFlight(pos);
-    uncommitted = claims.inFlight(mergedPos);
+    unmerged = issuedTasks.inFlight(pos);
+    uncommitted = issuedTasks.inFlight(mergedPos);
   }
 
   /** How many tasks weighed on this shard at the last review. */
@@ -149,7 +149,7 @@ final class TablePlan {
   }
 
   boolean idle() {
-    return claims.inFlight(Long.MAX_VALUE) == 0;
+    return issuedTasks.inFlight(Long.MAX_VALUE) == 0;
   }
 
   /** Whether the table is best read in one scan. */
@@ -170,7 +170,7 @@ final class TablePlan {
   boolean scanning() {
     return dispatcher.nowMillis() < readyMillis
         || !table.scans().isEmpty()
-        || claims.all().anyMatch(claim -> claim.is(Kind.SCAN));
+        || issuedTasks.all().anyMatch(claim -> claim.is(Kind.SCAN));
   }
 
   /**
@@ -183,7 +183,8 @@ final class TablePlan {
     if (!table.readable() || dispatcher.nowMillis() < readyMillis) {
       return 0;
     }
-    int allowed = claims.backingOff() ? 0 : Math.min(room, limit - claims.inFlight(mergedPos));
+    int allowed =
+        issuedTasks.backingOff() ? 0 : Math.min(room, limit - issuedTasks.inFlight(mergedPos));
     boolean byScan = needsScan();
     if (byScan && !table.scans().isEmpty()) {
       scans.reset();
@@ -199,7 +200,7 @@ final class TablePlan {
       return 0;
     }
     if (byScan) {
-      claims.dropIf(claim -> claim.is(Kind.FOLD));
+      issuedTasks.dropIf(claim -> claim.is(Kind.FOLD));
       scans.scan(table, repair.orElse(null));
       return 0;
     }
@@ -218,7 +219,7 @@ final class TablePlan {
         && !table.retracting()
         && records < BATCH_RECORDS
         && ranges.issued() < BATCH_ATTEMPTS
-        && claims.all().findAny().isEmpty()
+        && issuedTasks.all().findAny().isEmpty()
         && table.uncovered().equals(List.of(Chunk.of(Range.ALL)));
   }
 
@@ -229,7 +230,7 @@ final class TablePlan {
         .repair(table.retracting() ? placement.only(dispatcher.shard()) : placement, progress);
   }
 
-  private boolean overtaken(Claim claim) {
+  private boolean overtaken(IssuedTask claim) {
     Chunk claimed = claim.status().claim();
     return switch (claim.status().kind()) {
       case SURVEY -> table.regions().isPresent();
@@ -253,7 +254,7 @@ final class TablePlan {
       return;
     }
     Set<Long> orphans = new TreeSet<>(windows);
-    claims.all().forEach(claim -> orphans.remove(claim.status().read()));
+    issuedTasks.all().forEach(claim -> orphans.remove(claim.status().read()));
     if (!table.scans().isEmpty() && needsScan()) {
       orphans.remove(table.scans().getFirst().read());
     }
@@ -262,7 +263,7 @@ final class TablePlan {
     for (long read : orphans) {
       if (now - orphanedMillis.computeIfAbsent(read, _ -> now) > ORPHAN_MILLIS
           && dispatcher.slots() > 0) {
-        claims.issue(table, Urgency.CHORE, new Work.GiveUp(read));
+        issuedTasks.issue(table, Urgency.CHORE, new Work.GiveUp(read));
       }
     }
   }

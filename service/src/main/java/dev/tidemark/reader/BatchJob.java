@@ -70,7 +70,7 @@ final class BatchJob implements Job {
   }
 
   @Override
-  public Slot.Step step(long nowMillis) {
+  public TaskRunner.Step step(long nowMillis) {
     if (alone != null) {
       return alone.step(nowMillis);
     }
@@ -99,7 +99,7 @@ final class BatchJob implements Job {
         .end(tables.stream().skip(1).map(BatchJob::task).toList(), TaskStatus.Phase.FAILED);
   }
 
-  private Slot.Step subtract() {
+  private TaskRunner.Step subtract() {
     if (subtracting == null) {
       Queue<SmallRead> repairs = new ConcurrentLinkedQueue<>(tables);
       repairs.removeIf(table -> !table.isRepair());
@@ -111,7 +111,7 @@ final class BatchJob implements Job {
                   .toArray(CompletableFuture<?>[]::new));
     }
     if (!subtracting.isDone()) {
-      return Slot.Step.WAITING;
+      return TaskRunner.Step.WAITING;
     }
     subtracting.join();
     tables.stream().filter(table -> !table.isRepair() || table.isSubtracted()).forEach(unread::add);
@@ -133,7 +133,7 @@ final class BatchJob implements Job {
   }
 
   /** One query. If it stops at a table, the next step goes on after that one. */
-  private Slot.Step read() {
+  private TaskRunner.Step read() {
     try {
       context
           .session()
@@ -152,7 +152,7 @@ final class BatchJob implements Job {
     if (isFull()) {
       unread.clear();
     }
-    return Slot.Step.BUSY;
+    return TaskRunner.Step.BUSY;
   }
 
   private void accept(Slice image) {
@@ -173,7 +173,7 @@ final class BatchJob implements Job {
     beat();
   }
 
-  private Slot.Step stage() {
+  private TaskRunner.Step stage() {
     List<SmallRead> read = tables.stream().filter(SmallRead::isRead).toList();
     List<List<Staged>> staged =
         context.ports().staging().stage(read.stream().map(SmallRead::rows).toList());
@@ -188,7 +188,7 @@ final class BatchJob implements Job {
     return next(Stage.OFFER);
   }
 
-  private Slot.Step offer() {
+  private TaskRunner.Step offer() {
     long pos = mark(lastMarks);
     SmallRead own = tables.removeFirst();
     for (SmallRead table : tables) {
@@ -206,10 +206,10 @@ final class BatchJob implements Job {
     tables.clear();
     if (own.isRead()) {
       context.localTask().marked(pos);
-      return Slot.Step.IDLE;
+      return TaskRunner.Step.IDLE;
     }
     alone = new ReadJob(context, (Work.Read) context.localTask().task().work());
-    return Slot.Step.BUSY;
+    return TaskRunner.Step.BUSY;
   }
 
   private void beat() {
@@ -231,10 +231,10 @@ final class BatchJob implements Job {
     all.forEach(task -> task.paced(false));
   }
 
-  private Slot.Step next(Stage following) {
+  private TaskRunner.Step next(Stage following) {
     stage = following;
     beat();
-    return Slot.Step.BUSY;
+    return TaskRunner.Step.BUSY;
   }
 
   private static LocalTask task(SmallRead table) {

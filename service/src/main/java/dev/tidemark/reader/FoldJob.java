@@ -18,7 +18,7 @@ final class FoldJob implements Job {
   private final Work.Fold work;
   private final Tally tally;
   private int runsRead;
-  private @Nullable Offering offering;
+  private @Nullable ChunkStager chunkStager;
 
   FoldJob(JobContext context, Work.Fold work) {
     this.context = context;
@@ -27,21 +27,22 @@ final class FoldJob implements Job {
   }
 
   @Override
-  public Slot.Step step(long nowMillis) {
+  public TaskRunner.Step step(long nowMillis) {
     Mark.Scanned scan = work.scan();
     if (runsRead < scan.runs().size()) {
       // If a run is gone, closing the window makes the planner scan again for what is left.
       return add(scan.runs().get(runsRead++))
-          ? Slot.Step.BUSY
+          ? TaskRunner.Step.BUSY
           : context.finish(new Mark.GiveUp(context.placement(), scan.read()));
     }
-    if (offering == null) {
+    if (chunkStager == null) {
       long read = context.openWindow(id -> new Mark.Fold(context.placement(), id, scan.read()));
-      Offering.Terms terms = new Offering.Terms(read, scan.token(), scan.repair(), MARKS_AHEAD);
-      offering = new Offering(context, terms, tally.sorted(), work.chunks());
-      return Slot.Step.BUSY;
+      ChunkStager.Terms terms =
+          new ChunkStager.Terms(read, scan.token(), scan.repair(), MARKS_AHEAD);
+      chunkStager = new ChunkStager(context, terms, tally.sorted(), work.chunks());
+      return TaskRunner.Step.BUSY;
     }
-    return offering.step();
+    return chunkStager.step();
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.List;
 /** A task under way. */
 interface Job extends AutoCloseable {
   /** Returns {@code IDLE} once the task is done. */
-  Slot.Step step(long nowMillis);
+  TaskRunner.Step step(long nowMillis);
 
   /** Whether it has a read of about one chunk before it, for which another job's mark can wait. */
   default boolean isReadingBriefly() {
@@ -43,7 +43,7 @@ interface Job extends AutoCloseable {
    * table, the index cannot spread the work, and no regions at all tell the planner to scan. So
    * they do if the index does not follow the order in which the rows are stored.
    */
-  private static Slot.Step survey(JobContext context, int parts) {
+  private static TaskRunner.Step survey(JobContext context, int parts) {
     List<Integer> columns = context.capture().chunkColumns();
     List<List<String>> bounds;
     boolean scan;

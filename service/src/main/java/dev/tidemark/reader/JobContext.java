@@ -51,9 +51,9 @@ record JobContext(
   }
 
   /** Writes the task's last mark. */
-  Slot.Step finish(Mark mark) {
+  TaskRunner.Step finish(Mark mark) {
     localTask.marked(mark(mark));
-    return Slot.Step.IDLE;
+    return TaskRunner.Step.IDLE;
   }
 
   /** Writes a low mark, and returns the id of the read. */

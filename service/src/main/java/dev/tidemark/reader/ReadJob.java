@@ -47,8 +47,8 @@ final class ReadJob implements Job {
   private @Nullable Snapshot snapshot;
   private long readMillis;
   private @Nullable Token token;
-  private @Nullable CompletableFuture<Offering> packing;
-  private @Nullable Offering offering;
+  private @Nullable CompletableFuture<ChunkStager> packing;
+  private @Nullable ChunkStager chunkStager;
 
   ReadJob(JobContext context, Work.Read work) {
     this.context = context;
@@ -64,7 +64,7 @@ final class ReadJob implements Job {
   }
 
   @Override
-  public Slot.Step step(long nowMillis) {
+  public TaskRunner.Step step(long nowMillis) {
     return switch (stage) {
       case SUBTRACT -> subtract(nowMillis);
       case OPEN_WINDOW -> {
@@ -78,7 +78,7 @@ final class ReadJob implements Job {
       case READ -> read(requireNonNull(snapshot));
       case PACK -> pack(nowMillis);
       case ASIDE -> rejoin(requireNonNull(packing));
-      case OFFER -> requireNonNull(offering).step();
+      case OFFER -> requireNonNull(chunkStager).step();
     };
   }
 
@@ -99,9 +99,9 @@ final class ReadJob implements Job {
   }
 
   /** Comes first, so that neither the window nor the snapshot is open meanwhile. */
-  private Slot.Step subtract(long nowMillis) {
-    Slot.Step step = subtraction.step(nowMillis);
-    if (step != Slot.Step.IDLE) {
+  private TaskRunner.Step subtract(long nowMillis) {
+    TaskRunner.Step step = subtraction.step(nowMillis);
+    if (step != TaskRunner.Step.IDLE) {
       return step;
     }
     return requireNonNull(repair).digest().equals(subtraction.digest())
@@ -109,7 +109,7 @@ final class ReadJob implements Job {
         : context.finish(new Mark.OutputLost(context.placement(), context.generation()));
   }
 
-  private Slot.Step takeSnapshot() {
+  private TaskRunner.Step takeSnapshot() {
     snapshot = context.session().snapshot(context.capture().shape());
     if (!work.whole()) {
       long rows =
@@ -126,53 +126,53 @@ final class ReadJob implements Job {
     return next(Stage.READ);
   }
 
-  private Slot.Step readNothing() {
+  private TaskRunner.Step readNothing() {
     token = context.session().token();
     return next(Stage.PACK);
   }
 
-  private Slot.Step read(Snapshot open) {
+  private TaskRunner.Step read(Snapshot open) {
     token = open.token();
-    try (Intake intake = new Intake(context, tally)) {
-      open.read(context.capture().chunkColumns(), range, intake);
+    try (RowCollector rowCollector = new RowCollector(context, tally)) {
+      open.read(context.capture().chunkColumns(), range, rowCollector);
       closeSnapshot();
     }
     return next(Stage.PACK);
   }
 
   /** Sorting and staging take as long as the read did, and need no connection. */
-  private Slot.Step pack(long nowMillis) {
+  private TaskRunner.Step pack(long nowMillis) {
     if (work.whole()
         || nowMillis - readMillis > BRIEF_MILLIS
         || !context.limits().hasRoomBeside(tally)) {
-      offering = offer();
+      chunkStager = offer();
       return next(Stage.OFFER);
     }
     packing = CompletableFuture.supplyAsync(() -> LargeBuffers.step(this::offer), context.aside());
     return next(Stage.ASIDE);
   }
 
-  private Slot.Step rejoin(CompletableFuture<Offering> packed) {
+  private TaskRunner.Step rejoin(CompletableFuture<ChunkStager> packed) {
     if (!packed.isDone()) {
-      return Slot.Step.WAITING;
+      return TaskRunner.Step.WAITING;
     }
-    offering = packed.join();
+    chunkStager = packed.join();
     return next(Stage.OFFER);
   }
 
-  private Offering offer() {
+  private ChunkStager offer() {
     List<Chunk> chunks =
         work.chunks().stream()
             .map(part -> new Chunk(range, part.fromHash(), part.toHash()))
             .toList();
-    Offering.Terms terms =
-        new Offering.Terms(read, requireNonNull(token), repair != null, MARKS_AHEAD);
-    return new Offering(context, terms, tally.sorted(), chunks);
+    ChunkStager.Terms terms =
+        new ChunkStager.Terms(read, requireNonNull(token), repair != null, MARKS_AHEAD);
+    return new ChunkStager(context, terms, tally.sorted(), chunks);
   }
 
-  private Slot.Step next(Stage following) {
+  private TaskRunner.Step next(Stage following) {
     stage = following;
-    return Slot.Step.BUSY;
+    return TaskRunner.Step.BUSY;
   }
 
   private void closeSnapshot() {

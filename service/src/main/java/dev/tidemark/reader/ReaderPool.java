@@ -124,12 +124,12 @@ final class ReaderPool implements AutoCloseable {
 
   private final class Worker {
     final Thread thread = Thread.ofPlatform().name("reader").daemon().unstarted(this::run);
-    final Slot slot;
+    final TaskRunner slot;
     volatile long retiredMillis;
     volatile boolean retired;
 
     Worker() {
-      slot = new Slot(ports, taskQueue, () -> limits.sharedBy(slots), cap.newReader(), ASIDE);
+      slot = new TaskRunner(ports, taskQueue, () -> limits.sharedBy(slots), cap.newReader(), ASIDE);
     }
 
     void retire() {
@@ -142,12 +142,12 @@ final class ReaderPool implements AutoCloseable {
     private void run() {
       try (slot) {
         while (true) {
-          Slot.Step step = LargeBuffers.step(() -> slot.step(nowMillis()));
-          if (step == Slot.Step.IDLE && retired) {
+          TaskRunner.Step step = LargeBuffers.step(() -> slot.step(nowMillis()));
+          if (step == TaskRunner.Step.IDLE && retired) {
             return;
           }
-          if (step != Slot.Step.BUSY) {
-            park(step == Slot.Step.IDLE ? IDLE_MILLIS : WAITING_MILLIS);
+          if (step != TaskRunner.Step.BUSY) {
+            park(step == TaskRunner.Step.IDLE ? IDLE_MILLIS : WAITING_MILLIS);
           }
         }
       } finally {

@@ -42,14 +42,14 @@ final class ScanJob implements Job {
   }
 
   @Override
-  public Slot.Step step(long nowMillis) {
+  public TaskRunner.Step step(long nowMillis) {
     Work.Scan work = (Work.Scan) context.localTask().task().work();
     if (opened == null) {
       return begin(work);
     }
     if (work.opened() != null && !opened.equals(work.opened())) {
       // An order that ran twice opened two scans, whose pieces must never be mixed.
-      return Slot.Step.IDLE;
+      return TaskRunner.Step.IDLE;
     }
     if (reading != NONE) {
       return readPiece(work, nowMillis);
@@ -60,14 +60,14 @@ final class ScanJob implements Job {
     }
     if (!work.anchor()
         && (context.retiring().getAsBoolean() || context.taskQueue().hasUrgentWork())) {
-      return Slot.Step.IDLE;
+      return TaskRunner.Step.IDLE;
     }
     reading =
         work.todo().stream().filter(piece -> !done.containsKey(piece)).findFirst().orElse(NONE);
     if (reading != NONE || !work.equals(answered)) {
       publish(work);
     }
-    return reading == NONE ? Slot.Step.WAITING : Slot.Step.BUSY;
+    return reading == NONE ? TaskRunner.Step.WAITING : TaskRunner.Step.BUSY;
   }
 
   @Override
@@ -76,7 +76,7 @@ final class ScanJob implements Job {
     source.close();
   }
 
-  private Slot.Step begin(Work.Scan work) {
+  private TaskRunner.Step begin(Work.Scan work) {
     Opened toJoin = work.opened();
     if (toJoin != null) {
       source.join(toJoin, work.shared());
@@ -85,22 +85,22 @@ final class ScanJob implements Job {
       // A shard has one scan at a time, so whatever is there belongs to an earlier one.
       context.ports().runs().clear(context.localTask().shard()).join();
       read = context.openWindow(Range.ALL);
-      return Slot.Step.BUSY;
+      return TaskRunner.Step.BUSY;
     } else {
       opened = source.open(read, work.repair() != null);
     }
     shared = source.share();
     publish(work);
     context.report();
-    return Slot.Step.BUSY;
+    return TaskRunner.Step.BUSY;
   }
 
-  private Slot.Step readPiece(Work.Scan work, long nowMillis) {
+  private TaskRunner.Step readPiece(Work.Scan work, long nowMillis) {
     int parts = work.layout().sourcePieces();
     Digest emitted = Digest.EMPTY;
     if (reading < parts) {
-      try (Intake intake = new Intake(context, tally)) {
-        source.read(requireNonNull(opened), reading, parts, intake);
+      try (RowCollector rowCollector = new RowCollector(context, tally)) {
+        source.read(requireNonNull(opened), reading, parts, rowCollector);
       }
     } else {
       if (subtraction == null) {
@@ -111,8 +111,8 @@ final class ScanJob implements Job {
                 tally,
                 lanes.stream().map(lane -> lane.part(reading - parts, parts)).toList());
       }
-      Slot.Step step = subtraction.step(nowMillis);
-      if (step != Slot.Step.IDLE) {
+      TaskRunner.Step step = subtraction.step(nowMillis);
+      if (step != TaskRunner.Step.IDLE) {
         return step;
       }
       emitted = subtraction.digest();
@@ -126,7 +126,7 @@ final class ScanJob implements Job {
     reading = NONE;
     publish(work);
     context.report();
-    return Slot.Step.BUSY;
+    return TaskRunner.Step.BUSY;
   }
 
   private void publish(Work.Scan work) {
@@ -144,7 +144,7 @@ final class ScanJob implements Job {
                 List.copyOf(news.values())));
   }
 
-  private Slot.Step announce(Work.Scan work) {
+  private TaskRunner.Step announce(Work.Scan work) {
     close();
     Repair repair = work.repair();
     if (repair != null && !addsUpTo(repair.digest())) {

@@ -32,7 +32,7 @@ final class SmallRead {
   private long readBytes;
   private boolean subtracted;
   private @Nullable Tally tally;
-  private @Nullable Intake intake;
+  private @Nullable RowCollector rowCollector;
   private @Nullable Token token;
 
   SmallRead(JobContext context) {
@@ -68,11 +68,11 @@ final class SmallRead {
     Repair earlier = requireNonNull(repair);
     try (Tally emitted = newTally()) {
       Subtraction subtraction = new Subtraction(context, emitted, earlier.lanes());
-      Slot.Step step = Slot.Step.BUSY;
-      while (step == Slot.Step.BUSY) {
+      TaskRunner.Step step = TaskRunner.Step.BUSY;
+      while (step == TaskRunner.Step.BUSY) {
         step = subtraction.step(0);
       }
-      if (step != Slot.Step.IDLE
+      if (step != TaskRunner.Step.IDLE
           || emitted.spilled()
           || !earlier.digest().equals(subtraction.digest())) {
         return false;
@@ -90,17 +90,17 @@ final class SmallRead {
 
   void accept(Slice image) {
     readBytes += image.length() + ReadJob.ROW_OVERHEAD_BYTES;
-    intake().accept(image);
+    rowCollector().accept(image);
   }
 
   void finish(Token seen) {
-    intake().close();
+    rowCollector().close();
     try (Tally rows = requireNonNull(tally)) {
       lanes.forEach(lane -> lane.forEach(segment -> segment.forEach(rows::add)));
       pack(rows);
     }
     tally = null;
-    intake = null;
+    rowCollector = null;
     token = seen;
   }
 
@@ -130,16 +130,16 @@ final class SmallRead {
       tally.close();
     }
     tally = null;
-    intake = null;
+    rowCollector = null;
     lanes = List.of();
   }
 
-  private Intake intake() {
-    if (intake == null) {
+  private RowCollector rowCollector() {
+    if (rowCollector == null) {
       tally = context.limits().newTally(context.capture());
-      intake = new Intake(context, tally);
+      rowCollector = new RowCollector(context, tally);
     }
-    return intake;
+    return rowCollector;
   }
 
   private Tally newTally() {

@@ -32,12 +32,12 @@ final class Subtraction {
   }
 
   /** Returns {@code IDLE} once there is no more to find. */
-  Slot.Step step(long nowMillis) {
+  TaskRunner.Step step(long nowMillis) {
     if (left.isEmpty() || missing) {
-      return Slot.Step.IDLE;
+      return TaskRunner.Step.IDLE;
     }
     if (nowMillis < retryMillis.orElse(nowMillis)) {
-      return Slot.Step.WAITING;
+      return TaskRunner.Step.WAITING;
     }
     Repair.Records next = left.removeFirst();
     Lane lane = new Lane(context.capture(), next.lane());
@@ -54,7 +54,7 @@ final class Subtraction {
       // Consumers have applied whatever else was put there, and only a truncate undoes that.
       missing = !context.ports().emitted().endsAt(lane, next.lastSeq(), context.generation());
     }
-    return Slot.Step.BUSY;
+    return TaskRunner.Step.BUSY;
   }
 
   /** What the records add up to; null if some are gone. */

@@ -34,7 +34,7 @@ public final class ShardRunner implements AutoCloseable {
 
   private final ShardLog log;
   private final Planning planning;
-  private final Playback playback;
+  private final JournalReplayer replayer;
   private final Merger merger;
 
   private volatile Consumer<TableEvent> listener = _ -> {};
@@ -98,7 +98,7 @@ public final class ShardRunner implements AutoCloseable {
               wallMillis);
       Cursor cursor = place.at().cursor();
       merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);
-      playback = new Playback(shard, log, merger, checkpoint, place, tails);
+      replayer = new JournalReplayer(shard, log, merger, checkpoint, place, tails);
       reported = Bookmark.START;
     } catch (RuntimeException e) {
       log.close();
@@ -117,10 +117,10 @@ public final class ShardRunner implements AutoCloseable {
     planIfDue(nowMillis);
     int gapMillis = Math.max(log.isPlain() ? FLUSH_MILLIS : COMMIT_MILLIS, log.commitGapMillis());
     boolean sendIsDue = nowMillis >= sentMillis + gapMillis;
-    if (playback.isAtRest()
+    if (replayer.isAtRest()
         && !merger.isDamaged()
-        && ((sendIsDue && nowMillis >= committedMillis + COMMIT_MILLIS) || playback.awaitsSave())) {
-      commit(playback.here(), nowMillis);
+        && ((sendIsDue && nowMillis >= committedMillis + COMMIT_MILLIS) || replayer.awaitsSave())) {
+      commit(replayer.here(), nowMillis);
     }
     if (sendIsDue && log.isPlain() && merger.emitted() != sentEmitted) {
       log.flush();
@@ -128,7 +128,7 @@ public final class ShardRunner implements AutoCloseable {
     }
     commitPartIfDue(nowMillis);
     long dueMillis = sentMillis + gapMillis;
-    playback.advance(
+    replayer.advance(
         nowMillis < dueMillis
             ? (int) Math.min(dueMillis - nowMillis, PLAN_MILLIS)
             : IDLE_WAIT_MILLIS);
@@ -152,7 +152,7 @@ public final class ShardRunner implements AutoCloseable {
 
   /** Whether the replay is over, and no transaction is half merged. */
   public boolean isAtRest() {
-    return playback.isAtRest();
+    return replayer.isAtRest();
   }
 
   /** How many seqs the shard has used, up to where this run has come. */
@@ -169,7 +169,7 @@ public final class ShardRunner implements AutoCloseable {
   @Override
   public void close() {
     try (log) {
-      playback.close();
+      replayer.close();
     }
   }
 
@@ -180,8 +180,8 @@ public final class ShardRunner implements AutoCloseable {
 
   private void planIfDue(long nowMillis) {
     boolean afterChunk = merger.isEventful() && merger.emitted() != plannedEmitted;
-    if (playback.isAtRest() && (afterChunk || nowMillis >= plannedMillis + PLAN_MILLIS)) {
-      planning.plan(merger.copies(), playback.here().cursor().pos(), nowMillis);
+    if (replayer.isAtRest() && (afterChunk || nowMillis >= plannedMillis + PLAN_MILLIS)) {
+      planning.plan(merger.copies(), replayer.here().cursor().pos(), nowMillis);
       plannedMillis = nowMillis;
       plannedEmitted = merger.emitted();
     }
@@ -189,7 +189,7 @@ public final class ShardRunner implements AutoCloseable {
 
   /** A transaction may take longer to emit than Kafka lets one stay open. */
   private void commitPartIfDue(long nowMillis) {
-    if (!playback.isInsideTransaction() || merger.emitted() == committedEmitted) {
+    if (!replayer.isInsideTransaction() || merger.emitted() == committedEmitted) {
       uncommittedMillis = nowMillis;
     } else if (nowMillis - uncommittedMillis >= log.patienceMillis()
         && (hasState || !merger.isReplayable())) {
@@ -197,7 +197,7 @@ public final class ShardRunner implements AutoCloseable {
       // no replay, makes a successor copy the tables again.
       stateIsPartial |= !merger.isReplayable();
       hasState = true;
-      Bookmark here = playback.here();
+      Bookmark here = replayer.here();
       log.commitPart(
           new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted()).encode(),
           stateIsPartial ? new Checkpoint(here, here, merger.save()).encode() : null);
@@ -227,7 +227,7 @@ public final class ShardRunner implements AutoCloseable {
     if (!save && !report && !awaited) {
       return;
     }
-    Checkpoint checkpoint = save ? playback.checkpoint() : null;
+    Checkpoint checkpoint = save ? replayer.checkpoint() : null;
     merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
     log.commit(
         new Checkpoint.Place(here, merger.emitted()).encode(),

@@ -32,7 +32,7 @@ public record SourceOptions(
     Path spillDirectory,
     int maxConnections,
     BiFunction<Long, TableName, List<TableName>> formerNames,
-    Doubts doubts,
+    ExclusionCheck exclusionCheck,
     Patterns patterns) {
 
   /**
@@ -60,7 +60,7 @@ public record SourceOptions(
         spillDirectory,
         maxConnections,
         (_, _) -> List.of(),
-        Doubts.NONE,
+        ExclusionCheck.NONE,
         new Patterns(List.of("*"), List.of()));
   }
 
@@ -75,7 +75,7 @@ public record SourceOptions(
         spillDirectory,
         maxConnections,
         names,
-        doubts,
+        exclusionCheck,
         patterns);
   }
 

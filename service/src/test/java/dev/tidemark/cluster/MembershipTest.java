@@ -49,7 +49,7 @@ class MembershipTest {
   void nodesThatStartTogetherElectOneCoordinatorAndShareTheWork(RepetitionInfo repetition) {
     SimulatedCluster cluster = settled(repetition, 4);
     Assignment assignment = cluster.assignment();
-    assertThat(cluster.decree().term()).isEqualTo(1);
+    assertThat(cluster.clusterState().term()).isEqualTo(1);
     assertThat(slots(assignment)).isEqualTo(QUOTAS.readerSlots());
     for (Peer peer : cluster.peers) {
       assertThat(Roles.shards(peer.id, assignment)).hasSizeBetween(2, 5);
@@ -138,7 +138,7 @@ class MembershipTest {
     sleeper.running = true;
     cluster.run(5000);
     assertThat(cluster.assignment().coordinator()).isEqualTo(successor).isNotEqualTo(sleeper.id);
-    assertThat(sleeper.membership.bulletin()).isEmpty();
+    assertThat(sleeper.membership.coordinatorState()).isEmpty();
     assertThat(cluster.assignment().mergers()).contains(sleeper.id);
   }
 
@@ -220,7 +220,7 @@ class MembershipTest {
 
     nodes.forEach(node -> cluster.peer(node).capped = true);
     Peer coordinator = cluster.peer(cluster.assignment().coordinator());
-    coordinator.membership.bulletin().orElseThrow().setBrakeBytesPerSecond(200);
+    coordinator.membership.coordinatorState().orElseThrow().setBrakeBytesPerSecond(200);
     cluster.run(1000);
     assertThat(cluster.assignment().readers()).isEqualTo(readers);
     assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(20);
@@ -250,11 +250,14 @@ class MembershipTest {
       peer.reachesSource = true;
     }
     cluster.run(30_000);
-    assertThat(cluster.peers).filteredOn(peer -> peer.membership.bulletin().isPresent()).hasSize(1);
-    assertThat(cluster.decree().nodes()).isEqualTo(cluster.peers.size());
+    assertThat(cluster.peers)
+        .filteredOn(peer -> peer.membership.coordinatorState().isPresent())
+        .hasSize(1);
+    assertThat(cluster.clusterState().nodes()).isEqualTo(cluster.peers.size());
     assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
     assertThat(cluster.peers)
-        .allMatch(peer -> peer.membership.decree().orElseThrow().term() == cluster.decree().term());
+        .allMatch(peer ->
+            peer.membership.clusterState().orElseThrow().term() == cluster.clusterState().term());
   }
 
   @Test
@@ -263,7 +266,7 @@ class MembershipTest {
     SimulatedCluster cluster = settled(1, 1000);
     assertThat(idleTraffic(cluster)).isEqualTo(60);
 
-    Set<String> dead = new HashSet<>(cluster.decree().deputies());
+    Set<String> dead = new HashSet<>(cluster.clusterState().deputies());
     dead.add(cluster.assignment().coordinator());
     dead.add(cluster.assignment().relay());
     cluster.peers.stream().limit(100).forEach(peer -> dead.add(peer.id));

@@ -8,7 +8,7 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.Signal.Beat;
 import dev.tidemark.cluster.Signal.Claim;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.cluster.Signal.Ping;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,10 +52,10 @@ class SignalFormatTest {
   }
 
   @Test
-  void aDecree() {
+  void aClusterState() {
     Assignment assignment = new Assignment("a", "b", List.of("a", "b"), Map.of("b", 3), 100);
     check(
-        new Decree(
+        new ClusterState(
             1,
             2,
             assignment,
@@ -86,12 +86,12 @@ class SignalFormatTest {
 
   @Test
   void aLetter() {
-    Letter letter = new Letter("ab", 300, Slice.utf8("hi"));
+    MailboxMessage letter = new MailboxMessage("ab", 300, Slice.utf8("hi"));
     byte[] saved = Envelope.seal(1, Slice.of(HexFormat.of().parseHex("036162ac026869")));
     assertThat(letter.encode()).isEqualTo(saved);
-    assertThat(Letter.decode(Slice.of(saved))).isEqualTo(letter);
+    assertThat(MailboxMessage.decode(Slice.of(saved))).isEqualTo(letter);
     saved[2] ^= 1;
-    assertThatThrownBy(() -> Letter.decode(Slice.of(saved)))
+    assertThatThrownBy(() -> MailboxMessage.decode(Slice.of(saved)))
         .isInstanceOf(DamagedDataException.class);
   }
 }

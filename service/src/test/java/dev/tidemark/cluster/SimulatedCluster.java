@@ -3,7 +3,7 @@ package dev.tidemark.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.Decree;
+import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.cluster.Vitals.Reach;
 import java.util.ArrayDeque;
@@ -79,7 +79,7 @@ final class SimulatedCluster {
           hear(beatLog.get(beatOffset++));
         }
       }
-      membership.decree().ifPresent(this::obey);
+      membership.clusterState().ifPresent(this::obey);
       if (!membership.wantsBeats()) {
         beatOffset = beatLog.size();
       }
@@ -102,8 +102,8 @@ final class SimulatedCluster {
       }
     }
 
-    private void obey(Decree decree) {
-      Assignment assignment = decree.assignment();
+    private void obey(ClusterState clusterState) {
+      Assignment assignment = clusterState.assignment();
       int slots = assignment.readers().getOrDefault(id, 0);
       boolean connects = reachesSource && sourceWorks;
       boolean leased = clock() < membership.leaseEndsMillis();
@@ -112,20 +112,21 @@ final class SimulatedCluster {
       } else if (sessions > slots && random.nextInt(50) == 0) {
         sessions--;
       }
-      boolean probe = id.equals(decree.prober()) && !probed;
-      probed = id.equals(decree.prober());
+      boolean probe = id.equals(clusterState.prober()) && !probed;
+      probed = id.equals(clusterState.prober());
       probes += probe ? 1 : 0;
       if (probe
           || slots > 0
           || id.equals(assignment.relay())
-          || membership.bulletin().isPresent()) {
+          || membership.coordinatorState().isPresent()) {
         triedMillis = nowMillis;
         answered = connects;
       }
       if (connects) {
         membership
-            .bulletin()
-            .ifPresent(bulletin -> bulletin.dismissals().carryOut(this::disconnect, clock()));
+            .coordinatorState()
+            .ifPresent(coordinatorState ->
+                coordinatorState.pendingDisconnects().carryOut(this::disconnect, clock()));
       }
     }
 
@@ -193,15 +194,16 @@ final class SimulatedCluster {
     return nowMillis - startMillis;
   }
 
-  /** The latest decree of the highest term. */
-  Decree decree() {
+  /** The latest cluster state of the highest term. */
+  ClusterState clusterState() {
     return leadLog.reversed().stream()
-        .flatMap(message -> message instanceof Decree decree ? Stream.of(decree) : Stream.empty())
-        .max(Comparator.comparingLong(Decree::term))
+        .flatMap(message ->
+            message instanceof ClusterState clusterState ? Stream.of(clusterState) : Stream.empty())
+        .max(Comparator.comparingLong(ClusterState::term))
         .orElseThrow();
   }
 
   Assignment assignment() {
-    return decree().assignment();
+    return clusterState().assignment();
   }
 }

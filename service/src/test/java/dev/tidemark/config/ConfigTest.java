@@ -170,7 +170,7 @@ class ConfigTest {
     List<TableName> all = List.of(SCANS, new TableName("public", "scan_lag"));
     return Config.parse(toml)
         .sourceOptions()
-        .doubts()
+        .exclusionCheck()
         .about(SCANS, List.of(), () -> all)
         .isPresent();
   }

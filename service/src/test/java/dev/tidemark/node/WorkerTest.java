@@ -74,7 +74,7 @@ class WorkerTest {
   }
 
   @Test
-  void aRetiringRoleOutlastsItsDecreeAndEndsWithItsFirstFailure() {
+  void aRetiringRoleOutlastsItsClusterStateAndEndsWithItsFirstFailure() {
     AtomicBoolean evicted = new AtomicBoolean();
     AtomicInteger steps = new AtomicInteger();
     Run run =

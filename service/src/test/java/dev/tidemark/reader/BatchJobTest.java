@@ -88,8 +88,8 @@ class BatchJobTest {
         new ReadingPorts(
             fake(Source.class), node, crew.copy, crew, crew.copy, crew.copy, new Random(1));
     Limits limits = new Limits(CHUNK_BYTES, 16 * CHUNK_BYTES, spills);
-    try (Slot slot = new Slot(ports, queue, () -> limits, _ -> {}, Runnable::run)) {
-      for (int steps = 0; slot.step(0) != Slot.Step.IDLE; steps++) {
+    try (TaskRunner slot = new TaskRunner(ports, queue, () -> limits, _ -> {}, Runnable::run)) {
+      for (int steps = 0; slot.step(0) != TaskRunner.Step.IDLE; steps++) {
         assertThat(steps).isLessThan(100);
       }
     }

@@ -75,7 +75,7 @@ class CopyingTest {
   void aChunkThatIsTakenBackLeavesTheNextReadAlone() {
     Crew crew = crew(BY_ID, BYTES, row -> (long) row);
     Crew.Node node = crew.nodes.get("a");
-    Slot slot = node.slots.getFirst();
+    TaskRunner slot = node.slots.getFirst();
     order(crew, node, 1);
     order(crew, node, 2);
     while (crew.copy.windows().size() < 2) {
@@ -94,10 +94,10 @@ class CopyingTest {
   void aSlotThatIsTakenAwayClosesItsConnectionWhileItsChunkCannotBeStaged() {
     Crew crew = crew(BY_ID, BYTES, row -> (long) row);
     Crew.Node node = crew.nodes.get("a");
-    Slot slot = node.slots.getFirst();
+    TaskRunner slot = node.slots.getFirst();
     node.aside = _ -> node.aside = Runnable::run;
     order(crew, node, 1);
-    while (slot.step(0) == Slot.Step.BUSY) {
+    while (slot.step(0) == TaskRunner.Step.BUSY) {
       assertThat(crew.closed).isEmpty();
     }
     slot.abort();

@@ -71,7 +71,7 @@ final class Crew implements Runs {
   }
 
   void kill(String node) {
-    nodes.remove(node).slots.forEach(Slot::close);
+    nodes.remove(node).slots.forEach(TaskRunner::close);
   }
 
   void runUntil(BooleanSupplier done) {
@@ -162,7 +162,7 @@ final class Crew implements Runs {
     final TaskQueue taskQueue = new TaskQueue(this);
     boolean stuck;
     Executor aside = Runnable::run;
-    final List<Slot> slots = new ArrayList<>();
+    final List<TaskRunner> slots = new ArrayList<>();
     private final String name;
 
     Node(String name) {
@@ -171,7 +171,8 @@ final class Crew implements Runs {
           new ReadingPorts(only(Source.class), this, copy, Crew.this, copy, copy, random);
       Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
       while (slots.size() < SLOTS) {
-        slots.add(new Slot(ports, taskQueue, () -> limits, _ -> {}, work -> aside.execute(work)));
+        slots.add(
+            new TaskRunner(ports, taskQueue, () -> limits, _ -> {}, work -> aside.execute(work)));
       }
     }
 

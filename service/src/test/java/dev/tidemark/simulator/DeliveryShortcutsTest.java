@@ -49,12 +49,15 @@ class DeliveryShortcutsTest {
     TRUST_A_TOPIC_MADE_AGAIN("DELETE_TAIL", "delivery/TailScan", "presentId != topicId", "false"),
     COMMIT_WHILE_CATCHING_UP(
         "KILL_ALL PAUSE_BEFORE_A_BATCH",
-        "shard/Playback",
+        "shard/JournalReplayer",
         "phase == Phase.EMIT && sequencer",
         "phase.compareTo(Phase.CATCH_UP) >= 0 && sequencer"),
-    GO_ON_BELOW_THE_TAILS("KILL LOSE_JOURNAL", "shard/Playback", "tails.lastPos()", "0"),
+    GO_ON_BELOW_THE_TAILS("KILL LOSE_JOURNAL", "shard/JournalReplayer", "tails.lastPos()", "0"),
     GO_ON_BELOW_A_DELETED_TAIL(
-        "DELETE_TAIL LOSE_STAGING RESNAPSHOT", "shard/Playback", "tails.hasDoubts()", "false"),
+        "DELETE_TAIL LOSE_STAGING RESNAPSHOT",
+        "shard/JournalReplayer",
+        "tails.hasDoubts()",
+        "false"),
     RECORDS_BEFORE_THEIR_SCHEMA(
         "ALTER",
         "merger/Ledger",

@@ -1,7 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.cluster.Assignment;
-import dev.tidemark.cluster.Bulletin;
+import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.cluster.Identity;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.Membership;
@@ -13,7 +13,7 @@ import dev.tidemark.coordinator.Brake;
 import dev.tidemark.coordinator.Guard;
 import dev.tidemark.coordinator.Heartbeats;
 import dev.tidemark.coordinator.Strain;
-import dev.tidemark.coordinator.tables.TableKeeper;
+import dev.tidemark.coordinator.tables.TableReconciler;
 import dev.tidemark.coordinator.tables.TableTopics;
 import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.relay.Admission;
@@ -93,7 +93,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
 
   @Override
   public Optional<Assignment> assignment() {
-    return membership.decree().map(Signal.Decree::assignment);
+    return membership.clusterState().map(Signal.ClusterState::assignment);
   }
 
   @Override
@@ -156,7 +156,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
   }
 
   private void obey() {
-    membership.bulletin().ifPresent(this::coordinate);
+    membership.coordinatorState().ifPresent(this::coordinate);
     assignment().ifPresent(reading::assign);
     employ("relay", 0, () -> holds(Assignment::relay), this::relay);
     for (int index = 0; index < broker.shards.size(); index++) {
@@ -169,16 +169,17 @@ final class SimulatedNode implements Mailbox, TableTopics {
     return assignment().map(role).filter(self()::equals).isPresent();
   }
 
-  private void coordinate(Bulletin bulletin) {
-    if (roles.contains(List.of(bulletin, "guard"))) {
+  private void coordinate(CoordinatorState coordinatorState) {
+    if (roles.contains(List.of(coordinatorState, "guard"))) {
       return;
     }
     world.count("term");
-    bulletin.setPrepared(true);
-    BooleanSupplier leads = () -> membership.bulletin().equals(Optional.of(bulletin));
+    coordinatorState.setPrepared(true);
+    BooleanSupplier leads =
+        () -> membership.coordinatorState().equals(Optional.of(coordinatorState));
     Strain strain = new Strain(0);
     employ(
-        List.of(bulletin, "guard"),
+        List.of(coordinatorState, "guard"),
         2 * Guard.INTERVAL_MILLIS,
         leads,
         () -> {
@@ -186,21 +187,21 @@ final class SimulatedNode implements Mailbox, TableTopics {
           Heartbeats beats =
               new Heartbeats(
                   session,
-                  bulletin,
+                  coordinatorState,
                   strain,
                   new Activity(pipeline, broker.shards.size()),
                   () -> world.now() * 1_000_000);
-          Guard guard = new Guard(session, bulletin, strain, new Brake(strain), beats);
+          Guard guard = new Guard(session, coordinatorState, strain, new Brake(strain), beats);
           return new Run(guard::step, guard::close);
         });
     employ(
-        List.of(bulletin, "tables"),
-        TableKeeper.INTERVAL_MILLIS,
+        List.of(coordinatorState, "tables"),
+        TableReconciler.INTERVAL_MILLIS,
         leads,
         () -> {
           Session session = source.connect(self());
-          TableKeeper keeper =
-              new TableKeeper(
+          TableReconciler keeper =
+              new TableReconciler(
                   session, setup.config(), broker.shards.size(), pipeline, pipeline, this);
           return new Run(keeper::step, keeper::close);
         });

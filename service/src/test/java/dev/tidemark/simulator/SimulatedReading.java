@@ -5,8 +5,8 @@ import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.planner.Planner;
 import dev.tidemark.reader.Limits;
 import dev.tidemark.reader.ReadingPorts;
-import dev.tidemark.reader.Slot;
 import dev.tidemark.reader.TaskQueue;
+import dev.tidemark.reader.TaskRunner;
 import dev.tidemark.shard.Planning;
 import dev.tidemark.source.Source;
 import dev.tidemark.task.Message;
@@ -25,7 +25,7 @@ final class SimulatedReading {
   private final TaskQueue taskQueue;
   private final World.Bell ordered;
   private final Map<Integer, Planner> planners = new HashMap<>();
-  private final Deque<Slot> slots = new ArrayDeque<>();
+  private final Deque<TaskRunner> slots = new ArrayDeque<>();
   private long orders;
 
   SimulatedReading(
@@ -72,19 +72,19 @@ final class SimulatedReading {
     taskQueue.tick(world.now());
     int share = assignment.readers().getOrDefault(host.name, 0);
     while (slots.size() > share) {
-      Slot slot = slots.removeLast();
+      TaskRunner slot = slots.removeLast();
       slot.retire();
       world.after(300, slot::abort);
     }
     while (slots.size() < share) {
-      Slot slot =
-          new Slot(ports, taskQueue, () -> limits, _ -> {}, work -> world.spawn(host, work));
+      TaskRunner slot =
+          new TaskRunner(ports, taskQueue, () -> limits, _ -> {}, work -> world.spawn(host, work));
       slots.add(slot);
       world.spawn(host, () -> work(slot));
     }
   }
 
-  private void work(Slot slot) {
+  private void work(TaskRunner slot) {
     try (slot) {
       while (true) {
         long seen = orders;

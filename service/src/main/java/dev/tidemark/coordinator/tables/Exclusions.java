@@ -52,7 +52,7 @@ record Exclusions(
    *
    * @param routed whether its relation has been let into the journal, under any name
    */
-  Optional<String> objection(Case table, Shape shape, boolean routed) {
+  Optional<String> objection(PendingTable table, Shape shape, boolean routed) {
     boolean neverStarted = table.lanes().stream().allMatch(lane -> lane.layout() == 0);
     // The source publishes a new partition by itself, and has no doubt about a published table.
     return (neverStarted ? doubt(shape.name()) : Optional.<String>empty())
@@ -67,7 +67,7 @@ record Exclusions(
   private Optional<String> doubt(TableName table) {
     return config
         .sourceOptions()
-        .doubts()
+        .exclusionCheck()
         .about(table, List.of(), () -> tables.stream().map(Listing::name).toList())
         .map(doubt -> doubt.cause() + "; " + doubt.remedy());
   }
@@ -78,7 +78,7 @@ record Exclusions(
   }
 
   private Optional<String> columnObjection(
-      Case table, Shape shape, boolean routed, boolean neverStarted) {
+      PendingTable table, Shape shape, boolean routed, boolean neverStarted) {
     if (hasSection(shape)) {
       return Optional.empty();
     }

@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator.tables;
 
-import dev.tidemark.coordinator.tables.Judge.Ruling;
+import dev.tidemark.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.progress.ProgressView;
 import dev.tidemark.source.Description;
@@ -45,16 +45,16 @@ final class Starts {
     }
   }
 
-  /** Returns the rulings, with each start confirmed or withdrawn. Their routes must exist. */
-  List<Ruling> confirm(List<Ruling> rulings) {
+  /** Returns the decisions, with each start confirmed or withdrawn. Their routes must exist. */
+  List<Decision> confirm(List<Decision> decisions) {
     List<Mark.Start> starts =
-        rulings.stream()
-            .map(Ruling::mark)
+        decisions.stream()
+            .map(Decision::mark)
             .filter(Mark.Start.class::isInstance)
             .map(Mark.Start.class::cast)
             .toList();
     if (starts.isEmpty()) {
-      return rulings;
+      return decisions;
     }
     session.mark(
         starts.stream()
@@ -64,14 +64,14 @@ final class Starts {
     long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
     Map<TableName, Description> now =
         describe(session, starts.stream().map(start -> start.placement().table()).toList());
-    return rulings.stream()
-        .map(ruling ->
-            ruling.mark() instanceof Mark.Start start
-                ? new Ruling(
-                    ruling.placement(),
+    return decisions.stream()
+        .map(decision ->
+            decision.mark() instanceof Mark.Start start
+                ? new Decision(
+                    decision.placement(),
                     confirm(start, now.get(start.placement().table()), pos),
-                    ruling.restMillis())
-                : ruling)
+                    decision.restMillis())
+                : decision)
         .toList();
   }
 

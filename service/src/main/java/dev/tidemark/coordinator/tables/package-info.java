@@ -2,11 +2,11 @@
  * Keeps the captured tables the same as the source's included ones.
  *
  * <pre>
- * source's list + config + progress ─► Need ─► Case ─► Judge ─► Ruling ─► Clerk ─► route, topic, mark
+ * source's list + config + progress ─► Need ─► MarkChooser ─► DecisionWriter ─► route, topic, mark
  * </pre>
  *
- * <p>{@link dev.tidemark.coordinator.tables.TableKeeper} is the entry. A mark names the generation
- * that it was based on, so one that comes late or twice has no effect.
+ * <p>{@link dev.tidemark.coordinator.tables.TableReconciler} is the entry. A mark names the
+ * generation that it was based on, so one that comes late or twice has no effect.
  */
 @NullMarked
 package dev.tidemark.coordinator.tables;

@@ -25,7 +25,7 @@ public final class Clients implements AutoCloseable {
   private final String bootstrap;
   private final ClientSettings settings;
   private final Buffers buffers = new Buffers(Runtime.getRuntime().maxMemory());
-  private final Lookout lookout = new Lookout(() -> link("lookout"));
+  private final BrokerMonitor brokerMonitor = new BrokerMonitor(() -> link("lookout"));
   private final Links links = new Links(() -> link("shared"));
   private final ExecutorService encoders =
       pool("encoder-", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
@@ -64,8 +64,8 @@ public final class Clients implements AutoCloseable {
   }
 
   public Link link(String role) {
-    return connect(
-        () -> new Link(avoidingLost(settings.forLink(role)), settings.requestMillis(), lookout));
+    return connect(() ->
+        new Link(avoidingLost(settings.forLink(role)), settings.requestMillis(), brokerMonitor));
   }
 
   /**
@@ -77,7 +77,7 @@ public final class Clients implements AutoCloseable {
         avoidingLost(settings.forConsumer(role, fetchBytes, fetchWait));
     properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 1);
     return connect(() ->
-        Receipts.budget(
+        FetchMemoryPool.budget(
             new KafkaConsumer<>(
                 properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())));
   }
@@ -116,14 +116,15 @@ public final class Clients implements AutoCloseable {
     // Queued work still runs, so that no sender waits for a batch that will never come.
     encoders.shutdown();
     fetchers.shutdownNow();
-    lookout.close();
+    brokerMonitor.close();
     links.close();
     admins.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 
   /** A client that first asks a silent broker waits for seconds. */
   private Map<String, Object> avoidingLost(Map<String, Object> properties) {
-    properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, lookout.withoutLost(bootstrap));
+    properties.put(
+        CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokerMonitor.withoutLost(bootstrap));
     return properties;
   }
 

@@ -19,16 +19,16 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMap extends Metadata {
   private static final int MANY_TOPICS = 32;
 
-  private final Lookout lookout;
+  private final BrokerMonitor brokerMonitor;
   private final Set<String> wanted = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
   private Set<String> forgotten = Set.of();
-  private Lookout.@Nullable Loss heeded;
+  private BrokerMonitor.@Nullable Loss heeded;
 
-  ClusterMap(long maxAgeMillis, LogContext context, Lookout lookout) {
+  ClusterMap(long maxAgeMillis, LogContext context, BrokerMonitor brokerMonitor) {
     super(5, 250, maxAgeMillis, context, new ClusterResourceListeners());
-    this.lookout = lookout;
-    heeded = lookout.loss();
+    this.brokerMonitor = brokerMonitor;
+    heeded = brokerMonitor.loss();
   }
 
   /** Returns whether any of them is new. */
@@ -61,14 +61,14 @@ final class ClusterMap extends Metadata {
     super.update(requestVersion, answer, partial, nowMillis);
     if (!partial) {
       answered.clear();
-      lookout.hear(answer, nowMillis);
+      brokerMonitor.hear(answer, nowMillis);
     }
     answer.topicMetadata().forEach(topic -> answered.add(topic.topic()));
   }
 
   /** Takes in a loss that another link has heard of, and returns the brokers that are gone. */
-  List<Node> heedLookout(long nowMillis) {
-    Lookout.Loss loss = lookout.loss();
+  List<Node> heedBrokerMonitor(long nowMillis) {
+    BrokerMonitor.Loss loss = brokerMonitor.loss();
     if (loss == null || loss.equals(heeded)) {
       return List.of();
     }

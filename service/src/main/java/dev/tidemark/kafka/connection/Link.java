@@ -44,21 +44,21 @@ public final class Link implements AutoCloseable {
   private final Set<Node> used = new HashSet<>();
   private final Map<String, Integer> refusedBytes = new HashMap<>();
   private final Metrics metrics = new Metrics();
-  private final Lookout lookout;
+  private final BrokerMonitor brokerMonitor;
   private final ClusterMap metadata;
   private final NetworkClient client;
   private final String bootstrap;
   private final int requestTimeoutMillis;
 
-  Link(Map<String, Object> properties, int requestTimeoutMillis, Lookout lookout) {
-    this.lookout = lookout;
+  Link(Map<String, Object> properties, int requestTimeoutMillis, BrokerMonitor brokerMonitor) {
+    this.brokerMonitor = brokerMonitor;
     ProducerConfig config = new ProducerConfig(properties);
     List<String> servers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
     bootstrap = String.join(",", servers);
     this.requestTimeoutMillis = requestTimeoutMillis;
     LogContext context = new LogContext();
     long maxAgeMillis = config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG);
-    metadata = new ClusterMap(maxAgeMillis, context, lookout);
+    metadata = new ClusterMap(maxAgeMillis, context, brokerMonitor);
     ClientUtils.maybeBootstrapMetadataSynchronously(config, servers, metadata);
     client =
         ClientUtils.createNetworkClient(
@@ -73,7 +73,7 @@ public final class Link implements AutoCloseable {
             metadata,
             null,
             null);
-    Receipts.budget(client);
+    FetchMemoryPool.budget(client);
   }
 
   /** Starts the clock on one operation. {@code what} completes "cannot ...". */
@@ -83,7 +83,7 @@ public final class Link implements AutoCloseable {
 
   /** The leaders that are known. Topics not seen before are first looked up, all in one request. */
   public Map<TopicPartition, Node> leaders(Collection<TopicPartition> partitions) {
-    heedLookout();
+    heedBrokerMonitor();
     if (metadata.want(partitions.stream().map(TopicPartition::topic).toList())) {
       refresh();
     }
@@ -105,7 +105,7 @@ public final class Link implements AutoCloseable {
   public void confirmLeaders(Collection<TopicPartition> partitions) {
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
     metadata.want(names);
-    for (MetadataResponse answer : Opinions.ofTwo(this, names)) {
+    for (MetadataResponse answer : TopicMetadata.ofTwo(this, names)) {
       metadata.updateWithCurrentRequestVersion(answer, true, now());
     }
   }
@@ -130,13 +130,13 @@ public final class Link implements AutoCloseable {
   }
 
   public @Nullable Node anyBroker() {
-    heedLookout();
+    heedBrokerMonitor();
     return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
   }
 
   /** Connects if need be. If this is false, a request would not have left. */
   public boolean reaches(Node broker) {
-    heedLookout();
+    heedBrokerMonitor();
     try {
       return !metadata.isDropped(broker)
           && NetworkClientUtils.awaitReady(client, broker, SteadyTime.CLOCK, requestTimeoutMillis);
@@ -190,7 +190,7 @@ public final class Link implements AutoCloseable {
       }
       if (now() > doubtAt) {
         doubtAt = now() + DOUBT_MILLIS;
-        lookout.watch(now());
+        brokerMonitor.watch(now());
         metadata.requestUpdate(false);
       }
       if (metadata.updateVersion() != version && involved.stream().anyMatch(metadata::isDropped)) {
@@ -261,12 +261,12 @@ public final class Link implements AutoCloseable {
     if (Thread.currentThread().isInterrupted()) {
       throw new PipelineException("interrupted while waiting for Kafka");
     }
-    heedLookout();
+    heedBrokerMonitor();
     client.poll(millis, now());
   }
 
-  private void heedLookout() {
-    for (Node gone : metadata.heedLookout(now())) {
+  private void heedBrokerMonitor() {
+    for (Node gone : metadata.heedBrokerMonitor(now())) {
       // The delay is zero for a broker that was never called, and disconnecting that would throw.
       if (client.connectionDelay(gone, now()) > 0) {
         client.disconnect(gone.idString());

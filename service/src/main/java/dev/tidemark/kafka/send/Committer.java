@@ -49,17 +49,18 @@ public final class Committer implements Sender.Worker {
   }
 
   /**
-   * Commits the draft, if there is one, with a marker of the main id in each of these partitions.
-   * Returns those that were not denied. Call it only before the first turn.
+   * Commits the pending batch, if there is one, with a marker of the main id in each of these
+   * partitions. Returns those that were not denied. Call it only before the first turn.
    */
-  public Set<TopicPartition> commitOver(Set<TopicPartition> partitions, @Nullable Draft draft) {
+  public Set<TopicPartition> commitOver(
+      Set<TopicPartition> partitions, @Nullable PendingBatch pendingBatch) {
     Set<TopicPartition> allowed = new HashSet<>(partitions);
     while (true) {
       Set<TopicPartition> all = new HashSet<>(allowed);
-      Map<TopicPartition, Deque<Draft>> queues = new HashMap<>();
-      if (draft != null) {
-        all.add(draft.partition());
-        queues.put(draft.partition(), new ArrayDeque<>(List.of(draft)));
+      Map<TopicPartition, Deque<PendingBatch>> queues = new HashMap<>();
+      if (pendingBatch != null) {
+        all.add(pendingBatch.partition());
+        queues.put(pendingBatch.partition(), new ArrayDeque<>(List.of(pendingBatch)));
       }
       try {
         transactions.join(all, recreateTopics);

@@ -25,9 +25,10 @@ public final class Dispatcher implements Sender.Worker {
    * What a shard commits besides its output.
    *
    * @param partitions those of checkpoints, reports and schemas, which take no plain batches
-   * @param offsets makes the draft that saves them
+   * @param offsets makes the pending batch that saves them
    */
-  public record Bookkeeping(Set<TopicPartition> partitions, Function<Offsets, Draft> offsets) {}
+  public record Bookkeeping(
+      Set<TopicPartition> partitions, Function<Offsets, PendingBatch> offsets) {}
 
   private final Delivery delivery;
   private final Bookkeeping bookkeeping;
@@ -116,7 +117,7 @@ public final class Dispatcher implements Sender.Worker {
             commits.check();
             leaseGuard.run();
           };
-      Map<TopicPartition, Deque<Draft>> output = new HashMap<>(turn.queues());
+      Map<TopicPartition, Deque<PendingBatch>> output = new HashMap<>(turn.queues());
       output.keySet().removeAll(bookkeeping.partitions());
       turn.queues().keySet().retainAll(bookkeeping.partitions());
       return next(writes.store(output, turn.release()));
@@ -141,18 +142,18 @@ public final class Dispatcher implements Sender.Worker {
       return next(committer.takeEnds());
     }
 
-    void handOver(List<Draft> more, @Nullable Runnable afterCommit) {
-      List<Draft> drafts = new ArrayList<>();
-      turn.queues().values().forEach(drafts::addAll);
+    void handOver(List<PendingBatch> more, @Nullable Runnable afterCommit) {
+      List<PendingBatch> pendingBatches = new ArrayList<>();
+      turn.queues().values().forEach(pendingBatches::addAll);
       turn.queues().clear();
-      long bytes = drafts.stream().mapToLong(Draft::bytes).sum();
-      drafts.addAll(more);
+      long bytes = pendingBatches.stream().mapToLong(PendingBatch::bytes).sum();
+      pendingBatches.addAll(more);
       if (afterCommit == null) {
-        commits.write(drafts);
+        commits.write(pendingBatches);
       } else {
-        commits.commit(drafts, afterCommit);
+        commits.commit(pendingBatches, afterCommit);
       }
-      drafts.clear();
+      pendingBatches.clear();
       commits.awaitRoom();
       turn.release().accept(bytes);
     }

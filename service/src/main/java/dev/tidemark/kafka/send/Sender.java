@@ -15,21 +15,21 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has drafts written in order, on a thread of its own.
+ * Has pending batches written in order, on a thread of its own.
  *
- * <p>Each turn takes everything up to the newest waiting commit, and joins each partition's drafts.
- * So a commit never queues behind others: the slower Kafka is, the more each turn carries.
+ * <p>Each turn takes everything up to the newest waiting commit, and joins each partition's pending
+ * batches. So a commit never queues behind others: the slower Kafka is, the more each turn carries.
  */
-public final class Sender implements Drafts.Outlet, AutoCloseable {
+public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   /**
-   * The drafts that are written together, in order for each partition.
+   * The pending batches that are written together, in order for each partition.
    *
    * @param withheld as {@link #withhold} asks
    * @param afterCommit empty unless it ends with a commit
-   * @param release takes the bytes of drafts that are no longer held
+   * @param release takes the bytes of pending batches that are no longer held
    */
   public record Turn(
-      Map<TopicPartition, Deque<Draft>> queues,
+      Map<TopicPartition, Deque<PendingBatch>> queues,
       boolean withheld,
       List<Runnable> afterCommit,
       LongConsumer release) {
@@ -51,7 +51,7 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
 
   private sealed interface Job {}
 
-  private record Write(Draft draft) implements Job {}
+  private record Write(PendingBatch pendingBatch) implements Job {}
 
   private record Withhold() implements Job {}
 
@@ -85,11 +85,11 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
   }
 
   @Override
-  public synchronized void write(Collection<Draft> drafts) {
+  public synchronized void write(Collection<PendingBatch> pendingBatches) {
     check();
-    for (Draft draft : drafts) {
-      hold(draft.bytes());
-      jobs.add(new Write(draft));
+    for (PendingBatch pendingBatch : pendingBatches) {
+      hold(pendingBatch.bytes());
+      jobs.add(new Write(pendingBatch));
     }
     notifyAll();
   }
@@ -102,11 +102,12 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
   }
 
   /**
-   * Writes these drafts and commits. {@code then} runs on the sender's thread once that is done.
+   * Writes these pending batches and commits. {@code then} runs on the sender's thread once that is
+   * done.
    */
   @Override
-  public synchronized void commit(Collection<Draft> drafts, Runnable then) {
-    write(drafts);
+  public synchronized void commit(Collection<PendingBatch> pendingBatches, Runnable then) {
+    write(pendingBatches);
     jobs.add(new Commit(then));
     waitingCommits++;
     notifyAll();
@@ -169,22 +170,23 @@ public final class Sender implements Drafts.Outlet, AutoCloseable {
 
   private Turn join(List<Job> taken) {
     boolean withheld = false;
-    Map<TopicPartition, Deque<Draft>> queues = new LinkedHashMap<>();
+    Map<TopicPartition, Deque<PendingBatch>> queues = new LinkedHashMap<>();
     List<Runnable> afterCommit = new ArrayList<>();
     for (Job job : taken) {
       switch (job) {
         case Commit(Runnable then) -> afterCommit.add(then);
         case Withhold _ -> withheld = true;
-        case Write(Draft draft) -> {
-          Deque<Draft> queue = queues.computeIfAbsent(draft.partition(), _ -> new ArrayDeque<>());
-          if (queue.isEmpty() || !queue.getLast().absorb(draft, buffers.batchBytes())) {
-            queue.add(draft);
+        case Write(PendingBatch pendingBatch) -> {
+          Deque<PendingBatch> queue =
+              queues.computeIfAbsent(pendingBatch.partition(), _ -> new ArrayDeque<>());
+          if (queue.isEmpty() || !queue.getLast().absorb(pendingBatch, buffers.batchBytes())) {
+            queue.add(pendingBatch);
           }
         }
       }
     }
     taken.clear();
-    queues.values().forEach(queue -> queue.forEach(Draft::encodeAhead));
+    queues.values().forEach(queue -> queue.forEach(PendingBatch::encodeAhead));
     return new Turn(queues, withheld, afterCommit, this::release);
   }
 

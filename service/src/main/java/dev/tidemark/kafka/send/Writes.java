@@ -21,8 +21,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the drafts of a turn. A partition has one batch in flight, so a retry cannot reorder
- * anything, but for long runs of numbered ones: see {@link Overlap}.
+ * Stores the pending batches of a turn. A partition has one batch in flight, so a retry cannot
+ * reorder anything, but for long runs of numbered ones: see {@link Overlap}.
  */
 public final class Writes implements Sender.Worker {
   private static final long HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
@@ -58,19 +58,20 @@ public final class Writes implements Sender.Worker {
   }
 
   /** Empties the queues, and returns the offset after each partition's last record. */
-  Map<TopicPartition, Long> store(Map<TopicPartition, Deque<Draft>> queues, LongConsumer release) {
+  Map<TopicPartition, Long> store(
+      Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
     Map<TopicPartition, Long> ends = new HashMap<>();
     while (!queues.isEmpty()) {
       long startNanos = System.nanoTime();
       sendHeads(queues, release, ends);
       if (overlap != null && queues.size() == 1) {
         TopicPartition partition = queues.keySet().iterator().next();
-        Deque<Draft> queue = requireNonNull(queues.remove(partition));
-        // Each draft leaves the queue as it is sent, so that its memory is freed in step.
+        Deque<PendingBatch> queue = requireNonNull(queues.remove(partition));
+        // Each pending batch leaves the queue as it is sent, so that its memory is freed in step.
         var batches =
             Stream.generate(queue::remove)
                 .limit(queue.size())
-                .map(draft -> sealed(draft, release, ends));
+                .map(pendingBatch -> sealed(pendingBatch, release, ends));
         long headStartNanos = Math.min((System.nanoTime() - startNanos) / 3, HEAD_START_NANOS);
         overlap.send(partition, batches.iterator(), headStartNanos);
       }
@@ -87,14 +88,15 @@ public final class Writes implements Sender.Worker {
   }
 
   private void sendHeads(
-      Map<TopicPartition, Deque<Draft>> queues,
+      Map<TopicPartition, Deque<PendingBatch>> queues,
       LongConsumer release,
       Map<TopicPartition, Long> ends) {
-    List<Draft> heads = queues.values().stream().map(Deque::remove).toList();
+    List<PendingBatch> heads = queues.values().stream().map(Deque::remove).toList();
     queues.values().removeIf(Deque::isEmpty);
     Map<TopicPartition, Overlap.Batch> batches = new LinkedHashMap<>();
     Map<TopicPartition, MemoryRecords> records = new LinkedHashMap<>();
-    heads.forEach(draft -> batches.put(draft.partition(), sealed(draft, release, ends)));
+    heads.forEach(
+        pendingBatch -> batches.put(pendingBatch.partition(), sealed(pendingBatch, release, ends)));
     batches.forEach((partition, batch) -> records.put(partition, batch.records()));
     appends
         .apply(link)
@@ -103,15 +105,16 @@ public final class Writes implements Sender.Worker {
             (partition, offset) -> requireNonNull(batches.get(partition)).stored().accept(offset));
   }
 
-  private Overlap.Batch sealed(Draft draft, LongConsumer release, Map<TopicPartition, Long> ends) {
-    EncodedBatch batch = draft.batch();
+  private Overlap.Batch sealed(
+      PendingBatch pendingBatch, LongConsumer release, Map<TopicPartition, Long> ends) {
+    EncodedBatch batch = pendingBatch.batch();
     int records = batch.records();
     return new Overlap.Batch(
-        seal.apply(draft.partition(), batch),
+        seal.apply(pendingBatch.partition(), batch),
         offset -> {
-          draft.stored(offset);
-          ends.put(draft.partition(), offset + records);
-          release.accept(draft.bytes());
+          pendingBatch.stored(offset);
+          ends.put(pendingBatch.partition(), offset + records);
+          release.accept(pendingBatch.bytes());
         });
   }
 }

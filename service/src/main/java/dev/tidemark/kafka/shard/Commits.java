@@ -2,8 +2,8 @@ package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.batch.Headers;
-import dev.tidemark.kafka.send.Draft;
-import dev.tidemark.kafka.send.Drafts;
+import dev.tidemark.kafka.send.PendingBatch;
+import dev.tidemark.kafka.send.PendingBatches;
 import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.progress.ProgressJson;
@@ -26,7 +26,7 @@ final class Commits {
 
   private final int shard;
   private final Topics topics;
-  private final Drafts drafts;
+  private final PendingBatches pendingBatches;
   private Map<TopicPartition, Long> trims = Map.of();
   private final List<Runnable> actions = new ArrayList<>();
 
@@ -36,10 +36,10 @@ final class Commits {
   private long fullReportOffset = NONE;
   private long earlierFullReportOffset = NONE;
 
-  Commits(int shard, Topics topics, Drafts drafts) {
+  Commits(int shard, Topics topics, PendingBatches pendingBatches) {
     this.shard = shard;
     this.topics = topics;
-    this.drafts = drafts;
+    this.pendingBatches = pendingBatches;
   }
 
   void commit(
@@ -50,7 +50,7 @@ final class Commits {
       @Nullable ShardProgress progress) {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {
-      drafts
+      pendingBatches
           .add(
               checkpoints,
               state.length,
@@ -58,7 +58,7 @@ final class Commits {
               batch -> Checkpoints.writeState(batch, journalId, state))
           .whenStored(offset -> stateOffset = offset);
     }
-    drafts.add(
+    pendingBatches.add(
         checkpoints,
         place.length + 64L,
         true,
@@ -70,7 +70,7 @@ final class Commits {
     trims = Map.of();
     List<Runnable> dueActions = List.copyOf(actions);
     actions.clear();
-    drafts.commit(() -> {
+    pendingBatches.commit(() -> {
       dueActions.forEach(Runnable::run);
       trimNow(due);
     });
@@ -81,8 +81,8 @@ final class Commits {
   }
 
   private void report(ShardProgress progress) {
-    Draft draft =
-        drafts.add(
+    PendingBatch pendingBatch =
+        pendingBatches.add(
             partition(Topic.PROGRESS),
             128 + 448L * progress.lanes().size(),
             true,
@@ -91,7 +91,7 @@ final class Commits {
               batch.add(null, Slice.of(ProgressJson.encode(progress)));
             });
     if (progress.full()) {
-      draft.whenStored(offset -> {
+      pendingBatch.whenStored(offset -> {
         earlierFullReportOffset = fullReportOffset;
         fullReportOffset = offset;
       });

@@ -6,7 +6,7 @@ import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Receipts;
+import dev.tidemark.kafka.connection.FetchMemoryPool;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.shard.JournalLostException;
 import dev.tidemark.shard.ShardLog;
@@ -116,7 +116,7 @@ final class JournalReader implements AutoCloseable {
       }
     }
     if (!batches.isEmpty()) {
-      Receipts.letGoIfLarge(consumer, partition);
+      FetchMemoryPool.letGoIfLarge(consumer, partition);
     }
     return batches;
   }

@@ -6,7 +6,7 @@ import dev.tidemark.journal.JournalWriter;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Links;
-import dev.tidemark.kafka.send.Draft;
+import dev.tidemark.kafka.send.PendingBatch;
 import dev.tidemark.kafka.send.Sender;
 import dev.tidemark.kafka.send.Writes;
 import dev.tidemark.kafka.topics.Topic;
@@ -65,10 +65,11 @@ public final class KafkaJournalWriter implements JournalWriter {
   @Override
   public void append(int shard, byte[] batch) {
     Compression codec = batch.length > PLAIN_ABOVE_BYTES ? Compression.NONE : compression;
-    Draft draft = new Draft(topics.names().partition(Topic.JOURNAL, shard), codec, encoders);
-    draft.add(batch.length + 16L, true, builder -> builder.add(null, Slice.of(batch)));
+    PendingBatch pendingBatch =
+        new PendingBatch(topics.names().partition(Topic.JOURNAL, shard), codec, encoders);
+    pendingBatch.add(batch.length + 16L, true, builder -> builder.add(null, Slice.of(batch)));
     sender.awaitRoom();
-    sender.commit(List.of(draft), durable::incrementAndGet);
+    sender.commit(List.of(pendingBatch), durable::incrementAndGet);
     if (LargeBuffers.isLarge(batch.length)) {
       sender.awaitRoom();
     }

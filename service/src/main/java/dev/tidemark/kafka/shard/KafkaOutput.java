@@ -5,7 +5,7 @@ import dev.tidemark.delivery.Destination;
 import dev.tidemark.delivery.Tails;
 import dev.tidemark.kafka.batch.BatchBuilder;
 import dev.tidemark.kafka.batch.Headers;
-import dev.tidemark.kafka.send.Drafts;
+import dev.tidemark.kafka.send.PendingBatches;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.Ending;
@@ -27,14 +27,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
-/** Sorts one shard's records into drafts for their partitions. Encoding comes later. */
+/** Sorts one shard's records into pending batches for their partitions. Encoding comes later. */
 final class KafkaOutput implements Output {
   /** An arrow record of about this size is compressed already. */
   private static final int PACKED_BYTES = 32 << 10;
 
   private static final int SCHEMA_BYTES_PER_COLUMN = 96;
 
-  private final Drafts drafts;
+  private final PendingBatches pendingBatches;
   private final TopicPartition early;
   private final TopicPartition schemas;
   private final Set<Framer> holding = new HashSet<>();
@@ -47,8 +47,8 @@ final class KafkaOutput implements Output {
 
   private record Writer(Lane lane, Headers.Fixed headers, Framer framer, Codec earlyCodec) {}
 
-  KafkaOutput(Drafts drafts, TopicPartition early, TopicPartition schemas) {
-    this.drafts = drafts;
+  KafkaOutput(PendingBatches pendingBatches, TopicPartition early, TopicPartition schemas) {
+    this.pendingBatches = pendingBatches;
     this.early = early;
     this.schemas = schemas;
   }
@@ -59,7 +59,7 @@ final class KafkaOutput implements Output {
 
   @Override
   public void withhold() {
-    drafts.withhold();
+    pendingBatches.withhold();
   }
 
   @Override
@@ -100,7 +100,7 @@ final class KafkaOutput implements Output {
     }
     Headers.Fixed headers = Headers.of(lane);
     long bytes = SCHEMA_BYTES_PER_COLUMN * (2L + lane.capture().shape().columns().size());
-    drafts.add(
+    pendingBatches.add(
         schemas, bytes, true, batch -> SchemaJson.write(lane, seq, pos, batch.about(headers)));
   }
 
@@ -135,10 +135,10 @@ final class KafkaOutput implements Output {
   private void add(
       TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
     if (!muted) {
-      drafts.add(partition, bytes, compressible, part);
+      pendingBatches.add(partition, bytes, compressible, part);
       if (LargeBuffers.isLarge(bytes)) {
         LargeBuffers.awaitTurn();
-        drafts.flush();
+        pendingBatches.flush();
       }
     }
   }

@@ -9,9 +9,9 @@ import dev.tidemark.delivery.TailScan;
 import dev.tidemark.delivery.Takeover;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Opinions;
+import dev.tidemark.kafka.connection.TopicMetadata;
 import dev.tidemark.kafka.send.Committer;
-import dev.tidemark.kafka.send.Draft;
+import dev.tidemark.kafka.send.PendingBatch;
 import dev.tidemark.kafka.send.Transactions;
 import dev.tidemark.kafka.topics.Topics;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * A shard's partitions of output, for a takeover. It borrows the link and the committer from their
  * senders, which have had no turn yet.
  *
- * @param save makes the draft that saves offsets with the last commit's place
+ * @param save makes the pending batch that saves offsets with the last commit's place
  */
 record KafkaPartitions(
     Link link,
@@ -38,7 +38,7 @@ record KafkaPartitions(
     Committer committer,
     Set<TopicPartition> all,
     TopicPartition journal,
-    Function<Offsets, Draft> save)
+    Function<Offsets, PendingBatch> save)
     implements Takeover.Partitions {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaPartitions.class);
 
@@ -75,8 +75,8 @@ record KafkaPartitions(
 
   @Override
   public Set<Destination> commitOver(Set<Destination> destinations, @Nullable Offsets offsets) {
-    Draft draft = offsets == null ? null : save.apply(offsets);
-    return destinations(committer.commitOver(existing(destinations), draft));
+    PendingBatch pendingBatch = offsets == null ? null : save.apply(offsets);
+    return destinations(committer.commitOver(existing(destinations), pendingBatch));
   }
 
   @Override
@@ -106,7 +106,7 @@ record KafkaPartitions(
     Set<TopicPartition> absent = new HashSet<>(found);
     absent.removeAll(link.leaders(found).keySet());
     Set<String> missing =
-        Opinions.missing(link, absent.stream().map(TopicPartition::topic).distinct().toList());
+        TopicMetadata.missing(link, absent.stream().map(TopicPartition::topic).distinct().toList());
     found.removeIf(partition ->
         missing.contains(partition.topic())
             || (absent.contains(partition)

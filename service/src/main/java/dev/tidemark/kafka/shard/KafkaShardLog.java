@@ -17,9 +17,9 @@ import dev.tidemark.kafka.readback.CommittedReads;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.send.Committer;
 import dev.tidemark.kafka.send.Dispatcher;
-import dev.tidemark.kafka.send.Draft;
-import dev.tidemark.kafka.send.Drafts;
 import dev.tidemark.kafka.send.Fence;
+import dev.tidemark.kafka.send.PendingBatch;
+import dev.tidemark.kafka.send.PendingBatches;
 import dev.tidemark.kafka.send.Sender;
 import dev.tidemark.kafka.send.Transactions;
 import dev.tidemark.kafka.staging.KafkaStaging;
@@ -65,7 +65,7 @@ public final class KafkaShardLog implements ShardLog {
   private final Committer committer;
   private final Delivery delivery = new Delivery(() -> System.nanoTime() / 1_000_000, LEASE_MILLIS);
   private final Sender sender;
-  private final Drafts drafts;
+  private final PendingBatches pendingBatches;
   private final Commits commits;
   private final KafkaOutput output;
   private final JournalReader journal;
@@ -104,7 +104,7 @@ public final class KafkaShardLog implements ShardLog {
       var bookkeeping =
           new Dispatcher.Bookkeeping(
               partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
-              this::draftOf);
+              this::pendingBatchOf);
       var dispatcher =
           new Dispatcher(
               delivery,
@@ -120,14 +120,14 @@ public final class KafkaShardLog implements ShardLog {
       outputLink.close();
       throw PipelineException.of("open shard " + shard, e);
     }
-    drafts =
-        new Drafts(
+    pendingBatches =
+        new PendingBatches(
             sender,
             clients.settings().compression(),
             clients.encoders(),
             clients.buffers().batchBytes());
-    commits = new Commits(shard, topics, drafts);
-    output = new KafkaOutput(drafts, partition(Topic.EARLY), partition(Topic.SCHEMAS));
+    commits = new Commits(shard, topics, pendingBatches);
+    output = new KafkaOutput(pendingBatches, partition(Topic.EARLY), partition(Topic.SCHEMAS));
     staging =
         new Prefetcher(
             staged -> store.load(shard, staged),
@@ -149,15 +149,15 @@ public final class KafkaShardLog implements ShardLog {
   public Tails readTails(List<Placement> started) {
     Checkpoints.Found last = found;
     found = null;
-    Function<Offsets, Draft> save =
+    Function<Offsets, PendingBatch> save =
         offsets -> {
-          Draft draft = draftOf(offsets);
+          PendingBatch pendingBatch = pendingBatchOf(offsets);
           byte[] place = requireNonNull(last).saved().place().toArray();
-          draft.add(
+          pendingBatch.add(
               place.length,
               true,
               batch -> Checkpoints.writePlace(batch, last.placeJournal(), place, true));
-          return draft;
+          return pendingBatch;
         };
     try {
       plain = clients.settings().allowsPlainBatches() && Brand.isApacheKafka(link);
@@ -180,13 +180,13 @@ public final class KafkaShardLog implements ShardLog {
     }
   }
 
-  private Draft draftOf(Offsets offsets) {
-    Draft draft =
-        new Draft(
+  private PendingBatch pendingBatchOf(Offsets offsets) {
+    PendingBatch pendingBatch =
+        new PendingBatch(
             partition(Topic.CHECKPOINTS), clients.settings().compression(), clients.encoders());
-    draft.add(
+    pendingBatch.add(
         64 + 48L * offsets.next().size(), true, batch -> Checkpoints.writeOffsets(batch, offsets));
-    return draft;
+    return pendingBatch;
   }
 
   @Override
@@ -196,7 +196,7 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public void flush() {
-    drafts.flush();
+    pendingBatches.flush();
   }
 
   @Override
@@ -296,7 +296,7 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public int commitGapMillis() {
-    return drafts.commitGapMillis();
+    return pendingBatches.commitGapMillis();
   }
 
   @Override

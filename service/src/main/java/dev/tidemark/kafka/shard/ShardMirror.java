@@ -4,8 +4,8 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.readback.CommittedReads;
-import dev.tidemark.kafka.send.Drafts;
-import dev.tidemark.kafka.send.Shredder;
+import dev.tidemark.kafka.send.DiscardingSender;
+import dev.tidemark.kafka.send.PendingBatches;
 import dev.tidemark.kafka.staging.KafkaStaging;
 import dev.tidemark.kafka.staging.Prefetcher;
 import dev.tidemark.kafka.topics.Topic;
@@ -40,16 +40,18 @@ public final class ShardMirror implements ShardLog {
     this.reads = reads;
     TopicNames names = topics.names();
     checkpoints = names.partition(Topic.CHECKPOINTS, shard);
-    Drafts drafts =
-        new Drafts(
-            new Shredder(),
+    PendingBatches pendingBatches =
+        new PendingBatches(
+            new DiscardingSender(),
             clients.settings().compression(),
             Runnable::run,
             clients.buffers().batchBytes());
-    commits = new Commits(shard, topics, drafts);
+    commits = new Commits(shard, topics, pendingBatches);
     output =
         new KafkaOutput(
-            drafts, names.partition(Topic.EARLY, shard), names.partition(Topic.SCHEMAS, shard));
+            pendingBatches,
+            names.partition(Topic.EARLY, shard),
+            names.partition(Topic.SCHEMAS, shard));
     staging =
         new Prefetcher(
             staged -> store.load(shard, staged),

@@ -8,7 +8,7 @@ import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Futures;
-import dev.tidemark.kafka.connection.Opinions;
+import dev.tidemark.kafka.connection.TopicMetadata;
 import dev.tidemark.table.Placement;
 import java.util.Arrays;
 import java.util.Collection;
@@ -84,7 +84,7 @@ public final class Topics {
   }
 
   public boolean exists(String topic) {
-    return clients.links().use(link -> Opinions.exists(link, topic));
+    return clients.links().use(link -> TopicMetadata.exists(link, topic));
   }
 
   public void createFixed() {
@@ -166,7 +166,7 @@ public final class Topics {
 
   /** The id of a fixed topic, which is created anew if it has been deleted. */
   public Uuid id(String topic) {
-    var found = clients.links().use(link -> Opinions.describe(link, topic));
+    var found = clients.links().use(link -> TopicMetadata.describe(link, topic));
     if (found.error() == Errors.NONE
         && found.partitionMetadata().size()
             >= (topic.equals(names.of(Topic.CATALOG)) ? 1 : shards())) {

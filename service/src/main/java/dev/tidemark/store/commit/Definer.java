@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The catalog as one transaction sees it, and that transaction's changes to it. */
 final class Definer {
   private final Engine engine;
-  private final Claims claims;
+  private final HeldLocks heldLocks;
   private final LogEntries entries;
 
   /** Empty for a table that this transaction dropped. */
@@ -30,9 +30,9 @@ final class Definer {
 
   private final Map<List<String>, Boolean> namesInUse = new HashMap<>();
 
-  Definer(Engine engine, Claims claims, LogEntries entries) {
+  Definer(Engine engine, HeldLocks heldLocks, LogEntries entries) {
     this.engine = engine;
-    this.claims = claims;
+    this.heldLocks = heldLocks;
     this.entries = entries;
   }
 
@@ -106,7 +106,7 @@ final class Definer {
   }
 
   private Table own(long relation) throws InterruptedException {
-    claims.own(relation);
+    heldLocks.own(relation);
     return table(relation);
   }
 
@@ -127,7 +127,7 @@ final class Definer {
 
   private void takeName(Table table) {
     List<String> name = Tables.name(table);
-    claims.lock(name);
+    heldLocks.lock(name);
     if (namesInUse.getOrDefault(name, engine.transactions().tables().hasName(name))) {
       throw new StoreException(StoreException.Reason.DUPLICATE, table + " already exists");
     }
@@ -135,7 +135,7 @@ final class Definer {
   }
 
   private void freeName(Table table) {
-    claims.lock(Tables.name(table));
+    heldLocks.lock(Tables.name(table));
     namesInUse.put(Tables.name(table), false);
   }
 

@@ -12,18 +12,18 @@ public record Engine(
    */
   public PendingCommit run(Slice transaction) throws InterruptedException {
     long txid = transactions.begin();
-    Claims claims = new Claims(locks);
+    HeldLocks heldLocks = new HeldLocks(locks);
     try {
       while (true) {
         try {
-          return new Execution(this, claims).run(txid, transaction);
+          return new Execution(this, heldLocks).run(txid, transaction);
         } catch (Conflict _) {
-          claims.release();
+          heldLocks.release();
           locks.pause();
         }
       }
     } catch (RuntimeException | Error | InterruptedException e) {
-      claims.release();
+      heldLocks.release();
       transactions.abort(txid);
       throw e;
     }
@@ -40,7 +40,7 @@ public record Engine(
   }
 
   public void abort(PendingCommit commit) {
-    commit.claims().release();
+    commit.heldLocks().release();
     transactions.abort(commit.txid());
   }
 }

@@ -23,16 +23,16 @@ final class Execution {
   private static final long MAX_LOG_BYTES = 1 << 30;
 
   private final Engine engine;
-  private final Claims claims;
+  private final HeldLocks heldLocks;
   private final LogEntries entries = new LogEntries();
   private final Definer definer;
   private final Map<Long, OwnRows> byStorage = new HashMap<>();
   private long changedRows;
 
-  Execution(Engine engine, Claims claims) {
+  Execution(Engine engine, HeldLocks heldLocks) {
     this.engine = engine;
-    this.claims = claims;
-    definer = new Definer(engine, claims, entries);
+    this.heldLocks = heldLocks;
+    definer = new Definer(engine, heldLocks, entries);
   }
 
   PendingCommit run(long txid, Slice transaction) throws InterruptedException {
@@ -50,7 +50,7 @@ final class Execution {
         case Operation.Define define -> definer.run(define);
       }
     }
-    return new PendingCommit(txid, changedRows, claims, entries.blocks());
+    return new PendingCommit(txid, changedRows, heldLocks, entries.blocks());
   }
 
   static void checkSize(long logBytes) {
@@ -60,11 +60,11 @@ final class Execution {
   }
 
   private OwnRows rows(long relation) {
-    claims.share(relation);
+    heldLocks.share(relation);
     Table table = definer.table(relation);
     OwnRows own =
         byStorage.computeIfAbsent(
-            table.definition().storage(), _ -> new OwnRows(table, engine.rows(), claims));
+            table.definition().storage(), _ -> new OwnRows(table, engine.rows(), heldLocks));
     own.redefine(table);
     return own;
   }

@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** What all transactions have claimed: copies of rows, names, and shares of tables. */
 public final class Locks {
   private final Map<Object, Long> claimed = new ConcurrentHashMap<>(1 << 16);
-  private final Map<Long, Claims> owners = new ConcurrentHashMap<>();
+  private final Map<Long, HeldLocks> owners = new ConcurrentHashMap<>();
 
   /**
    * Waits until no truncate or change of definition is under way on the table. Otherwise a read
@@ -29,7 +29,7 @@ public final class Locks {
     return claimed.getOrDefault(key, 0L);
   }
 
-  Map<Long, Claims> owners() {
+  Map<Long, HeldLocks> owners() {
     return owners;
   }
 

@@ -27,13 +27,13 @@ final class OwnRows {
 
   private Table table;
   private final RowStore rows;
-  private final Claims claims;
+  private final HeldLocks heldLocks;
   private final Map<Slice, Row> touched = new HashMap<>();
 
-  OwnRows(Table table, RowStore rows, Claims claims) {
+  OwnRows(Table table, RowStore rows, HeldLocks heldLocks) {
     this.table = table;
     this.rows = rows;
-    this.claims = claims;
+    this.heldLocks = heldLocks;
   }
 
   Table table() {
@@ -81,7 +81,7 @@ final class OwnRows {
     row.added = new Copies(row.added.count() - own, row.added.image());
     // The claim comes before the read: a rival that it misses has already changed what is stored.
     // Own copies are claimed too, as they are stored for a while if the commit is applied in parts.
-    long claimedByOthers = table.keyed() ? 0 : claims.claim(key, count);
+    long claimedByOthers = table.keyed() ? 0 : heldLocks.claim(key, count);
     if (own == count) {
       return;
     }
@@ -97,7 +97,7 @@ final class OwnRows {
     if (row == null) {
       row = new Row();
       if (table.keyed()) {
-        claims.lock(key);
+        heldLocks.lock(key);
         row.stored = rows.current(table, key.array());
       }
       touched.put(key, row);

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 public final class PendingCommit {
   private final long txid;
   private final long rows;
-  private final Claims claims;
+  private final HeldLocks heldLocks;
   private final boolean writesTables;
   private final List<Slice> blocks;
   private final CompletableFuture<Commit> logged = new CompletableFuture<>();
@@ -21,11 +21,11 @@ public final class PendingCommit {
   private long startPos;
   private long dueNanos;
 
-  PendingCommit(long txid, long rows, Claims claims, List<Slice> blocks) {
+  PendingCommit(long txid, long rows, HeldLocks heldLocks, List<Slice> blocks) {
     this.txid = txid;
     this.rows = rows;
-    this.claims = claims;
-    this.writesTables = !claims.isEmpty();
+    this.heldLocks = heldLocks;
+    this.writesTables = !heldLocks.isEmpty();
     this.blocks = blocks;
   }
 
@@ -60,8 +60,8 @@ public final class PendingCommit {
     held = hold;
   }
 
-  Claims claims() {
-    return claims;
+  HeldLocks heldLocks() {
+    return heldLocks;
   }
 
   List<Slice> blocks() {

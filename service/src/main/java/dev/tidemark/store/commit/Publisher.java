@@ -100,7 +100,7 @@ public final class Publisher {
     long replayPos = invisible.isEmpty() ? loggedPos : invisible.getFirst().startPos();
     transactions.show(applier.view(replayPos), commits);
     for (PendingCommit commit : commits) {
-      commit.claims().release();
+      commit.heldLocks().release();
     }
     locks.wake();
     commits.forEach(commit -> commit.visible().complete(commit.logged().resultNow()));

@@ -2,7 +2,7 @@ package dev.tidemark.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.coordinator.tables.Judge.Ruling;
+import dev.tidemark.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.mark.Mark;
 import dev.tidemark.source.Description;
 import dev.tidemark.table.Capture;
@@ -42,6 +42,6 @@ class StartsTest {
     Settings settings = new Settings(Format.JSON, false, false, false, false);
     Mark start =
         new Mark.Start(new Capture(described, placement, settings, List.of()), 1, 0, false, 0, 0);
-    return new Starts(world).confirm(List.of(new Ruling(placement, start, 0))).getFirst().mark();
+    return new Starts(world).confirm(List.of(new Decision(placement, start, 0))).getFirst().mark();
   }
 }

@@ -20,7 +20,7 @@ class ClusterMapTest {
   private static final TopicPartition PARTITION = new TopicPartition("t", 0);
   private static final String BOOTSTRAP = "b0:9092, b1:9092,balancer:9092";
 
-  private final Lookout lookout = new Lookout(Assertions::fail);
+  private final BrokerMonitor brokerMonitor = new BrokerMonitor(Assertions::fail);
   private final ClusterMap map = newMap();
 
   /** A fence passes over the partitions of missing topics, and so over what is open in them. */
@@ -47,11 +47,11 @@ class ClusterMapTest {
     hear(map, ledBy(1, brokers(0, 1)), 1);
     hear(newMap(), brokers(0), 2);
 
-    assertThat(map.heedLookout(3)).map(Node::id).containsExactly(1);
+    assertThat(map.heedBrokerMonitor(3)).map(Node::id).containsExactly(1);
     assertThat(map.fetch().leaderFor(PARTITION)).isNull();
     assertThat(map.absence(PARTITION)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
     assertThat(map.updateRequested()).isTrue();
-    assertThat(map.heedLookout(4)).isEmpty();
+    assertThat(map.heedBrokerMonitor(4)).isEmpty();
   }
 
   @Test
@@ -60,7 +60,7 @@ class ClusterMapTest {
     hear(newMap(), brokers(0), 2);
     hear(map, ledBy(1, brokers(0, 1)), 3);
 
-    assertThat(map.heedLookout(4)).isEmpty();
+    assertThat(map.heedBrokerMonitor(4)).isEmpty();
     assertThat(map.fetch().leaderFor(PARTITION).id()).isEqualTo(1);
   }
 
@@ -68,14 +68,14 @@ class ClusterMapTest {
   void newClientsAvoidALostBrokerUntilItReturns() {
     hear(map, brokers(0, 1), 1);
     hear(map, brokers(0), 2);
-    assertThat(lookout.withoutLost(BOOTSTRAP)).isEqualTo("b0:9092,balancer:9092");
-    assertThat(lookout.withoutLost("b1:9092")).isEqualTo("b1:9092");
+    assertThat(brokerMonitor.withoutLost(BOOTSTRAP)).isEqualTo("b0:9092,balancer:9092");
+    assertThat(brokerMonitor.withoutLost("b1:9092")).isEqualTo("b1:9092");
     hear(map, brokers(0, 1), 3);
-    assertThat(lookout.withoutLost(BOOTSTRAP)).isEqualTo(BOOTSTRAP);
+    assertThat(brokerMonitor.withoutLost(BOOTSTRAP)).isEqualTo(BOOTSTRAP);
   }
 
   private ClusterMap newMap() {
-    return new ClusterMap(300_000, new LogContext(), lookout);
+    return new ClusterMap(300_000, new LogContext(), brokerMonitor);
   }
 
   private static void hear(ClusterMap listener, MetadataResponseData answer, long nowMillis) {

@@ -1,6 +1,6 @@
 package dev.tidemark.source.postgres;
 
-import dev.tidemark.source.Doubts;
+import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
@@ -44,7 +44,7 @@ final class StandbyRate {
                 Path.of("."),
                 100,
                 (_, _) -> List.of(),
-                Doubts.NONE,
+                ExclusionCheck.NONE,
                 new SourceOptions.Patterns(List.of("*"), List.of())));
     Shape shape;
     try (Session session = source.connect("rate")) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.chunk.Range;
 import dev.tidemark.source.Description;
-import dev.tidemark.source.Doubts;
+import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.Session;
@@ -75,7 +75,7 @@ final class TestDatabase implements AutoCloseable {
             Path.of(System.getProperty("java.io.tmpdir")),
             maxConnections,
             (_, _) -> List.of(),
-            Doubts.NONE,
+            ExclusionCheck.NONE,
             new SourceOptions.Patterns(List.of("*"), List.of())));
   }
 

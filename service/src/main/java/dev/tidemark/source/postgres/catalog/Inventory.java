@@ -74,12 +74,12 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             OTHER_OWNER + " AS owners",
             Clash.sql(database) + " AS clash",
             "ARRAY(SELECT relid::oid::text FROM pg_partition_ancestors(c.oid)) AS line, c.oid",
-            Doubter.PARENTS
+            ExclusionLookup.PARENTS
                 + " AS parents"
                 + TABLES
                 + " AND c.relkind IN ('r', 'p', 'm', 'f') ORDER BY 1, 2");
     record Found(InventoriedTable table, String relation, List<String> line) {}
-    Doubter doubter = new Doubter(database, options);
+    ExclusionLookup exclusionLookup = new ExclusionLookup(database, options);
     Map<Long, Derivations> derivations = Derivations.take(database);
     String object = Names.of(options.pipeline()).object();
     List<Found> all =
@@ -87,7 +87,9 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             sql,
             row ->
                 new Found(
-                    read(row, doubter, derivations), row.getString("oid"), texts(row, "line")),
+                    read(row, exclusionLookup, derivations),
+                    row.getString("oid"),
+                    texts(row, "line")),
             object,
             object);
     // A grant on a partitioned table lets its next partitions be captured at once. It also opens
@@ -147,7 +149,8 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
   }
 
   private static InventoriedTable read(
-      ResultSet row, Doubter doubter, Map<Long, Derivations> derivations) throws SQLException {
+      ResultSet row, ExclusionLookup exclusionLookup, Map<Long, Derivations> derivations)
+      throws SQLException {
     TableName name = new TableName(row.getString("nspname"), row.getString("relname"));
     return new InventoriedTable(
         name,
@@ -166,7 +169,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         derivations.getOrDefault(row.getLong("oid"), Derivations.NONE),
         row.getBoolean("published"),
         outsider(name, row),
-        doubter.about(row, row.findColumn("parents")));
+        exclusionLookup.about(row, row.findColumn("parents")));
   }
 
   public static List<String> texts(ResultSet row, String column) throws SQLException {

@@ -4,7 +4,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
-import dev.tidemark.source.postgres.catalog.Doubter;
+import dev.tidemark.source.postgres.catalog.ExclusionLookup;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
@@ -88,7 +88,7 @@ public record Publication(Database database, Installation installation, SourceOp
   }
 
   private List<Found> find(List<TableName> tables) {
-    Doubter doubter = new Doubter(database, options);
+    ExclusionLookup exclusionLookup = new ExclusionLookup(database, options);
     return database.query(
         """
         SELECT n.nspname, c.relname, c.oid, %s, %s
@@ -97,12 +97,12 @@ public record Publication(Database database, Installation installation, SourceOp
         JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.name::name
         WHERE c.relkind = 'r' ORDER BY place
         """
-            .formatted(Doubter.PARENTS, Inventory.PUBLISHED),
+            .formatted(ExclusionLookup.PARENTS, Inventory.PUBLISHED),
         row ->
             new Found(
                 new TableName(row.getString(1), row.getString(2)),
                 row.getLong(3),
-                row.getBoolean(5) ? Optional.empty() : doubter.about(row, 4)),
+                row.getBoolean(5) ? Optional.empty() : exclusionLookup.about(row, 4)),
         installation.names().object(),
         tables.stream().map(TableName::schema).toArray(String[]::new),
         tables.stream().map(TableName::table).toArray(String[]::new));

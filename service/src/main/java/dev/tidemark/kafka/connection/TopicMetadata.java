@@ -1,0 +1,72 @@
+package dev.tidemark.kafka.connection;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+
+/**
+ * What brokers say of topics now. An admin client would do, but after a broker has died silently it
+ * can go on asking that one until its call times out.
+ */
+public final class TopicMetadata {
+  private TopicMetadata() {}
+
+  /** Any one broker's, which may be out of date. */
+  public static MetadataResponse.TopicMetadata describe(Link link, String topic) {
+    Attempts attempts = link.attempts("look up " + topic);
+    while (true) {
+      if (link.call(link.anyBroker(), about(List.of(topic))) instanceof MetadataResponse answer) {
+        return answer.topicMetadata().iterator().next();
+      }
+      attempts.failed(Errors.NETWORK_EXCEPTION);
+    }
+  }
+
+  /** A broker that has been cut off does not know the topics that were made meanwhile. */
+  public static boolean exists(Link link, String topic) {
+    return describe(link, topic).error() != Errors.UNKNOWN_TOPIC_OR_PARTITION
+        || missing(link, List.of(topic)).isEmpty();
+  }
+
+  /** Those of these topics that neither of two brokers knows. */
+  public static Set<String> missing(Link link, List<String> topics) {
+    Set<String> missing = new HashSet<>(topics);
+    if (!missing.isEmpty()) {
+      for (MetadataResponse answer : ofTwo(link, topics)) {
+        missing.retainAll(answer.topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+      }
+    }
+    return missing;
+  }
+
+  /** Two brokers', or the only one's. A broker that is cut off with this node is not enough. */
+  static List<MetadataResponse> ofTwo(Link link, List<String> topics) {
+    Attempts attempts = link.attempts("ask two brokers about " + topics.getFirst());
+    while (true) {
+      Node first = link.anyBroker();
+      // An address to bootstrap from has no id, and may stand for any broker.
+      if (first != null
+          && first.id() >= 0
+          && link.call(first, about(topics)) instanceof MetadataResponse one) {
+        List<Node> others = one.brokers().stream().filter(it -> it.id() != first.id()).toList();
+        if (others.isEmpty()) {
+          return List.of(one);
+        }
+        for (Node second : others) {
+          if (link.call(second, about(topics)) instanceof MetadataResponse two) {
+            return List.of(one, two);
+          }
+        }
+      }
+      attempts.failed(Errors.NETWORK_EXCEPTION);
+    }
+  }
+
+  private static MetadataRequest.Builder about(List<String> topics) {
+    return new MetadataRequest.Builder(topics, false);
+  }
+}

@@ -1,0 +1,138 @@
+package dev.tidemark.node;
+
+import dev.tidemark.cluster.Vitals;
+import dev.tidemark.cluster.Vitals.Fitness;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.node.Worker.Trouble;
+import dev.tidemark.reader.CopyService;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Tells how a node's roles are doing: their load, and what keeps failing. For the control thread.
+ */
+final class RoleHealth {
+  private static final long LOAD_INTERVAL_MILLIS = 1000;
+  private static final long RATE_INTERVAL_MILLIS = 250;
+  private static final int LASTING_FAILURES = 3;
+
+  private final Budgets budgets;
+  private final Workers workers;
+  private final Gates gates;
+  private final CopyService reading;
+  private final DiskHealth diskHealth;
+  private final Pipeline pipeline;
+
+  private Map<Integer, Integer> shardLoads = Map.of();
+  private int relayLoad;
+  private long sampledMillis;
+  private long rowsRead;
+  private long bytesRead;
+  private long bytesReadMillis;
+  private long readBytesPerSecond;
+
+  RoleHealth(
+      Budgets budgets,
+      Workers workers,
+      Gates gates,
+      CopyService reading,
+      DiskHealth diskHealth,
+      Pipeline pipeline) {
+    this.pipeline = pipeline;
+    this.budgets = budgets;
+    this.workers = workers;
+    this.gates = gates;
+    this.reading = reading;
+    this.diskHealth = diskHealth;
+  }
+
+  Vitals vitals(List<Integer> shards, boolean cold, long nowMillis) {
+    if (nowMillis - sampledMillis >= LOAD_INTERVAL_MILLIS) {
+      sample(shards, nowMillis - sampledMillis);
+      sampledMillis = nowMillis;
+    }
+    String error = null;
+    for (Worker worker : workers.atWork()) {
+      error = error != null ? error : worker.error();
+      Trouble trouble = worker.trouble();
+      if (trouble != null) {
+        diskHealth.consider(trouble.cause(), nowMillis);
+      }
+    }
+    String diskError = diskHealth.error(nowMillis);
+
+    if (reading.rowsRead() != rowsRead) {
+      // A long scan is one call, and must not be doubted while its rows arrive.
+      rowsRead = reading.rowsRead();
+      gates.health.answered();
+    }
+    int probes = gates.health.probes(nowMillis);
+    return new Vitals(
+        gates.health.reach(nowMillis),
+        probes,
+        gates.readers.connections(),
+        budgets.readerCapacity(),
+        readRate(nowMillis),
+        reading.isCapped(),
+        shardLoads,
+        relayLoad,
+        diskError != null ? Fitness.STUCK : budgets.fitness(),
+        cold,
+        Stream.of(error, diskError)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .or(pipeline::trimRefusal)
+            .orElse(null),
+        gates.health.warning().orElse(null));
+  }
+
+  /** Puts the error of the coordinator's last failing duty, if any, on its coordinator state. */
+  void reportError(CoordinatorRoles held) {
+    String error =
+        held.roleSupervisor().reversed().stream()
+            .flatMap(duty -> workers.worker(duty.name()).map(Worker::error).stream())
+            .findFirst()
+            .orElse(null);
+    held.coordinatorState().setError(error);
+  }
+
+  /** Why one of the coordinator's duties has failed again and again, unless Kafka is the cause. */
+  Optional<RuntimeException> lastingFailure(CoordinatorRoles held) {
+    return held.roleSupervisor().stream()
+        .flatMap(duty -> workers.worker(duty.name()).map(Worker::trouble).stream())
+        .filter(trouble -> trouble.failures() >= LASTING_FAILURES)
+        .map(Trouble::cause)
+        .filter(cause -> !(cause instanceof PipelineException))
+        .findFirst();
+  }
+
+  private long readRate(long nowMillis) {
+    if (nowMillis - bytesReadMillis >= RATE_INTERVAL_MILLIS) {
+      long bytes = reading.bytesRead();
+      readBytesPerSecond = (bytes - bytesRead) * 1000 / (nowMillis - bytesReadMillis);
+      bytesRead = bytes;
+      bytesReadMillis = nowMillis;
+    }
+    return readBytesPerSecond;
+  }
+
+  private void sample(List<Integer> shards, long intervalMillis) {
+    Map<Integer, Integer> loads = new TreeMap<>();
+    for (int shard : shards) {
+      workers
+          .worker(RoleSupervisor.shardRole(shard))
+          .ifPresent(it -> loads.put(shard, it.coreUse().sample(intervalMillis)));
+    }
+    shardLoads = loads;
+    relayLoad =
+        workers
+            .worker(RoleSupervisor.RELAY)
+            .map(it -> it.coreUse().sample(intervalMillis))
+            .orElse(0);
+  }
+}

@@ -1,0 +1,236 @@
+package dev.tidemark.node;
+
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.CoordinatorState;
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.cluster.Roles;
+import dev.tidemark.cluster.Signal.ClusterState;
+import dev.tidemark.cluster.Vitals;
+import dev.tidemark.config.Config;
+import dev.tidemark.coordinator.tables.Newcomers;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.merger.TableEvent;
+import dev.tidemark.node.Worker.Role;
+import dev.tidemark.node.Worker.Run;
+import dev.tidemark.reader.CopyService;
+import dev.tidemark.reader.Limits;
+import dev.tidemark.reader.ReadingPorts;
+import dev.tidemark.relay.Relay;
+import dev.tidemark.shard.ShardRunner;
+import dev.tidemark.source.Source;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Makes a node do what the cluster state says. For the control thread. */
+final class RoleSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(RoleSupervisor.class);
+  static final String RELAY = "relay";
+
+  private final String self;
+  private final Config config;
+  private final Pipeline pipeline;
+  private final Budgets budgets;
+  private final Workers workers;
+  private final Gates gates;
+  private final CopyService reading;
+  private final TakeoverWarmUp takeoverWarmUp;
+  private final RoleHealth roleHealth;
+  private volatile long leaseEndsMillis;
+  private volatile boolean prepared;
+  private @Nullable Assignment assignment;
+  private @Nullable CoordinatorRoles coordinatorRoles;
+
+  RoleSupervisor(
+      Config config, Pipeline pipeline, Source source, Mailbox mailbox, Consumer<Throwable> onBug) {
+    self = mailbox.self();
+    this.config = config;
+    this.pipeline = pipeline;
+    budgets = new Budgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
+    workers = new Workers(onBug);
+    gates = new Gates(source, self);
+    reading =
+        new CopyService(
+            new ReadingPorts(
+                gates.readers,
+                mailbox,
+                pipeline.stagingWriter(),
+                pipeline.runs(),
+                new PromptProgress(pipeline),
+                pipeline.emitted(config.node().spillDirectory()),
+                new SecureRandom()),
+            new Limits(
+                Math.min(config.copy().chunkBytes(), pipeline.largestChunkBytes()),
+                budgets.readerBytes(),
+                config.node().spillDirectory()),
+            config.copy().addedLagMillis());
+    takeoverWarmUp = new TakeoverWarmUp(self, pipeline, budgets, config.node().spillDirectory());
+    DiskHealth diskHealth =
+        new DiskHealth(config.node().spillDirectory(), Thread::startVirtualThread);
+    roleHealth = new RoleHealth(budgets, workers, gates, reading, diskHealth, pipeline);
+  }
+
+  CopyService reading() {
+    return reading;
+  }
+
+  /**
+   * @param coordinatorState present while this node is the coordinator
+   */
+  void obey(
+      ClusterState clusterState,
+      Optional<CoordinatorState> coordinatorState,
+      long newLeaseEndsMillis,
+      long nowMillis) {
+    Assignment next = clusterState.assignment();
+    leaseEndsMillis = newLeaseEndsMillis;
+    prepared = clusterState.prepared();
+    gates.obey(clusterState, coordinatorState.isPresent(), newLeaseEndsMillis, nowMillis);
+    takeoverWarmUp.consider(clusterState, nowMillis);
+    boolean newTerm =
+        !coordinatorState.equals(
+            Optional.ofNullable(coordinatorRoles).map(CoordinatorRoles::coordinatorState));
+    if (newTerm) {
+      changeOffice(coordinatorState);
+    }
+    if (newTerm || !next.equals(assignment)) {
+      announce(next);
+      assignment = next;
+      reading.assign(next);
+      workers.employ(roles(next));
+    }
+  }
+
+  private void changeOffice(Optional<CoordinatorState> coordinatorState) {
+    if (coordinatorRoles != null) {
+      coordinatorRoles.roleSupervisor().forEach(duty -> workers.dismiss(duty.name()));
+    }
+    coordinatorRoles =
+        coordinatorState
+            .map(it -> new CoordinatorRoles(self, config, pipeline, gates.coordinator, it))
+            .orElse(null);
+  }
+
+  private void announce(Assignment next) {
+    if (assignment == null || !Roles.of(self, assignment).equals(Roles.of(self, next))) {
+      LOG.info("node {} has {}", self, describe(next));
+    } else if (!describe(assignment).equals(describe(next))) {
+      // Shards move whenever any node comes or goes.
+      LOG.debug("node {} has {}", self, describe(next));
+    }
+  }
+
+  private String describe(Assignment roster) {
+    List<String> roles = Roles.of(self, roster);
+    List<Integer> shards = Roles.shards(self, roster);
+    return roles.isEmpty()
+        ? "no role"
+        : "roles " + roles + (shards.isEmpty() ? "" : " and shards " + shards);
+  }
+
+  private List<Role> roles(Assignment roster) {
+    List<Role> roles = new ArrayList<>();
+    if (roster.relay().equals(self)) {
+      roles.add(
+          new Role(
+              RELAY, 0, () -> prepared && gates.relay.hasRoom(), this::relay, gates.relay::abort));
+      roles.add(new CatalogWatch(config, pipeline, gates.relay::abort).role());
+    }
+    if (coordinatorRoles != null) {
+      roles.addAll(coordinatorRoles.roleSupervisor());
+    }
+    for (int shard : Roles.shards(self, roster)) {
+      Refusals refusals = new Refusals(pipeline.name());
+      roles.add(
+          new Role(
+              shardRole(shard),
+              0,
+              this::leased,
+              () -> refusals.run(() -> merger(shard)),
+              () -> {}));
+    }
+    return roles;
+  }
+
+  /** A node that may have been replaced must not start over, as that would fence its successor. */
+  private boolean leased() {
+    return Clock.nowMillis() < leaseEndsMillis;
+  }
+
+  static String shardRole(int shard) {
+    return "shard-" + shard;
+  }
+
+  private Run relay() {
+    Relay relay =
+        new Relay(
+            gates.relay,
+            self,
+            pipeline.journalWriter(),
+            pipeline.catalog(),
+            new Newcomers(config, pipeline.catalog(), pipeline.shards(), pipeline::topicFor),
+            config.node().spillDirectory());
+    return new Run(relay::step, relay::close);
+  }
+
+  private ShardRunner merger(int shard) {
+    return new ShardRunner(
+            shard,
+            pipeline.openShard(shard, self),
+            reading.planning(shard),
+            budgets.shardBytes(),
+            config.node().spillDirectory())
+        .withListener(RoleSupervisor::log);
+  }
+
+  private static void log(TableEvent event) {
+    LoggerFactory.getLogger(TableEvent.class)
+        .atLevel(event.warning() ? Level.WARN : Level.INFO)
+        .log("{}", event.text());
+  }
+
+  Vitals vitals(long nowMillis) {
+    if (coordinatorRoles != null) {
+      roleHealth.reportError(coordinatorRoles);
+    }
+    return roleHealth.vitals(
+        assignment == null ? List.of() : Roles.shards(self, assignment),
+        takeoverWarmUp.isCold(nowMillis) || !leased(),
+        nowMillis);
+  }
+
+  /** Why this node, as coordinator, has failed again and again to reach or set up the source. */
+  Optional<RuntimeException> setUpFailure() {
+    return coordinatorRoles == null || coordinatorRoles.opened()
+        ? Optional.empty()
+        : roleHealth.lastingFailure(coordinatorRoles);
+  }
+
+  /** Has the relay work on, whatever is decreed, until a successor takes the log from it. */
+  void leave() {
+    workers.worker(RELAY).ifPresent(Worker::retire);
+  }
+
+  boolean relaying() {
+    return workers.worker(RELAY).filter(worker -> !worker.ended()).isPresent();
+  }
+
+  /** Begins to stop every role. */
+  void stop() {
+    gates.readers.allow(0, 0);
+    gates.readers.abort();
+    workers.atWork().forEach(Worker::stop);
+    takeoverWarmUp.stop();
+    reading.close();
+  }
+
+  boolean stopped() {
+    return workers.isEmpty() && gates.readers.connections() == 0;
+  }
+}
