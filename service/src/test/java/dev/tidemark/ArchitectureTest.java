@@ -9,7 +9,6 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,12 +17,28 @@ class ArchitectureTest {
   private static final JavaClasses CODE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("dev.tidemark");
 
   private static final String[] VALUES =
-      own("failure", "bytes", "table", "row", "chunk", "mark", "journal", "progress");
+      own(
+          "failure",
+          "bytes",
+          "model.table",
+          "model.row",
+          "model.chunk",
+          "model.mark",
+          "follow.journal",
+          "model.progress");
   private static final String[] ROLES =
-      own("merger", "shard", "delivery", "relay", "planner", "coordinator", "cluster");
+      own(
+          "merge.merger",
+          "merge.shard",
+          "merge.delivery",
+          "follow.relay",
+          "copy.planner",
+          "cluster.coordinator",
+          "cluster");
 
   @Test
   void onlyTheAdapterAndTheToolsKnowKafka() {
@@ -32,14 +47,19 @@ class ArchitectureTest {
 
   @Test
   void theAdaptersPartsAreItsOwn() {
-    onlyUsedBy(own("kafka"), "dev.tidemark.kafka.*..");
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(own("kafka"))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.tidemark.kafka.*..")
+                .and(not(resideInAnyPackage(own("kafka.common")))))
+        .check(CODE);
   }
 
   @Test
-  void partsOfAPackageFormLayers() {
-    for (String name : List.of("kafka", "checker", "source.postgres")) {
-      slices().matching("dev.tidemark." + name + ".(*)..").should().beFreeOfCycles().check(CODE);
-    }
+  void packagesFormLayers() {
+    slices().matching("dev.tidemark.(**)").should().beFreeOfCycles().check(CODE);
   }
 
   @Test
@@ -69,7 +89,7 @@ class ArchitectureTest {
 
   @Test
   void theStoreSharesOnlyPlainValuesWithTheService() {
-    usesOnly(own("store"), own("store", "failure", "bytes", "row", "table"));
+    usesOnly(own("store"), own("store", "failure", "bytes", "model.row", "model.table"));
   }
 
   @Test
@@ -80,7 +100,14 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            own("merger", "shard", "relay", "reader", "planner", "chunk", "journal"))
+            own(
+                "merge.merger",
+                "merge.shard",
+                "follow.relay",
+                "copy.reader",
+                "copy.planner",
+                "model.chunk",
+                "follow.journal"))
         .allowEmptyShould(true)
         .check(CODE);
   }
@@ -91,7 +118,7 @@ class ArchitectureTest {
         .that(
             resideInAnyPackage(ROLES)
                 .or(resideInAnyPackage(VALUES))
-                .or(resideInAnyPackage(own("reader"))))
+                .or(resideInAnyPackage(own("copy.reader"))))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(own("kafka", "source.postgres", "source.store", "node", "cli", "local"))
@@ -122,7 +149,7 @@ class ArchitectureTest {
   void theMergeSeesNoLocalSetting() {
     noClasses()
         .that()
-        .resideInAnyPackage(own("merger", "shard", "output"))
+        .resideInAnyPackage(own("merge.merger", "merge.shard", "output"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(own("config"))

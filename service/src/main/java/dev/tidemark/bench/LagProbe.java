@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.load.Percentiles;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.table.Placement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,7 +1,7 @@
 package dev.tidemark.bench;
 
 import dev.tidemark.local.JavaProcess;
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.Sources;
 import dev.tidemark.control.Checks;
-import dev.tidemark.node.Sources;
 import dev.tidemark.source.Source;
 import dev.tidemark.status.Units;
 import java.io.PrintWriter;

@@ -1,11 +1,11 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.Sources;
 import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.node.Sources;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.status.Units;
 import java.io.PrintWriter;

@@ -2,10 +2,10 @@ package dev.tidemark.cli;
 
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
+import dev.tidemark.config.Sources;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.local.LogRotation;
 import dev.tidemark.node.Node;
-import dev.tidemark.node.Sources;
 import dev.tidemark.status.OnDemandStatus;
 import dev.tidemark.status.StatusServer;
 import java.net.InetSocketAddress;

@@ -2,8 +2,8 @@ package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Control;
+import dev.tidemark.copy.reader.RateCap;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.reader.RateCap;
 import dev.tidemark.status.Units;
 import dev.tidemark.verify.Finding;
 import dev.tidemark.verify.Verifier;

@@ -2,10 +2,10 @@ package dev.tidemark.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.table.Format;
-import dev.tidemark.table.Settings;
-import dev.tidemark.table.TableName;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.CharacterCodingException;

@@ -1,6 +1,6 @@
 package dev.tidemark.config;
 
-import dev.tidemark.table.Format;
+import dev.tidemark.model.table.Format;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package dev.tidemark.config;
 
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;

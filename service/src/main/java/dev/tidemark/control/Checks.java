@@ -1,18 +1,18 @@
 package dev.tidemark.control;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.Sources;
 import dev.tidemark.config.Spelling;
 import dev.tidemark.config.TablePatterns;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.node.FixedSettings;
-import dev.tidemark.node.Sources;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.status.StatusReader;
-import dev.tidemark.table.TableName;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;

@@ -1,18 +1,18 @@
 package dev.tidemark.control;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.config.Sources;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.mark.Mark;
-import dev.tidemark.node.Sources;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ProgressView;
-import dev.tidemark.progress.TableState;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.status.Units;
-import dev.tidemark.table.Placement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,17 +1,17 @@
 package dev.tidemark.control;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ProgressView;
-import dev.tidemark.progress.TableState;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.status.Units;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

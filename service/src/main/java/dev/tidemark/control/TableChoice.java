@@ -2,7 +2,7 @@ package dev.tidemark.control;
 
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.config.Spelling;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.table.Placement;
 import java.util.List;
 import java.util.Map;
 

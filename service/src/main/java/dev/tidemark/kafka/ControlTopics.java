@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.cluster.Signal;
+import dev.tidemark.kafka.common.PipelineException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

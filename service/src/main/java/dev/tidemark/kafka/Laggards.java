@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;

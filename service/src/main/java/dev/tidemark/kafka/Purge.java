@@ -3,13 +3,14 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.common.Problem;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.kafka.readback.CommittedReads;
 import dev.tidemark.kafka.topics.TableTopicSet;
-import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package dev.tidemark.load;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

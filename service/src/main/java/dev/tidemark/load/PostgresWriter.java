@@ -2,7 +2,7 @@ package dev.tidemark.load;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
 import java.sql.Connection;
 import java.sql.DriverManager;

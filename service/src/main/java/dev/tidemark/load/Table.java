@@ -1,6 +1,6 @@
 package dev.tidemark.load;
 
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 
 /**
  * A table of the load, in schema {@code public}.

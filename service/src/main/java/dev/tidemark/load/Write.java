@@ -6,7 +6,7 @@ import dev.tidemark.bytes.Slice;
 public sealed interface Write {
   Table table();
 
-  /** Adds a row, given as an {@link dev.tidemark.row.Image}. */
+  /** Adds a row, given as an {@link dev.tidemark.model.row.Image}. */
   record Insert(Table table, Slice image) implements Write {}
 
   /** Sets one integer column of one row in which {@code column} equals {@code value}. */

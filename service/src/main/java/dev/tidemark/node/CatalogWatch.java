@@ -1,9 +1,9 @@
 package dev.tidemark.node;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
 

@@ -1,18 +1,18 @@
 package dev.tidemark.node;
 
 import dev.tidemark.cluster.CoordinatorState;
+import dev.tidemark.cluster.coordinator.Activity;
+import dev.tidemark.cluster.coordinator.Brake;
+import dev.tidemark.cluster.coordinator.Guard;
+import dev.tidemark.cluster.coordinator.Heartbeats;
+import dev.tidemark.cluster.coordinator.Strain;
+import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.config.Config;
-import dev.tidemark.coordinator.Activity;
-import dev.tidemark.coordinator.Brake;
-import dev.tidemark.coordinator.Guard;
-import dev.tidemark.coordinator.Heartbeats;
-import dev.tidemark.coordinator.Strain;
-import dev.tidemark.coordinator.tables.TableReconciler;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.relay.WrongSourceException;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
-import dev.tidemark.relay.WrongSourceException;
 import dev.tidemark.source.Session;
 import java.util.List;
 

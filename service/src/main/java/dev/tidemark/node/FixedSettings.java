@@ -1,12 +1,12 @@
 package dev.tidemark.node;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.Problem;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.TableState;
-import dev.tidemark.table.Placement;
+import dev.tidemark.kafka.common.Problem;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,14 +1,14 @@
 package dev.tidemark.node;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.FailoverOutlook;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.Token;
-import dev.tidemark.table.Fingerprint;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

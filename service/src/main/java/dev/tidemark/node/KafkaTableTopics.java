@@ -1,11 +1,11 @@
 package dev.tidemark.node;
 
-import dev.tidemark.coordinator.tables.TableTopics;
+import dev.tidemark.cluster.coordinator.tables.TableTopics;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package dev.tidemark.node;
 
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ProgressView;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Placement;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,8 +1,8 @@
 package dev.tidemark.node;
 
-import dev.tidemark.kafka.RefusedWriteException;
-import dev.tidemark.merger.Merger;
-import dev.tidemark.shard.ShardRunner;
+import dev.tidemark.kafka.common.RefusedWriteException;
+import dev.tidemark.merge.merger.Merger;
+import dev.tidemark.merge.shard.ShardRunner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

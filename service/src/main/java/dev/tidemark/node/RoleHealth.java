@@ -2,10 +2,10 @@ package dev.tidemark.node;
 
 import dev.tidemark.cluster.Vitals;
 import dev.tidemark.cluster.Vitals.Fitness;
+import dev.tidemark.copy.CopyService;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.node.Worker.Trouble;
-import dev.tidemark.reader.CopyService;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -4,7 +4,7 @@ import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.cluster.Vitals.Fitness;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.shard.ShardRunner;
+import dev.tidemark.merge.shard.ShardRunner;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

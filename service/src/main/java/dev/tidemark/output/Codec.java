@@ -1,30 +1,12 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.output.arrow.ArrowCodec;
-import dev.tidemark.output.debezium.DebeziumCodec;
-import dev.tidemark.output.json.JsonCodec;
-import dev.tidemark.row.Segment;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Shape;
+import dev.tidemark.model.row.Segment;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** One format, for one shape of one table. It has no state, so any thread may use it. */
 public interface Codec {
-  static Codec of(Capture capture) {
-    return switch (capture.settings().format()) {
-      case JSON -> new JsonCodec(capture.shape());
-      case ARROW -> new ArrowCodec(capture.shape());
-      case DEBEZIUM -> new DebeziumCodec(capture);
-    };
-  }
-
-  /** The codec of the early topic, whatever the table's format. */
-  static Codec early(Shape shape) {
-    return new JsonCodec(shape);
-  }
-
   /** Encodes changes that share a position. {@code ending} is the last one's. */
   void changes(List<Change> run, Ending ending, RecordSink sink);
 

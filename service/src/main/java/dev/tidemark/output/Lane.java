@@ -1,7 +1,7 @@
 package dev.tidemark.output;
 
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.table.Capture;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Capture;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package dev.tidemark.output;
 
-import dev.tidemark.row.Segment;
+import dev.tidemark.model.row.Segment;
 
 /** Drops records that an earlier owner of the shard has committed. */
 public final class MutedOutput implements Output {

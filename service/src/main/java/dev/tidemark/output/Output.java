@@ -1,6 +1,6 @@
 package dev.tidemark.output;
 
-import dev.tidemark.row.Segment;
+import dev.tidemark.model.row.Segment;
 
 /**
  * Takes one shard's records in order. They reach consumers by the time that the shard next commits.

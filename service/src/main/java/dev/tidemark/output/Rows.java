@@ -1,6 +1,6 @@
 package dev.tidemark.output;
 
-import dev.tidemark.row.Segment;
+import dev.tidemark.model.row.Segment;
 import java.util.List;
 import java.util.function.BiConsumer;
 

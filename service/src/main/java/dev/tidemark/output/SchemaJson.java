@@ -1,10 +1,10 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.progress.ProgressJson;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Column;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

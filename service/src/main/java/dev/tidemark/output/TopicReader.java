@@ -1,7 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.table.Placement;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

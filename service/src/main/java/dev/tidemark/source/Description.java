@@ -1,8 +1,8 @@
 package dev.tidemark.source;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import java.util.Optional;
 
 /** What the source says about a table. */

@@ -1,6 +1,6 @@
 package dev.tidemark.source;
 
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;

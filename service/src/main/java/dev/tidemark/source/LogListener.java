@@ -1,7 +1,7 @@
 package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.table.Shape;
+import dev.tidemark.model.table.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,11 @@
 package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.chunk.Range;
-import dev.tidemark.table.Fingerprint;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

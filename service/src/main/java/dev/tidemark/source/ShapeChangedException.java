@@ -1,6 +1,6 @@
 package dev.tidemark.source;
 
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 
 /**
  * The table is gone, or its name, relation, layout, key or labels differ from the shape asked for.

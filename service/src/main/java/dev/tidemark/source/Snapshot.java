@@ -1,7 +1,8 @@
 package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.chunk.Range;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Token;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

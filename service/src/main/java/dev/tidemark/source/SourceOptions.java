@@ -1,6 +1,6 @@
 package dev.tidemark.source;
 
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;

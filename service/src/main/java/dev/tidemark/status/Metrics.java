@@ -1,7 +1,7 @@
 package dev.tidemark.status;
 
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.node.Node;
-import dev.tidemark.progress.LaneProgress;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,7 +1,7 @@
 package dev.tidemark.status;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.model.progress.LaneProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -42,7 +42,7 @@ public record Status(
    * @param rows how many rows its output adds up to
    * @param copiedRows by the copy under way; all of them once the table is live
    * @param waiting whether the copy waits for transactions that were open when it started
-   * @param map a {@link dev.tidemark.chunk.CopyMap}
+   * @param map a {@link dev.tidemark.model.chunk.CopyMap}
    * @param scanPercent how much of a scan has been read, while that goes on; else zero
    */
   public record Table(

@@ -1,12 +1,12 @@
 package dev.tidemark.status;
 
-import dev.tidemark.chunk.CopyMap;
 import dev.tidemark.cluster.ClusterView;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.progress.TableState;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.chunk.CopyMap;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -2,12 +2,12 @@ package dev.tidemark.status;
 
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.config.Config;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.Problem;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.table.Placement;
+import dev.tidemark.kafka.common.Problem;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

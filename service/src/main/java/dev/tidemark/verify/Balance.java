@@ -1,12 +1,12 @@
 package dev.tidemark.verify;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Digest;
-import dev.tidemark.row.Image;
-import dev.tidemark.row.RowCursor;
-import dev.tidemark.row.RowHasher;
-import dev.tidemark.row.Tally;
-import dev.tidemark.table.Shape;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.RowCursor;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Tally;
+import dev.tidemark.model.table.Shape;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

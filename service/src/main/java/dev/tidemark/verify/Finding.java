@@ -1,6 +1,6 @@
 package dev.tidemark.verify;
 
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

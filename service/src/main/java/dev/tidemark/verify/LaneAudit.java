@@ -1,11 +1,11 @@
 package dev.tidemark.verify;
 
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Emission;
-import dev.tidemark.output.LaneReplay;
 import dev.tidemark.output.Op;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.source.Token;
-import dev.tidemark.table.Capture;
+import dev.tidemark.output.encoding.LaneReplay;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.tidemark.verify;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.output.LaneReplay;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.TopicReader;
-import dev.tidemark.table.Placement;
+import dev.tidemark.output.encoding.LaneReplay;
 import java.util.HashMap;
 import java.util.Map;
 

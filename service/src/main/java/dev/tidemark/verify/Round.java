@@ -1,12 +1,12 @@
 package dev.tidemark.verify;
 
 import dev.tidemark.control.Control;
-import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.TableException;
-import dev.tidemark.table.Placement;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -1,12 +1,12 @@
 package dev.tidemark.verify;
 
-import dev.tidemark.chunk.Range;
-import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.Token;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Placement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package dev.tidemark.bench;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import java.nio.file.Path;
 import java.time.Duration;

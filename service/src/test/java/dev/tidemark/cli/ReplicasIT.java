@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.kafka.KafkaOptions;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;

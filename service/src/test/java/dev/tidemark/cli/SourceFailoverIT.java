@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.local.Ports;
-import dev.tidemark.progress.LaneProgress;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.status.StatusReader;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;

@@ -6,7 +6,7 @@ import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.local.Broker;
-import dev.tidemark.mark.Mark;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.testing.MarkTrap;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestSource.Kind;

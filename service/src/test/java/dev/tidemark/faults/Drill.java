@@ -7,7 +7,7 @@ import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
-import dev.tidemark.mark.Mark;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.testing.MarkTrap;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.RigBuilder;

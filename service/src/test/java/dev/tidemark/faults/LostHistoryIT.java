@@ -6,7 +6,7 @@ import dev.tidemark.load.Database;
 import dev.tidemark.load.Load;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
-import dev.tidemark.mark.Mark;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.testing.MarkTrap;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;

@@ -3,13 +3,15 @@ package dev.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.local.Broker;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
-import dev.tidemark.shard.ShardLog;
-import dev.tidemark.table.Format;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

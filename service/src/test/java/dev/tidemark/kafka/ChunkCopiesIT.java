@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.local.Broker;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Samples;
-import dev.tidemark.row.Segment;
-import dev.tidemark.shard.ShardLog;
-import dev.tidemark.staging.Staged;
-import dev.tidemark.table.Placement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -1,16 +1,17 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.load.OrderRows;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
-import dev.tidemark.shard.ShardLog;
-import dev.tidemark.table.Format;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,19 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.batch.BatchBuilder;
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.load.OrderRows;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.Samples;
-import dev.tidemark.row.Segment;
-import dev.tidemark.shard.ShardLog;
-import dev.tidemark.table.Format;
-import dev.tidemark.table.Placement;
+import dev.tidemark.output.encoding.Codecs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -93,7 +94,7 @@ final class CopyBenchmark {
   }
 
   private void encode(int chunks, String compression) {
-    Codec codec = Codec.of(lane.capture());
+    Codec codec = Codecs.of(lane.capture());
     long bytes = 0;
     for (int index = 0; index < chunks; index++) {
       BatchBuilder batch =
@@ -120,7 +121,7 @@ final class CopyBenchmark {
             20,
             "send.buffer.bytes",
             -1));
-    Codec codec = Codec.of(lane.capture());
+    Codec codec = Codecs.of(lane.capture());
     try (var producer =
         new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
       producer.initTransactions();

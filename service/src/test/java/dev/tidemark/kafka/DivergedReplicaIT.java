@@ -4,11 +4,13 @@ import static dev.tidemark.kafka.Observe.await;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.batch.BatchBuilder;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.local.Broker;
-import dev.tidemark.shard.ShardLog;
+import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,11 +3,12 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Lane;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.shard.ShardLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

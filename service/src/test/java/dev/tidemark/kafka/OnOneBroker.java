@@ -2,14 +2,14 @@ package dev.tidemark.kafka;
 
 import static dev.tidemark.output.Samples.placement;
 
-import dev.tidemark.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
-import dev.tidemark.table.Format;
-import dev.tidemark.table.Placement;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

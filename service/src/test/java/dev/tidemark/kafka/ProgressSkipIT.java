@@ -8,7 +8,7 @@ import dev.tidemark.checker.consumer.Progress;
 import dev.tidemark.checker.consumer.Subscription;
 import dev.tidemark.checker.evidence.Findings;
 import dev.tidemark.checker.rules.DigestEvidence;
-import dev.tidemark.progress.ProgressView;
+import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.testing.Programs;
 import java.time.Duration;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.Ports;
-import dev.tidemark.row.Digest;
+import dev.tidemark.model.row.Digest;
 import dev.tidemark.testing.PostgresServer;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package dev.tidemark.load;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Column;
-import dev.tidemark.table.Format;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.Settings;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;

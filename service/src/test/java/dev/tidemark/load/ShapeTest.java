@@ -3,7 +3,7 @@ package dev.tidemark.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

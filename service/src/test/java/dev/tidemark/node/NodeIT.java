@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.load.Tidewater;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.Ports;
-import dev.tidemark.shard.ShardRunner;
+import dev.tidemark.merge.shard.ShardRunner;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;

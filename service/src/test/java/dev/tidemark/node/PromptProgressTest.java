@@ -2,9 +2,9 @@ package dev.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.kafka.KafkaOptions;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.progress.ProgressView;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.model.progress.ProgressView;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -2,7 +2,7 @@ package dev.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
 import dev.tidemark.source.SourceException;

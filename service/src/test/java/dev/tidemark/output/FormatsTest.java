@@ -9,11 +9,12 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Column;
-import dev.tidemark.table.Format;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.Settings;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.encoding.Codecs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -123,7 +124,7 @@ class FormatsTest {
     out.framer.change(insert(1, 9, row), Ending.LAST);
     out.framer.rows(
         2, 9, Samples.segments(1, Collections.nCopies(200, row)).getFirst(), false, Ending.LAST);
-    Codec codec = Codec.of(capture);
+    Codec codec = Codecs.of(capture);
     Random random = new Random(5);
     int refused = 0;
     for (int round = 0; round < 10_000; round++) {

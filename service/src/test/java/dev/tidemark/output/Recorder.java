@@ -2,7 +2,9 @@ package dev.tidemark.output;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.table.Capture;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.output.encoding.Codecs;
+import dev.tidemark.output.encoding.Framer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,7 @@ public final class Recorder implements RecordSink {
     records.stream()
         .map(Written::value)
         .filter(bytes -> bytes.length() > 0)
-        .forEach(Codec.of(as).decoder(rows::add));
+        .forEach(Codecs.of(as).decoder(rows::add));
     return rows;
   }
 

@@ -1,10 +1,10 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
-import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

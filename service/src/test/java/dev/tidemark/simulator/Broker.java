@@ -1,14 +1,14 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.delivery.Destination;
 import dev.tidemark.failure.Retryable;
-import dev.tidemark.journal.Catalog;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.row.Segment;
-import dev.tidemark.shard.ShardLog;
-import dev.tidemark.table.TableName;
-import dev.tidemark.table.Tombstone;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

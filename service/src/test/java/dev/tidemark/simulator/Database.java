@@ -1,10 +1,10 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.Timeline;
-import dev.tidemark.source.Token;
-import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -16,51 +16,56 @@ class DeliveryShortcutsTest {
   enum Shortcut {
     COMMIT_BEFORE_BATCHES_ARE_STORED(
         "KILL",
-        "delivery/Delivery",
+        "merge/delivery/Delivery",
         "next.putAll(turn.writePlain(",
         "if (turn.commits()) { turn.commit(offsets(), () -> {}); } next.putAll(turn.writePlain("),
     PLAIN_BEFORE_WITHHELD_IS_COMMITTED(
-        "KILL", "delivery/Delivery", "next.putAll(turn.awaitCommits());", ""),
+        "KILL", "merge/delivery/Delivery", "next.putAll(turn.awaitCommits());", ""),
     NO_LEASE(
         "FORGET_EPOCHS",
-        "delivery/Delivery",
+        "merge/delivery/Delivery",
         "nowMillis() - provenMillis.get()",
         "provenMillis.get() == NEVER ? Long.MAX_VALUE : 0"),
     NO_WAIT_UNDER_A_NEW_ID(
-        "NEW_PRODUCER_ID", "delivery/Takeover", "partitions.pause(delivery.lingerMillis());", ""),
+        "NEW_PRODUCER_ID",
+        "merge/delivery/Takeover",
+        "partitions.pause(delivery.lingerMillis());",
+        ""),
     READ_BEFORE_FENCING(
         "PAUSE_BEFORE_A_BATCH",
-        "delivery/Takeover",
+        "merge/delivery/Takeover",
         "fenceAndRead(scans, hasCheckpoint ? start : null);",
         "partitions.read(scans); partitions.commitOver(all, hasCheckpoint ? start : null);",
-        "delivery/TailScan",
+        "merge/delivery/TailScan",
         "whole && fenced",
         "whole"),
     TRUST_THAT_MARKERS_ARRIVE(
         "PAUSE_BEFORE_A_BATCH",
-        "delivery/Takeover",
+        "merge/delivery/Takeover",
         "scan.isFenced() || !scan.hasBegun()",
         "true",
-        "delivery/TailScan",
+        "merge/delivery/TailScan",
         "whole && fenced",
         "whole"),
-    IGNORE_TAILS("KILL", "delivery/Tails", "awaited.isEmpty() && doubted.isEmpty()", "true"),
-    TRUST_A_TRIMMED_TAIL("DELETE_TAIL", "delivery/TailScan", "whole &= offset == next;", ""),
-    TRUST_A_TOPIC_MADE_AGAIN("DELETE_TAIL", "delivery/TailScan", "presentId != topicId", "false"),
+    IGNORE_TAILS("KILL", "merge/delivery/Tails", "awaited.isEmpty() && doubted.isEmpty()", "true"),
+    TRUST_A_TRIMMED_TAIL("DELETE_TAIL", "merge/delivery/TailScan", "whole &= offset == next;", ""),
+    TRUST_A_TOPIC_MADE_AGAIN(
+        "DELETE_TAIL", "merge/delivery/TailScan", "presentId != topicId", "false"),
     COMMIT_WHILE_CATCHING_UP(
         "KILL_ALL PAUSE_BEFORE_A_BATCH",
-        "shard/JournalReplayer",
+        "merge/shard/JournalReplayer",
         "phase == Phase.EMIT && sequencer",
         "phase.compareTo(Phase.CATCH_UP) >= 0 && sequencer"),
-    GO_ON_BELOW_THE_TAILS("KILL LOSE_JOURNAL", "shard/JournalReplayer", "tails.lastPos()", "0"),
+    GO_ON_BELOW_THE_TAILS(
+        "KILL LOSE_JOURNAL", "merge/shard/JournalReplayer", "tails.lastPos()", "0"),
     GO_ON_BELOW_A_DELETED_TAIL(
         "DELETE_TAIL LOSE_STAGING RESNAPSHOT",
-        "shard/JournalReplayer",
+        "merge/shard/JournalReplayer",
         "tails.hasDoubts()",
         "false"),
     RECORDS_BEFORE_THEIR_SCHEMA(
         "ALTER",
-        "merger/Ledger",
+        "merge/merger/Ledger",
         "shard.output.withhold();\n    shard.output.schema(",
         "shard.output.schema(");
 

@@ -1,11 +1,11 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Op;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.progress.TableState;
-import dev.tidemark.row.RowHasher;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

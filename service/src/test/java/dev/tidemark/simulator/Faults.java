@@ -1,13 +1,13 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.delivery.Destination;
-import dev.tidemark.delivery.Offsets;
-import dev.tidemark.journal.Catalog;
-import dev.tidemark.journal.Epochs;
-import dev.tidemark.mark.Mark;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,17 +1,17 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Op;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.progress.TableState;
-import dev.tidemark.row.Digest;
-import dev.tidemark.row.Image;
-import dev.tidemark.row.RowHasher;
-import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
-import dev.tidemark.table.Column;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 

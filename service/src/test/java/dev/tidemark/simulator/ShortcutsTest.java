@@ -16,30 +16,32 @@ class ShortcutsTest {
   @SuppressWarnings("ImmutableEnumChecker")
   enum Shortcut {
     DROP_TOUCHED_ROWS(
-        "merger/Reconciler", "count += window.count();", "count = Math.max(0, window.count());"),
-    REPLAY_WHOLE_WINDOW("merger/Windows", "!high.token().sees(txid)", "true"),
+        "merge/merger/Reconciler",
+        "count += window.count();",
+        "count = Math.max(0, window.count());"),
+    REPLAY_WHOLE_WINDOW("merge/merger/Windows", "!high.token().sees(txid)", "true"),
     WINDOW_STARTS_AT_LOW_MARK(
-        "merger/Windows",
+        "merge/merger/Windows",
         "open.putIfAbsent(",
         "if (open.isEmpty()) { backlog.trim(Long.MAX_VALUE); } open.putIfAbsent("),
     CLASSIFY_UPDATE_BY_AFTER(
-        "merger/Follower",
+        "merge/merger/Follower",
         "boolean early =",
         "if (before != null && after != null) {"
             + " before = new Half(before.image(), before.hash(), after.covered()); } boolean early ="),
-    ACCEPT_OVERLAPPING_CHUNK("merger/Copy", "coverage.admits(high.chunk())", "true"),
-    APPLY_RESENT_ENTRIES("journal/Sequencer", "if (pos > cursor.pos() ||", "if (true ||"),
-    ACCEPT_HOLES("journal/Sequencer", "return false;", ""),
-    COUNT_ROWS_OF_MANY_SNAPSHOTS("merger/Windows", "trunk.byKey()", "false"),
-    NO_BARRIER("merger/Copy", "readsNothing ? 0 : UNKNOWN", "0"),
+    ACCEPT_OVERLAPPING_CHUNK("merge/merger/Copy", "coverage.admits(high.chunk())", "true"),
+    APPLY_RESENT_ENTRIES("follow/journal/Sequencer", "if (pos > cursor.pos() ||", "if (true ||"),
+    ACCEPT_HOLES("follow/journal/Sequencer", "return false;", ""),
+    COUNT_ROWS_OF_MANY_SNAPSHOTS("merge/merger/Windows", "trunk.byKey()", "false"),
+    NO_BARRIER("merge/merger/Copy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
-        "merger/Copy",
+        "merge/merger/Copy",
         "high.generation() == terms.generation()",
         "true",
-        "merger/Lifecycle",
+        "merge/merger/Lifecycle",
         "low.generation() == lane.generation()",
         "true",
-        "merger/Follower",
+        "merge/merger/Follower",
         "copy.repair() && !high.repair()",
         "false");
 

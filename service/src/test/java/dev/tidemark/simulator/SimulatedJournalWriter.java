@@ -1,7 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.follow.journal.JournalWriter;
 import java.util.Optional;
 import java.util.TreeSet;
 

@@ -1,10 +1,10 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.delivery.Destination;
-import dev.tidemark.delivery.Offsets;
-import dev.tidemark.delivery.TailScan;
-import dev.tidemark.delivery.Takeover;
-import dev.tidemark.table.Placement;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.delivery.TailScan;
+import dev.tidemark.merge.delivery.Takeover;
+import dev.tidemark.model.table.Placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,8 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.staging.Runs;
+import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.model.mark.RunAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,18 +10,18 @@ import java.util.concurrent.CompletableFuture;
 /** Where scans keep their pieces, as one host reaches it. */
 record SimulatedRuns(Broker broker, Host host) implements Runs {
   @Override
-  public List<Address> put(int shard, int spread, List<byte[]> blocks) {
+  public List<RunAddress> put(int shard, int spread, List<byte[]> blocks) {
     return broker.call(
         host,
         () ->
             blocks.stream()
                 .map(block ->
-                    new Address(shard, runs(shard).append(block), Slice.of(block).hashCode()))
+                    new RunAddress(shard, runs(shard).append(block), Slice.of(block).hashCode()))
                 .toList());
   }
 
   @Override
-  public Optional<byte[]> get(Address address) {
+  public Optional<byte[]> get(RunAddress address) {
     return broker.call(
         host,
         () ->

@@ -1,10 +1,10 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.delivery.Delivery;
-import dev.tidemark.delivery.Destination;
-import dev.tidemark.delivery.Offsets;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.table.TableName;
+import dev.tidemark.merge.delivery.Delivery;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

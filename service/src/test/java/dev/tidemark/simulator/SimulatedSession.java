@@ -1,16 +1,16 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.mark.Mark;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.TableException;
-import dev.tidemark.source.Token;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

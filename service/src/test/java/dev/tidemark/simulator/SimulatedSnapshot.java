@@ -1,11 +1,11 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.chunk.Range;
-import dev.tidemark.row.Image;
-import dev.tidemark.row.RowHasher;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.Token;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;

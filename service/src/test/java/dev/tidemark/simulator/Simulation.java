@@ -1,10 +1,10 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.journal.Catalog;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.TableState;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tidemark.source;
 
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 
 /**
  * An empty database of one kind, with the few writes that the conformance suite needs. Every table

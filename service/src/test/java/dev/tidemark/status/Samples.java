@@ -2,12 +2,12 @@ package dev.tidemark.status;
 
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterView;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.progress.TableState;
-import dev.tidemark.row.Digest;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -4,9 +4,9 @@ import static dev.tidemark.status.Samples.lane;
 import static dev.tidemark.status.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.node.Node;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.TableState;
 import dev.tidemark.testing.Browser;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static dev.tidemark.status.Samples.lane;
 import static dev.tidemark.status.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.node.Node;
-import dev.tidemark.progress.TableState;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -8,8 +8,8 @@ import static dev.tidemark.status.Samples.shard;
 import static dev.tidemark.status.Samples.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.progress.TableState;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;

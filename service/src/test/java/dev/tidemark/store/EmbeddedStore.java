@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreSnapshot;
 import dev.tidemark.store.client.StoreUrl;

@@ -5,7 +5,7 @@ import static dev.tidemark.store.EmbeddedStore.same;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.store.protocol.Condition;
 import dev.tidemark.store.protocol.Edit;
 import dev.tidemark.store.protocol.LogBlock;

@@ -3,7 +3,7 @@ package dev.tidemark.store;
 import static dev.tidemark.store.EmbeddedStore.row;
 import static dev.tidemark.store.EmbeddedStore.same;
 
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.protocol.Commit;
 import dev.tidemark.store.protocol.Condition;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.mark.Mark;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.postgres.log.MarkCipher;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

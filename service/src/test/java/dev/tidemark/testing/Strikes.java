@@ -4,7 +4,7 @@ import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.config.Addresses;
 import dev.tidemark.kafka.ClusterWatch;
-import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.local.Broker;

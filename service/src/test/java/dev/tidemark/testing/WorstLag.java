@@ -2,7 +2,7 @@ package dev.tidemark.testing;
 
 import dev.tidemark.bench.LagProbe;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.table.Placement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

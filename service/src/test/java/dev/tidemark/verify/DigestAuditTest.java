@@ -3,10 +3,10 @@ package dev.tidemark.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Samples;
-import dev.tidemark.row.Digest;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Format;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;

@@ -8,7 +8,7 @@ import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.store.client.LogHandler;
 import dev.tidemark.store.client.LogReader;
 import dev.tidemark.store.client.StoreClient;

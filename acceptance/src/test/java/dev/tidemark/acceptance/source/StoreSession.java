@@ -3,7 +3,7 @@ package dev.tidemark.acceptance.source;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.protocol.ColumnSpec;
 import dev.tidemark.store.protocol.ColumnType;

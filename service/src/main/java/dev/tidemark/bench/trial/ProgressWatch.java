@@ -1,11 +1,11 @@
 package dev.tidemark.bench.trial;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.LatestProgress;
-import dev.tidemark.progress.ProgressJson;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.progress.TableState;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.LatestProgress;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

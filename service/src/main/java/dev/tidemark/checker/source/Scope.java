@@ -1,8 +1,8 @@
 package dev.tidemark.checker.source;
 
 import dev.tidemark.checker.evidence.RowIdentity;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package dev.tidemark.kafka.connection;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.RefusedWriteException;
 import dev.tidemark.kafka.batch.Batches;
+import dev.tidemark.kafka.common.RefusedWriteException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

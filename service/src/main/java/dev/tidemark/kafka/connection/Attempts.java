@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.connection;
 
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import java.util.Comparator;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;

@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.connection;
 
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.tidemark.kafka.connection;
 
 import dev.tidemark.config.ConfigException;
-import dev.tidemark.kafka.KafkaOptions;
+import dev.tidemark.kafka.common.KafkaOptions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

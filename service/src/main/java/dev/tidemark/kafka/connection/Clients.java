@@ -1,7 +1,7 @@
 package dev.tidemark.kafka.connection;
 
-import dev.tidemark.kafka.KafkaOptions;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.common.PipelineException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.connection;
 
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;

@@ -2,7 +2,7 @@ package dev.tidemark.kafka.connection;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;

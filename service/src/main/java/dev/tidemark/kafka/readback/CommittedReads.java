@@ -1,7 +1,7 @@
 package dev.tidemark.kafka.readback;
 
 import dev.tidemark.bytes.LargeBuffers;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.connection.StoredRecords;

@@ -1,12 +1,12 @@
 package dev.tidemark.kafka.readback;
 
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.Emitted;
 import dev.tidemark.output.Lane;
-import dev.tidemark.output.LaneReplay;
 import dev.tidemark.output.TopicReader;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
+import dev.tidemark.output.encoding.LaneReplay;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;

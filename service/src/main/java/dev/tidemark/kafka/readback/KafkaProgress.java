@@ -1,15 +1,15 @@
 package dev.tidemark.kafka.readback;
 
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.progress.LaneProgress;
-import dev.tidemark.progress.LatestProgress;
-import dev.tidemark.progress.ProgressJson;
-import dev.tidemark.progress.ProgressView;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.LatestProgress;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Placement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -2,9 +2,9 @@ package dev.tidemark.kafka.readback;
 
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.SortedPartition;
 import dev.tidemark.output.TopicReader;
-import dev.tidemark.table.Placement;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;

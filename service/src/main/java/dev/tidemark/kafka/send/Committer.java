@@ -1,7 +1,7 @@
 package dev.tidemark.kafka.send;
 
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.kafka.RefusedWriteException;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;

@@ -1,11 +1,11 @@
 package dev.tidemark.kafka.send;
 
-import dev.tidemark.delivery.Delivery;
-import dev.tidemark.delivery.Destination;
-import dev.tidemark.delivery.Offsets;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.merge.delivery.Delivery;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.send;
 
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Buffers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

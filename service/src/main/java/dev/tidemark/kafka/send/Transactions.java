@@ -2,8 +2,8 @@ package dev.tidemark.kafka.send;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.PipelineException;
 import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Attempts;
 import dev.tidemark.kafka.connection.Link;

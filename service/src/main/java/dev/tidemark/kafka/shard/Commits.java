@@ -2,13 +2,13 @@ package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.batch.Headers;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.send.PendingBatch;
 import dev.tidemark.kafka.send.PendingBatches;
-import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.progress.ProgressJson;
-import dev.tidemark.progress.ShardProgress;
-import dev.tidemark.staging.Staged;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

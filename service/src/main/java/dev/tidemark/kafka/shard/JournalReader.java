@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.FetchMemoryPool;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.shard.JournalLostException;
-import dev.tidemark.shard.ShardLog;
+import dev.tidemark.merge.shard.JournalLostException;
+import dev.tidemark.merge.shard.ShardLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,14 +2,14 @@ package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.journal.JournalWriter;
+import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.send.PendingBatch;
 import dev.tidemark.kafka.send.Sender;
 import dev.tidemark.kafka.send.Writes;
-import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
 import java.util.List;
 import java.util.Optional;

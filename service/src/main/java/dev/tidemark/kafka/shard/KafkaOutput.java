@@ -1,24 +1,25 @@
 package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.LargeBuffers;
-import dev.tidemark.delivery.Destination;
-import dev.tidemark.delivery.Tails;
 import dev.tidemark.kafka.batch.BatchBuilder;
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.send.PendingBatches;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.Ending;
-import dev.tidemark.output.Framer;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.SchemaJson;
-import dev.tidemark.row.Segment;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Format;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
+import dev.tidemark.output.encoding.Codecs;
+import dev.tidemark.output.encoding.Framer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -201,7 +202,7 @@ final class KafkaOutput implements Output {
                     batch -> piece.accept(batch.about(headers)));
               }
             });
-    Writer writer = new Writer(lane, headers, framer, Codec.early(capture.shape()));
+    Writer writer = new Writer(lane, headers, framer, Codecs.early(capture.shape()));
     writers.put(capture.name(), writer);
     return writer;
   }

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.delivery.TailScan;
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.connection.Attempts;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.delivery.TailScan;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,12 +3,12 @@ package dev.tidemark.kafka.staging;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Attempts;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.staging.Staged;
+import dev.tidemark.model.mark.Staged;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -4,16 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.RefusedWriteException;
+import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.common.RefusedWriteException;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Futures;
-import dev.tidemark.kafka.topics.Topic;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.staging.Runs;
-import dev.tidemark.staging.StagingCodec;
+import dev.tidemark.model.mark.RunAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,8 +54,8 @@ public final class KafkaRuns implements Runs {
   }
 
   @Override
-  public List<Address> put(int shard, int spread, List<byte[]> blocks) {
-    List<Address> addresses = new ArrayList<>();
+  public List<RunAddress> put(int shard, int spread, List<byte[]> blocks) {
+    List<RunAddress> addresses = new ArrayList<>();
     for (int first = 0; first < blocks.size(); first += PARTITIONS_PER_SHARD) {
       int end = Math.min(blocks.size(), first + PARTITIONS_PER_SHARD);
       Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
@@ -67,14 +68,14 @@ public final class KafkaRuns implements Runs {
         TopicPartition partition = partition(shard, spread + index);
         long hash = StagingCodec.hash(Slice.of(blocks.get(index)));
         addresses.add(
-            new Address(partition.partition(), requireNonNull(offsets.get(partition)), hash));
+            new RunAddress(partition.partition(), requireNonNull(offsets.get(partition)), hash));
       }
     }
     return addresses;
   }
 
   @Override
-  public Optional<byte[]> get(Address address) {
+  public Optional<byte[]> get(RunAddress address) {
     TopicPartition partition = new TopicPartition(topic, address.partition());
     try {
       return clients

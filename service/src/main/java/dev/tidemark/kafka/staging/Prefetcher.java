@@ -1,10 +1,10 @@
 package dev.tidemark.kafka.staging;
 
 import dev.tidemark.bytes.LargeBuffers;
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.row.Segment;
-import dev.tidemark.staging.Staged;
-import dev.tidemark.staging.StagingReader;
+import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.row.Segment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package dev.tidemark.kafka.staging;
 
-import dev.tidemark.row.Segment;
-import dev.tidemark.staging.Staged;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.row.Segment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -2,8 +2,9 @@ package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.KafkaOptions;
-import dev.tidemark.kafka.Problem;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.common.Problem;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Futures;
 import java.util.ArrayList;

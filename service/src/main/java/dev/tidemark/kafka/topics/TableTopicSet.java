@@ -2,14 +2,15 @@ package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.journal.Catalog;
-import dev.tidemark.kafka.PipelineException;
-import dev.tidemark.kafka.Problem;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.Problem;
+import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Links;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

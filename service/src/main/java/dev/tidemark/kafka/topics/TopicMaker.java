@@ -2,7 +2,7 @@ package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Futures;
 import java.time.Duration;
 import java.util.ArrayList;

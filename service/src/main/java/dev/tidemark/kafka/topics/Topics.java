@@ -3,13 +3,15 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.KafkaOptions;
-import dev.tidemark.kafka.PipelineException;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.kafka.connection.TopicMetadata;
-import dev.tidemark.table.Placement;
+import dev.tidemark.model.table.Placement;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.tidemark.output.arrow;
 
-import dev.tidemark.table.Column;
+import dev.tidemark.model.table.Column;
 import java.util.List;
 import java.util.stream.Stream;
 

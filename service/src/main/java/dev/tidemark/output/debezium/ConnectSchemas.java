@@ -1,9 +1,9 @@
 package dev.tidemark.output.debezium;
 
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.json.JsonText;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Column;
-import dev.tidemark.table.Shape;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Emission;
 import dev.tidemark.output.ImageBuilder;
@@ -12,7 +13,6 @@ import dev.tidemark.output.Op;
 import dev.tidemark.output.json.JsonObjects;
 import dev.tidemark.output.json.JsonScanner;
 import dev.tidemark.output.json.JsonText;
-import dev.tidemark.table.Shape;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;

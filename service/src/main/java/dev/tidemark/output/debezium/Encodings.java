@@ -1,8 +1,8 @@
 package dev.tidemark.output.debezium;
 
+import dev.tidemark.model.table.Column;
 import dev.tidemark.output.json.JsonValue;
 import dev.tidemark.output.json.PlainValue;
-import dev.tidemark.table.Column;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -2,9 +2,9 @@ package dev.tidemark.output.json;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.ImageBuilder;
-import dev.tidemark.table.Shape;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

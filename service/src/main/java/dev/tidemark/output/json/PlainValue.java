@@ -2,8 +2,8 @@ package dev.tidemark.output.json;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.output.ImageBuilder;
-import dev.tidemark.table.Column;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,13 +1,16 @@
 package dev.tidemark.source.postgres;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.FailoverOutlook;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
 import dev.tidemark.source.postgres.catalog.Inventory;
@@ -25,9 +28,6 @@ import dev.tidemark.source.postgres.setup.Publication;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.standby.StandbyReads;
-import dev.tidemark.table.Fingerprint;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
@@ -21,7 +22,6 @@ import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
 import dev.tidemark.source.postgres.standby.StandbyReads;
 import dev.tidemark.source.postgres.standby.Standbys;
-import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -2,9 +2,9 @@ package dev.tidemark.source.store;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.chunk.Range;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.Token;
 import dev.tidemark.store.client.StoreSnapshot;
 import dev.tidemark.store.protocol.Request;
 import java.util.List;

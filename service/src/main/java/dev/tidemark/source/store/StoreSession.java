@@ -1,21 +1,21 @@
 package dev.tidemark.source.store;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.Token;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreSnapshot;
 import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.protocol.Transaction;
 import dev.tidemark.store.protocol.Visibility;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.tidemark.source.store;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
@@ -10,7 +11,6 @@ import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreUrl;
 import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.store.protocol.StoreException;
-import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

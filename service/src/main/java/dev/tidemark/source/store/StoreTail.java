@@ -2,6 +2,7 @@ package dev.tidemark.source.store;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
@@ -10,7 +11,6 @@ import dev.tidemark.store.client.LogHandler;
 import dev.tidemark.store.client.LogReader;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.protocol.TableDefinition;
-import dev.tidemark.table.Shape;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;

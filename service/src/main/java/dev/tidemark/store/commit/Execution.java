@@ -2,7 +2,7 @@ package dev.tidemark.store.commit;
 
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.Edit;
 import dev.tidemark.store.protocol.LogEntries;

@@ -2,7 +2,7 @@ package dev.tidemark.store.commit;
 
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.Condition;
 import dev.tidemark.store.protocol.StoreException;

@@ -1,7 +1,7 @@
 package dev.tidemark.store.rows;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.store.protocol.ColumnSpec;
 import dev.tidemark.store.protocol.GeneratedRows;
 import dev.tidemark.store.protocol.RowGenerator;

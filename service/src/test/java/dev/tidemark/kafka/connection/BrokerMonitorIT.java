@@ -2,8 +2,8 @@ package dev.tidemark.kafka.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.kafka.KafkaOptions;
 import dev.tidemark.kafka.Observe;
+import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;

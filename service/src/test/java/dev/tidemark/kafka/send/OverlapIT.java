@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.KafkaOptions;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.batch.EncodedBatch;
+import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.connection.Appends;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Link;

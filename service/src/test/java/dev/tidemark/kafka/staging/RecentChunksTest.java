@@ -2,9 +2,9 @@ package dev.tidemark.kafka.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.row.Segment;
 import dev.tidemark.output.Samples;
-import dev.tidemark.row.Segment;
-import dev.tidemark.staging.Staged;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

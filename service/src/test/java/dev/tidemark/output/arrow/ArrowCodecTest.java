@@ -3,13 +3,13 @@ package dev.tidemark.output.arrow;
 import static dev.tidemark.output.Samples.image;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
-import dev.tidemark.row.Digest;
-import dev.tidemark.row.Segment;
-import dev.tidemark.table.Format;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -3,12 +3,12 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.Set;

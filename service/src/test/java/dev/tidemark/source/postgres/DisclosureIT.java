@@ -7,15 +7,15 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.Column;
-import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.util.HexFormat;
 import java.util.List;

@@ -3,14 +3,14 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.chunk.Range;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.TestDatabase.Client;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.util.ArrayList;
 import java.util.List;

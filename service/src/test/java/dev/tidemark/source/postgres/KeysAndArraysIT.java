@@ -2,16 +2,16 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Ending;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
-import dev.tidemark.table.Capture;
-import dev.tidemark.table.Fingerprint;
-import dev.tidemark.table.Format;
-import dev.tidemark.table.Placement;
-import dev.tidemark.table.Settings;
-import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.stream.Stream;

@@ -3,6 +3,8 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -10,8 +12,6 @@ import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.sql.SQLException;
 import java.sql.Statement;

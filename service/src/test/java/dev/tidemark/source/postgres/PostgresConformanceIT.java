@@ -1,10 +1,10 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceConformance;
 import dev.tidemark.source.SourceFixture;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;

@@ -1,7 +1,9 @@
 package dev.tidemark.source.postgres;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.chunk.Range;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
@@ -9,8 +11,6 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import dev.tidemark.testing.PostgresServer;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.Fingerprint;
-import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.Map;

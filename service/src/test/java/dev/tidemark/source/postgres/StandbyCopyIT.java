@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
-import dev.tidemark.progress.TableState;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;

@@ -1,11 +1,11 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.ExclusionCheck;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.table.Shape;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,13 +2,13 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.chunk.Range;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.TestDatabase.Client;
-import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -3,9 +3,9 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;

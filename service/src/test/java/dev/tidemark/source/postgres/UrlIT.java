@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
-import dev.tidemark.node.Sources;
+import dev.tidemark.config.Sources;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.testing.PostgresServer;

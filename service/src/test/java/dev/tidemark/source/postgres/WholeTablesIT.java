@@ -3,9 +3,9 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Session;
-import dev.tidemark.source.Token;
-import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,10 +2,10 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Commit;
-import dev.tidemark.source.Token;
-import dev.tidemark.table.Shape;
 import dev.tidemark.testing.PostgresServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;

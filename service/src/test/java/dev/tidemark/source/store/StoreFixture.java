@@ -3,6 +3,7 @@ package dev.tidemark.source.store;
 import static dev.tidemark.store.EmbeddedStore.row;
 import static dev.tidemark.store.EmbeddedStore.same;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceFixture;
 import dev.tidemark.source.SourceOptions;
@@ -14,7 +15,6 @@ import dev.tidemark.store.protocol.ColumnType;
 import dev.tidemark.store.protocol.Edit;
 import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.TableSpec;
-import dev.tidemark.table.TableName;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.tidemark.source.postgres.catalog;
 
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Column.Kind;
+import dev.tidemark.model.table.Column.Order;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.Column;
-import dev.tidemark.table.Column.Kind;
-import dev.tidemark.table.Column.Order;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.tidemark.source.postgres.catalog;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.TableName;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

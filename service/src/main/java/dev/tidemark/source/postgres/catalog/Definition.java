@@ -1,10 +1,10 @@
 package dev.tidemark.source.postgres.catalog;
 
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.table.Column;
-import dev.tidemark.table.Shape;
-import dev.tidemark.table.TableName;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

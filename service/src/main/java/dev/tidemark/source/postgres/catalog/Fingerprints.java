@@ -1,10 +1,10 @@
 package dev.tidemark.source.postgres.catalog;
 
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.Fingerprint;
-import dev.tidemark.table.TableName;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;

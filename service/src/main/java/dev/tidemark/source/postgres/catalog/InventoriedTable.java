@@ -1,8 +1,8 @@
 package dev.tidemark.source.postgres.catalog;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tidemark.source.postgres.catalog;
 
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

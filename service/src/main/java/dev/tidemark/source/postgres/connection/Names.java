@@ -1,7 +1,7 @@
 package dev.tidemark.source.postgres.connection;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.tidemark.table.TableName;
+import dev.tidemark.model.table.TableName;
 import java.util.Locale;
 
 /**

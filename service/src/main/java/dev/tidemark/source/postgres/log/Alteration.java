@@ -1,11 +1,11 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Attribute;
 import dev.tidemark.source.postgres.catalog.Definition;
-import dev.tidemark.table.TableName;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Derivations;
 import dev.tidemark.source.postgres.catalog.Layout;
 import dev.tidemark.source.postgres.catalog.Obstacles;
-import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Derivations;
-import dev.tidemark.table.TableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

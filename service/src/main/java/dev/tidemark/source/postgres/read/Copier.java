@@ -1,7 +1,8 @@
 package dev.tidemark.source.postgres.read;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.row.Image;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.catalog.Obstacles;
@@ -9,7 +10,6 @@ import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.connection.Wire;
-import dev.tidemark.table.TableName;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -1,9 +1,9 @@
 package dev.tidemark.source.postgres.read;
 
-import dev.tidemark.chunk.Range;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.catalog.Attribute;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -1,20 +1,20 @@
 package dev.tidemark.source.postgres.read;
 
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
-import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
-import dev.tidemark.table.Column;
-import dev.tidemark.table.Shape;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.setup;
 
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
@@ -8,7 +9,6 @@ import dev.tidemark.source.postgres.catalog.ExclusionLookup;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
-import dev.tidemark.table.TableName;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.tidemark.source.postgres.standby;
 
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.source.SourceException;
-import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.read.Snapshots;

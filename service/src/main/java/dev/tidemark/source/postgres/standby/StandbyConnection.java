@@ -2,10 +2,11 @@ package dev.tidemark.source.postgres.standby;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
@@ -13,7 +14,6 @@ import dev.tidemark.source.postgres.connection.Watchdog;
 import dev.tidemark.source.postgres.read.Copier;
 import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.read.WholeTables;
-import dev.tidemark.table.Shape;
 import java.util.HashSet;
 
 /** One connection to a standby, which begins snapshots and finds their tokens. */

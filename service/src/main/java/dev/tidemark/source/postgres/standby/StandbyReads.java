@@ -3,15 +3,15 @@ package dev.tidemark.source.postgres.standby;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
-import dev.tidemark.source.Token;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.table.Shape;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

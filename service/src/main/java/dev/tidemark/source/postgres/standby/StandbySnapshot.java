@@ -1,9 +1,9 @@
 package dev.tidemark.source.postgres.standby;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.chunk.Range;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.source.Snapshot;
-import dev.tidemark.source.Token;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

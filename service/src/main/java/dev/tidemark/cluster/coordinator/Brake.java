@@ -1,0 +1,146 @@
+package dev.tidemark.cluster.coordinator;
+
+import java.util.DoubleSummaryStatistics;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the rate at which one server can be read without {@link Strain}, and holds the copy to it.
+ *
+ * <p>A server also has bad moments of its own, such as checkpoints. So strain first brings a
+ * control period, in which the copy all but stops. If that brings no relief, the strain is the new
+ * usual. If it does twice, the rate is cut. It then grows along a cubic curve, as in TCP: slowly
+ * while it is near the rate that did harm, and ever faster once it has passed that unharmed.
+ *
+ * <p>Reads are only made to wait, never ended, as one may be hours into a scan. For one thread.
+ */
+public final class Brake {
+  private static final Logger LOG = LoggerFactory.getLogger(Brake.class);
+  private static final long ROUND_MILLIS = 500;
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** Rates in bytes a second. Up to twice the first counts as no copy. */
+  private static final long CONTROL_RATE = 4 << 20;
+
+  private static final long LEAST_RATE = 16 << 20;
+  private static final long FIRST_RATE = 40 << 20;
+
+  private static final int CONTROL_ROUNDS = 4;
+  private static final long CONTROL_EVERY_MILLIS = 60_000;
+  private static final long LONGEST_CONTROL_MILLIS = 10_000;
+  private static final long WRITERS_GONE_MILLIS = 5_000;
+  private static final long AT_ONCE_MILLIS = 10_000;
+
+  private static final double CUT = 0.75;
+  private static final double DEEP_CUT = 0.5;
+  private static final double FASTEST_GROWTH = 0.25;
+  private static final double PEAK_MEMORY = 0.97;
+
+  /** Reads come in bursts, so one round says little about the rate that did harm. */
+  private static final double RATE_WEIGHT = 0.25;
+
+  /**
+   * Growth in a round is the square of the rounds since the cut over this. It undoes one in 30 s.
+   */
+  private static final double GROWTH_ROUNDS = 500;
+
+  /** The rate has grown tenfold by then. */
+  private static final int FORGET_CUT_ROUNDS = 150;
+
+  private final Strain strain;
+  private DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
+  private long roundMillis = NEVER;
+  private long writersMillis = NEVER;
+  private long controlMillis = NEVER;
+  private long blamedMillis = NEVER;
+  private boolean inControl;
+  private int quietRounds;
+  private long roundsSinceCut = Integer.MAX_VALUE;
+  private int quickBlames;
+  private double allowedRate = FIRST_RATE;
+  private double recentRate;
+  private double peakRate;
+  private double blamedRate;
+
+  public Brake(Strain strain) {
+    this.strain = strain;
+  }
+
+  /** Takes the rate at which the server is being read. Returns the cap on it, or zero for none. */
+  long step(long bytesPerSecond, long nowMillis) {
+    rates.accept((double) bytesPerSecond);
+    writersMillis = strain.hasWriters() ? nowMillis : writersMillis;
+    boolean writers = nowMillis - writersMillis < WRITERS_GONE_MILLIS;
+    if (nowMillis - roundMillis >= ROUND_MILLIS) {
+      roundMillis = nowMillis;
+      endRound(rates.getAverage(), nowMillis);
+      rates = new DoubleSummaryStatistics();
+    }
+    boolean stale = nowMillis - controlMillis > CONTROL_EVERY_MILLIS;
+    if (!inControl && (strain.high() || (stale && (writers || strain.lenient())))) {
+      inControl = true;
+      controlMillis = nowMillis;
+    }
+    if (inControl) {
+      return CONTROL_RATE;
+    }
+    return writers || roundsSinceCut < FORGET_CUT_ROUNDS ? (long) allowedRate : 0;
+  }
+
+  /**
+   * Starting thousands of tables loads the source too, and goes on through control periods, so it
+   * would pass for the source's own strain. Beside writers, the copy leaves its room to that.
+   */
+  void makeRoom(long nowMillis) {
+    if (nowMillis - writersMillis < WRITERS_GONE_MILLIS) {
+      allowedRate = LEAST_RATE;
+    }
+  }
+
+  private void endRound(double rate, long nowMillis) {
+    boolean copying = rate > 2 * CONTROL_RATE;
+    strain.endRound(copying);
+    quietRounds = copying ? 0 : quietRounds + 1;
+    if (!inControl) {
+      recentRate += (rate - recentRate) * RATE_WEIGHT;
+      peakRate = Math.max(rate, PEAK_MEMORY * peakRate);
+      grow();
+    }
+    boolean overdue = inControl && nowMillis - controlMillis > LONGEST_CONTROL_MILLIS;
+    if (quietRounds == CONTROL_ROUNDS || overdue) {
+      quietRounds = 0;
+      inControl = false;
+      controlMillis = nowMillis;
+      if (strain.endControl()) {
+        blame(nowMillis);
+      }
+    }
+    LOG.debug(
+        "read {} MiB/s of {}, control {}", (long) rate >> 20, (long) allowedRate >> 20, inControl);
+  }
+
+  /** A cap far above what is read has not been put to the test, so it goes no higher. */
+  private void grow() {
+    if (!strain.rising()) {
+      double growth = Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
+      allowedRate = Math.min(allowedRate * (1 + growth), Math.max(FIRST_RATE, 2 * peakRate));
+    }
+  }
+
+  /** A bad moment may have ended by itself, so one finding is no reason to cut. */
+  private void blame(long nowMillis) {
+    long sinceMillis = nowMillis - blamedMillis;
+    quickBlames = sinceMillis < AT_ONCE_MILLIS ? quickBlames + 1 : 0;
+    boolean sameRate = sinceMillis < CONTROL_EVERY_MILLIS && recentRate > 0.9 * blamedRate;
+    if (quickBlames > 0 || sameRate) {
+      if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
+        LOG.info("copying slows down, as it strains the source");
+      }
+      allowedRate = Math.max(LEAST_RATE, recentRate * (quickBlames > 1 ? DEEP_CUT : CUT));
+      roundsSinceCut = 0;
+    }
+    LOG.debug("strain at {} MiB/s ended with the copy", (long) recentRate >> 20);
+    blamedMillis = nowMillis;
+    blamedRate = recentRate;
+  }
+}

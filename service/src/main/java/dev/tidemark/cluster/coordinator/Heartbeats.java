@@ -1,0 +1,74 @@
+package dev.tidemark.cluster.coordinator;
+
+import dev.tidemark.cluster.CoordinatorState;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.source.FailoverOutlook;
+import dev.tidemark.source.Session;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Writes the heartbeat marks. They move idle tables and the source's slot on, settle doubtful
+ * commits and supply barriers. Close it once a step has thrown.
+ */
+public final class Heartbeats implements AutoCloseable {
+  public static final long INTERVAL_MILLIS = 100;
+
+  /** Each one reaches every other reader of the log, and some of those pass it on. */
+  private static final long IDLE_INTERVAL_MILLIS = 1000;
+
+  private static final long HEADROOM_MILLIS = 1000;
+
+  private final Session session;
+  private final CoordinatorState coordinatorState;
+  private final Strain strain;
+  private final Activity activity;
+  private final LongSupplier nanoClock;
+  private long since;
+  private long nextIdleMillis = Long.MIN_VALUE;
+  private long nextHeadroomMillis = Long.MIN_VALUE;
+
+  public Heartbeats(
+      Session session,
+      CoordinatorState coordinatorState,
+      Strain strain,
+      Activity activity,
+      LongSupplier nanoClock) {
+    this.activity = activity;
+    this.session = session;
+    this.coordinatorState = coordinatorState;
+    this.strain = strain;
+    this.nanoClock = nanoClock;
+  }
+
+  public void step(long nowMillis) {
+    // Taken in any case, as the session ends if it is silent for long.
+    Token token = session.token();
+    if (activity.isIdle(nowMillis) && nowMillis < nextIdleMillis) {
+      return;
+    }
+    nextIdleMillis = nowMillis + IDLE_INTERVAL_MILLIS;
+    if (since == 0) {
+      session.expireWhenIdle();
+    }
+    byte[] mark = new Mark.Heartbeat(token, since).encode();
+    long startNanos = nanoClock.getAsLong();
+    since = session.mark(List.of(mark));
+    strain.addCommit((nanoClock.getAsLong() - startNanos) / 1000);
+    if (nowMillis >= nextHeadroomMillis) {
+      nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
+      coordinatorState.setBorrowedSlots(session.places().borrowed());
+      OptionalLong headroom = session.headroomBytes();
+      coordinatorState.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
+      coordinatorState.setFailover(
+          session.failoverOutlook().map(FailoverOutlook::sentence).orElse(null));
+    }
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tables that are left alone for now. Progress trails the log, so after a mark a table looks
+ * unchanged until its shards have got that far.
+ */
+final class Cooldowns {
+  private final ProgressView progress;
+  private final Map<TableName, Hold> cooldowns = new HashMap<>();
+
+  private record Hold(List<Integer> shards, long pos, long untilMillis) {}
+
+  Cooldowns(ProgressView progress) {
+    this.progress = progress;
+  }
+
+  /** Until each of the table's shards has reached the position, and the time has come. */
+  void hold(Placement placement, long pos, long untilMillis) {
+    cooldowns.put(placement.table(), new Hold(placement.shards(), pos, untilMillis));
+  }
+
+  /** Call this before reading lanes, so that they are at least as new as the positions. */
+  void release(long nowMillis) {
+    cooldowns
+        .values()
+        .removeIf(hold ->
+            nowMillis >= hold.untilMillis()
+                && hold.shards().stream().allMatch(shard -> progress.pos(shard) >= hold.pos()));
+  }
+
+  boolean held(TableName table) {
+    return cooldowns.containsKey(table);
+  }
+}

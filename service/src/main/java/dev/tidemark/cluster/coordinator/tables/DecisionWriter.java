@@ -1,0 +1,137 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.source.Session;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Carries decisions out. A table's route and topic come first, and only then its start mark. */
+final class DecisionWriter {
+  /** Each holds a batch of tables' shapes, and two are enough to keep Kafka busy. */
+  private static final int MOST_DOCKETS = 2;
+
+  private final Session session;
+  private final Placements placements;
+  private final TableTopics topics;
+  private final FingerprintScanner fingerprintScanner;
+  private final Cooldowns cooldowns;
+  private final Starts starts;
+  private final Deque<Docket> dockets = new ArrayDeque<>();
+
+  /** Decisions whose marks wait for their topics. */
+  private record Docket(List<Decision> decisions, CompletableFuture<Void> topicsCreated) {}
+
+  DecisionWriter(
+      Session session,
+      Placements placements,
+      TableTopics topics,
+      FingerprintScanner fingerprintScanner,
+      Cooldowns cooldowns,
+      Starts starts) {
+    this.session = session;
+    this.placements = placements;
+    this.topics = topics;
+    this.fingerprintScanner = fingerprintScanner;
+    this.cooldowns = cooldowns;
+    this.starts = starts;
+  }
+
+  /** Waits for Kafka to create topics only if earlier decisions have piled up. */
+  void file(List<Decision> decisions, long nowMillis) {
+    List<Catalog.Route> routes = routes(decisions);
+    placements.route(routes);
+    dockets.add(
+        new Docket(
+            decisions,
+            routes.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : topics.create(routes.stream().map(Catalog.Route::placement).toList())));
+    while (dockets.size() > MOST_DOCKETS
+        || (!dockets.isEmpty() && dockets.getFirst().topicsCreated().isDone())) {
+      conclude(dockets.removeFirst(), nowMillis);
+    }
+  }
+
+  /** Returns once all that was filed has been carried out. */
+  void finish(long nowMillis) {
+    while (!dockets.isEmpty()) {
+      conclude(dockets.removeFirst(), nowMillis);
+    }
+  }
+
+  private static List<Catalog.Route> routes(List<Decision> decisions) {
+    List<Catalog.Route> routes = new ArrayList<>();
+    for (Decision decision : decisions) {
+      if (decision.mark() instanceof Mark.Start start) {
+        routes.add(new Catalog.Route(start.capture().shape().relation(), start.placement()));
+      }
+    }
+    return routes;
+  }
+
+  private void conclude(Docket docket, long nowMillis) {
+    try {
+      docket.topicsCreated().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    // A lane that the watch makes anew would otherwise report seqs that have fallen.
+    List<byte[]> revivals = revivals(docket.decisions());
+    if (!revivals.isEmpty()) {
+      session.mark(revivals);
+    }
+    publish(
+        starts.confirm(docket.decisions().stream().map(this::refuseWithoutTopic).toList()),
+        nowMillis);
+  }
+
+  /** A topic that cannot be had fails its own table, and not the rest of its batch. */
+  private Decision refuseWithoutTopic(Decision decision) {
+    if (decision.mark() instanceof Mark.Start start) {
+      Optional<String> reason = topics.refusal(start.placement());
+      if (reason.isPresent()) {
+        Mark refusal = new Mark.Refuse(start.placement(), start.basis(), reason.get(), true);
+        return new Decision(start.placement(), refusal, decision.restMillis());
+      }
+    }
+    return decision;
+  }
+
+  private List<byte[]> revivals(List<Decision> decisions) {
+    List<Placement> marked =
+        decisions.stream()
+            .filter(decision -> decision.mark() != null)
+            .map(Decision::placement)
+            .toList();
+    return placements.revivals(marked).stream().map(Mark::encode).toList();
+  }
+
+  /** For decisions that need no topic, or whose topics exist. */
+  void publish(List<Decision> decisions, long nowMillis) {
+    if (decisions.isEmpty()) {
+      return;
+    }
+    // Asked after the watch: a lane that is forgotten later than that voids its start.
+    List<byte[]> marks = new ArrayList<>(revivals(decisions));
+    decisions.forEach(
+        decision -> Optional.ofNullable(decision.mark()).map(Mark::encode).ifPresent(marks::add));
+    marks.addAll(
+        fingerprintScanner.baselines(
+            routes(decisions).stream().map(Catalog.Route::relation).toList()));
+    if (!marks.isEmpty()) {
+      session.mark(marks);
+    }
+    // A mark's own position is unknown, but the result of the next one lies above it.
+    long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    decisions.forEach(
+        decision -> cooldowns.hold(decision.placement(), pos, nowMillis + decision.restMillis()));
+  }
+}

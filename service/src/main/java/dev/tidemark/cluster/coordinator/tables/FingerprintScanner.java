@@ -1,0 +1,76 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Session.Listing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+
+/**
+ * Goes round the tables and logs each fingerprint that has changed. Mergers compare it with the one
+ * before, so a new coordinator needs no memory, and simply logs them all.
+ */
+final class FingerprintScanner {
+  /** Bounds what one step costs the source, however many tables there are. */
+  private static final int STEP_TABLES = 500;
+
+  private static final int MARK_TABLES = 20;
+
+  /**
+   * A merger of an earlier release keeps no fingerprints, so its successor must hear them again.
+   */
+  private static final long REPEAT_MILLIS = 3_600_000;
+
+  private final Session session;
+  private final Deque<Long> ahead = new ArrayDeque<>();
+  private final Map<Long, Fingerprint> logged = new HashMap<>();
+  private long repeatMillis = Long.MIN_VALUE;
+
+  FingerprintScanner(Session session) {
+    this.session = session;
+  }
+
+  void step(Collection<Listing> tables, long nowMillis) {
+    if (nowMillis >= repeatMillis) {
+      repeatMillis = nowMillis + REPEAT_MILLIS;
+      logged.clear();
+    }
+    if (ahead.isEmpty()) {
+      tables.forEach(table -> ahead.add(table.relation()));
+    }
+    List<Long> relations = new ArrayList<>();
+    while (!ahead.isEmpty() && relations.size() < STEP_TABLES) {
+      relations.add(ahead.removeFirst());
+    }
+    List<Fingerprint> changed = new ArrayList<>(session.fingerprints(relations));
+    changed.removeIf(now -> now.equals(logged.get(now.relation())));
+    if (!changed.isEmpty()) {
+      session.mark(marks(changed));
+    }
+  }
+
+  /** The marks to log in one transaction with these tables' starts, so before any read. */
+  List<byte[]> baselines(List<Long> relations) {
+    return marks(session.fingerprints(relations));
+  }
+
+  private List<byte[]> marks(List<Fingerprint> fingerprints) {
+    if (fingerprints.isEmpty()) {
+      return List.of();
+    }
+    fingerprints.forEach(each -> logged.put(each.relation(), each));
+    Token token = session.token();
+    return fingerprints.stream()
+        .gather(Gatherers.windowFixed(MARK_TABLES))
+        .map(some -> new Mark.Heartbeat(token, 0, some).encode())
+        .toList();
+  }
+}

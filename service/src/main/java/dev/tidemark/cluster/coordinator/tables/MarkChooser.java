@@ -1,0 +1,132 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.TableException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what the source says about a table into the mark that it needs, if any. */
+final class MarkChooser {
+  private static final long FIRST_RETRY_MILLIS = 1000;
+  private static final long POLL_MILLIS = 2000;
+  private static final long LONGEST_RETRY_MILLIS = 30_000;
+
+  private final Config config;
+  private final LongPredicate routed;
+  private final Set<TableName> audited = new HashSet<>();
+  private final Map<TableName, List<Long>> suspicions = new HashMap<>();
+  private final Map<TableName, Long> retryMillis = new HashMap<>();
+
+  /**
+   * @param restMillis the least time before the table is looked at again
+   */
+  record Decision(Placement placement, @Nullable Mark mark, long restMillis) {}
+
+  /** {@code routed} tells whether a relation's rows reach the journal. */
+  MarkChooser(Config config, LongPredicate routed) {
+    this.routed = routed;
+    this.config = config;
+  }
+
+  /** The config changes only with the coordinator, so each table is audited once. */
+  boolean audited(TableName table) {
+    return audited.contains(table);
+  }
+
+  void forget(TableName table) {
+    audited.remove(table);
+    suspicions.remove(table);
+    retryMillis.remove(table);
+  }
+
+  Decision rule(PendingTable table, Description description, int epoch, Exclusions exclusions) {
+    int partitions = config.table(table.name()).partitions();
+    if (partitions != table.placement().lanes()) {
+      return refuse(
+          table,
+          "%s was created with partitions = %d, which cannot change; the config says %d"
+              .formatted(table.name(), table.placement().lanes(), partitions));
+    }
+    return switch (description) {
+      case Description.Usable(Shape shape) ->
+          exclusions
+              .objection(table, shape, routed.test(shape.relation()))
+              .map(reason -> refuse(table, reason))
+              .orElseGet(() -> accept(table, shape, epoch));
+      case Description.Refused refused -> refuse(table, refused.reason());
+      case Description.Dropped _ -> new Decision(table.placement(), null, 0);
+    };
+  }
+
+  private Decision accept(PendingTable table, Shape shape, int epoch) {
+    if (table.need() == Need.AUDIT
+        && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
+      audited.add(table.name());
+      suspicions.remove(table.name());
+      return new Decision(table.placement(), null, 0);
+    }
+    if ((table.need() == Need.AUDIT || table.need() == Need.REALIGN) && !confirmed(table, shape)) {
+      return new Decision(table.placement(), null, 0);
+    }
+    List<Integer> chunkColumns;
+    try {
+      chunkColumns = ChunkColumns.choose(shape, config.table(table.name()).chunkColumn());
+    } catch (TableException e) {
+      return refuse(table, String.valueOf(e.getMessage()));
+    }
+    Capture capture =
+        new Capture(shape, table.placement(), config.settings(table.name()), chunkColumns);
+    Mark start =
+        new Mark.Start(
+            capture,
+            epoch,
+            table.basis(),
+            PendingTable.written(table.lanes()),
+            table.listing().bytes(),
+            table.listing().rows());
+    audited.add(table.name());
+    return new Decision(table.placement(), start, restMillis(table));
+  }
+
+  /**
+   * A difference may only mean that a shard has yet to reach a change. It is real if it is still
+   * the same at the next look, which comes after the shards have caught up.
+   */
+  private boolean confirmed(PendingTable table, Shape shape) {
+    List<Long> signs = new ArrayList<>(List.of((long) shape.layout()));
+    table.lanes().forEach(lane -> signs.add(lane.generation()));
+    return signs.equals(suspicions.put(table.name(), signs));
+  }
+
+  /** A table that the source accepts but a reader refuses would otherwise start in a loop. */
+  private long restMillis(PendingTable table) {
+    if (table.need() == Need.RETRY) {
+      return retryMillis.merge(
+          table.name(), FIRST_RETRY_MILLIS, (last, _) -> Math.min(2 * last, LONGEST_RETRY_MILLIS));
+    }
+    retryMillis.remove(table.name());
+    return 0;
+  }
+
+  private static Decision refuse(PendingTable table, String reason) {
+    boolean said =
+        table.lanes().size() == table.placement().lanes()
+            && table.lanes().stream()
+                .allMatch(lane -> lane.state() == TableState.FAILED && reason.equals(lane.error()));
+    Mark refusal = said ? null : new Mark.Refuse(table.placement(), table.basis(), reason, true);
+    return new Decision(table.placement(), refusal, POLL_MILLIS);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Session.Listing;
+import java.util.List;
+
+/** A table that the source must be asked about, and its lanes as they stood before that. */
+record PendingTable(Listing listing, Placement placement, List<LaneProgress> lanes, Need need) {
+  TableName name() {
+    return placement.table();
+  }
+
+  long basis() {
+    return basis(lanes);
+  }
+
+  static boolean written(List<LaneProgress> lanes) {
+    return lanes.stream().anyMatch(lane -> lane.digest().rows() != 0);
+  }
+
+  static long basis(List<LaneProgress> lanes) {
+    return lanes.stream().mapToLong(LaneProgress::generation).max().orElse(0);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Session.Listing;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's placements, and new ones for tables that have none. */
+final class Placements {
+  private final Catalog catalog;
+  private final TableTopics topics;
+  private final int shards;
+  private final Map<TableName, Placement> placed = new TreeMap<>();
+
+  private final Set<Long> relations = new HashSet<>();
+
+  Placements(Catalog catalog, TableTopics topics, int shards) {
+    this.catalog = catalog;
+    this.topics = topics;
+    this.shards = shards;
+    refresh();
+  }
+
+  /** Takes in the tables that the relay has placed, and lets go of those that were buried. */
+  void refresh() {
+    List<Route> routes = catalog.routes();
+    placed.clear();
+    relations.clear();
+    remember(routes);
+  }
+
+  /** Whether the pipeline has never had a table. */
+  boolean isNew() {
+    return placed.isEmpty() && catalog.tombstones().isEmpty();
+  }
+
+  /** The marks that let these tables go on from earlier ones of their names. */
+  List<Mark> revivals(List<Placement> tables) {
+    Map<TableName, Tombstone> tombstones = tables.isEmpty() ? Map.of() : catalog.tombstones();
+    return tables.stream()
+        .map(table -> tombstones.get(table.table()))
+        .filter(Objects::nonNull)
+        .<Mark>map(Mark.Revive::new)
+        .toList();
+  }
+
+  Collection<Placement> all() {
+    return placed.values();
+  }
+
+  boolean isRouted(long relation) {
+    return relations.contains(relation);
+  }
+
+  @Nullable Placement of(TableName table) {
+    return placed.get(table);
+  }
+
+  /**
+   * Places, for good, each of these tables that has no placement and fits the shards.
+   *
+   * @param routed whether their rows may reach the journal even before they are started
+   */
+  void place(Collection<Listing> tables, Config config, boolean routed) {
+    List<Listing> homeless = new ArrayList<>(tables);
+    homeless.removeIf(table -> placed.containsKey(table.name()));
+    homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
+    if (homeless.isEmpty()) {
+      return;
+    }
+    Placer placer = new Placer(shards, tables, placed);
+    homeless.sort(Comparator.comparingDouble(table -> -placer.weight(table)));
+    List<Route> added = new ArrayList<>();
+    for (Listing table : homeless) {
+      List<Integer> lanes = placer.place(table, config.table(table.name()).partitions());
+      String topic = topics.topicFor(table.name());
+      added.add(
+          new Route(
+              routed ? table.relation() : 0,
+              new Placement(table.name(), topic, topics.shared(), lanes)));
+    }
+    route(added);
+  }
+
+  /**
+   * Makes sure that the catalog has these routes. One that was restored may have forgotten some.
+   */
+  void route(List<Route> needed) {
+    if (!needed.isEmpty()) {
+      remember(catalog.add(needed));
+    }
+  }
+
+  private void remember(List<Route> known) {
+    known.forEach(route -> relations.add(route.relation()));
+    known.forEach(route -> placed.put(route.placement().table(), route.placement()));
+  }
+}

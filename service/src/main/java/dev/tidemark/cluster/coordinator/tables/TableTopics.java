@@ -1,0 +1,28 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Session.Listing;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The topics that tables are written to. */
+public interface TableTopics {
+  /** The topic for a table that has no placement yet. */
+  String topicFor(TableName table);
+
+  /** Whether that is one topic for all tables. */
+  boolean shared();
+
+  /** Tells how large the tables are whose topics may be asked for next. */
+  default void expect(List<Listing> tables) {}
+
+  /** Begins to create the topics that are missing, after those asked for earlier. */
+  CompletableFuture<Void> create(List<Placement> placements);
+
+  /** Why the table's topic could not be made, or must not be written to, when it was last seen. */
+  default Optional<String> refusal(Placement table) {
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,14 @@
+/**
+ * Keeps the captured tables the same as the source's included ones.
+ *
+ * <pre>
+ * source's list + config + progress ─► Need ─► MarkChooser ─► DecisionWriter ─► route, topic, mark
+ * </pre>
+ *
+ * <p>{@link dev.tidemark.cluster.coordinator.tables.TableReconciler} is the entry. A mark names the
+ * generation that it was based on, so one that comes late or twice has no effect.
+ */
+@NullMarked
+package dev.tidemark.cluster.coordinator.tables;
+
+import org.jspecify.annotations.NullMarked;

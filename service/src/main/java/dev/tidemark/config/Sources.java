@@ -1,0 +1,39 @@
+package dev.tidemark.config;
+
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.SourceProvider;
+import java.util.ServiceLoader;
+
+/** Picks the source by its URL. */
+public final class Sources {
+  private Sources() {}
+
+  /** Connects to nothing. */
+  public static Source open(Config config) {
+    return open(config.sourceOptions());
+  }
+
+  /** For reading rows: a renamed table keeps its excluded columns out, going by the catalog. */
+  public static Source open(Config config, Catalog catalog) {
+    return config.excludesColumns()
+        ? open(config.sourceOptions().withFormerNames(new FormerNames(catalog)::of))
+        : open(config);
+  }
+
+  private static Source open(SourceOptions options) {
+    for (SourceProvider provider : ServiceLoader.load(SourceProvider.class)) {
+      try {
+        if (provider.accepts(options.url())) {
+          return provider.open(options);
+        }
+      } catch (IllegalArgumentException e) {
+        String keys = options.replicas().isEmpty() ? "source.url" : "source.url or source.replicas";
+        throw new ConfigException(keys + ": " + e.getMessage());
+      }
+    }
+    throw new ConfigException(
+        "source.url: this installation lacks the jars for that kind of source");
+  }
+}

@@ -1,0 +1,247 @@
+package dev.tidemark.copy.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.task.Message;
+import dev.tidemark.copy.task.Task.Urgency;
+import dev.tidemark.copy.task.TaskStatus;
+import dev.tidemark.merge.merger.CopyView;
+import dev.tidemark.merge.shard.Planning;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.TableName;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.random.RandomGenerator;
+
+/** Keeps the cluster's reader slots busy with one shard's tables. */
+public final class Planner implements Planning {
+  /** Bounds what is staged, and so how long live changes can wait behind chunks. */
+  private static final int MAX_TASKS_PER_LANE = 32;
+
+  private static final int MAX_TINY_TASKS = 32;
+
+  private static final long PASS_MILLIS = 20;
+  private static final long SHARE_MILLIS = 1000;
+
+  /** A longer gap between calls means that this node stood still, and not the readers. */
+  private static final long STANDSTILL_MILLIS = 500;
+
+  /** A new merger's view may still lack tables that its predecessor was copying. */
+  private static final long CATCH_UP_MILLIS = 5_000;
+
+  private final int shard;
+  private final ProgressView progress;
+  private final Runs runs;
+  private final long chunkBytes;
+  private final int addedLagMillis;
+  private final Dispatcher dispatcher;
+  private final NavigableMap<String, Message.Report> inbox = new ConcurrentSkipListMap<>();
+  private final Uncommitted mergedSmall;
+  private final Map<String, Long> sequences = new HashMap<>();
+  private Map<TableName, TablePlan> tables = new LinkedHashMap<>();
+  private OptionalLong startedMillis = OptionalLong.empty();
+  private Pace pace;
+  private long passMillis;
+  private long nextShareMillis = Long.MIN_VALUE;
+  private boolean mayHoldRuns = true;
+
+  public Planner(
+      int shard,
+      Mailbox mailbox,
+      ProgressView progress,
+      Runs runs,
+      RandomGenerator random,
+      long chunkBytes,
+      int addedLagMillis) {
+    this.addedLagMillis = addedLagMillis;
+    this.shard = shard;
+    this.progress = progress;
+    this.runs = runs;
+    this.chunkBytes = chunkBytes;
+    pace = new Pace(addedLagMillis);
+    mergedSmall = new Uncommitted(chunkBytes);
+    dispatcher = new Dispatcher(shard, mailbox, random);
+  }
+
+  /** Safe to call from any thread. */
+  public void deliver(String node, Message.Report report) {
+    inbox.merge(node, report, (one, other) -> one.sequence() > other.sequence() ? one : other);
+  }
+
+  @Override
+  public void plan(List<CopyView> copies, long pos, long nowMillis) {
+    long gapMillis = startedMillis.isPresent() ? nowMillis - passMillis : PASS_MILLIS;
+    boolean quiet =
+        inbox.isEmpty()
+            && (gapMillis < PASS_MILLIS || (copies.isEmpty() && tables.isEmpty() && !mayHoldRuns));
+    if (quiet) {
+      return;
+    }
+    startedMillis = OptionalLong.of(startedMillis.orElse(nowMillis));
+    boolean caughtUp = nowMillis - startedMillis.getAsLong() > CATCH_UP_MILLIS;
+    long unwatchedMillis = gapMillis > STANDSTILL_MILLIS && !tables.isEmpty() ? gapMillis : 0;
+    passMillis = nowMillis;
+    dispatcher.begin(nowMillis);
+    see(copies, pos);
+    readInbox(caughtUp);
+    tables.values().forEach(table -> table.review(pos, unwatchedMillis));
+    if (!tables.isEmpty() && nowMillis >= nextShareMillis) {
+      nextShareMillis = nowMillis + SHARE_MILLIS;
+      pace.setShare(Precedence.share(progress, shard, dispatcher.shards()));
+    }
+    Optional<TablePlan> scanner = scanner();
+    if (dispatcher.slots() > 0) {
+      issue(scanner);
+    }
+    if (scanner.isPresent()) {
+      mayHoldRuns = true;
+    } else if (mayHoldRuns && caughtUp) {
+      // If this fails, the shard's next scan or next planner clears them.
+      var _ = runs.clear(shard);
+      mayHoldRuns = false;
+    }
+    dispatcher.end();
+  }
+
+  private void see(List<CopyView> copies, long pos) {
+    Map<TableName, TablePlan> gone = tables;
+    if (gone.isEmpty()) {
+      pace = new Pace(addedLagMillis);
+    }
+    tables = new LinkedHashMap<>();
+    for (CopyView view : copies) {
+      TableName name = view.capture().name();
+      TablePlan table = gone.get(name);
+      if (table != null && table.generation() == view.generation()) {
+        gone.remove(name);
+        table.see(view);
+      } else {
+        table = new TablePlan(view, dispatcher, progress, chunkBytes, pace);
+      }
+      tables.put(name, table);
+    }
+    for (TablePlan table : gone.values()) {
+      if (table.small()) {
+        mergedSmall.add(size(table), pos, dispatcher.nowMillis());
+      }
+      table.abandon();
+    }
+  }
+
+  private void readInbox(boolean caughtUp) {
+    for (String node : List.copyOf(inbox.keySet())) {
+      Message.Report report = requireNonNull(inbox.remove(node));
+      if (sequences.merge(node, report.sequence(), Math::max) > report.sequence()) {
+        continue;
+      }
+      for (TaskStatus status : report.tasks()) {
+        TablePlan table = tables.get(status.table());
+        if (dispatcher.released(status.id())) {
+          dispatcher.release(node, status.id());
+        } else if (table != null && table.generation() == status.generation()) {
+          table.hear(node, status);
+        } else if (caughtUp || status.phase().ended()) {
+          dispatcher.release(node, status.id());
+        }
+      }
+    }
+    sequences.keySet().removeIf(node -> !dispatcher.hasSlots(node));
+  }
+
+  /**
+   * The one table that may use the shard's room for runs: the one that has begun, or the largest.
+   */
+  private Optional<TablePlan> scanner() {
+    return tables.values().stream()
+        .filter(TablePlan::needsScan)
+        .max(Comparator.comparing(TablePlan::scanning).thenComparingLong(Planner::size));
+  }
+
+  /**
+   * The largest table decides when the copy ends, so it shares its allowance with no other. The
+   * others share a second one, in which small tables count by their bytes and come first.
+   */
+  private void issue(Optional<TablePlan> scanner) {
+    List<TablePlan> others = new ArrayList<>(tables.values());
+    others.removeIf(table -> !table.table().readable());
+    others.sort(Comparator.comparingLong(Planner::size).reversed());
+    if (!others.isEmpty() && !others.getFirst().small()) {
+      TablePlan largest = others.removeFirst();
+      // Another table's scan leaves its slots only for such a read.
+      int first = largest.idle() ? largest.issue(Urgency.EARLY, 1, limit(largest), false) : 0;
+      issue(List.of(largest), first, scanner);
+    }
+    List<TablePlan> small = others.stream().filter(TablePlan::small).toList();
+    others.removeIf(TablePlan::small);
+    long smallBytes = issueSmall(small, scanner);
+    int smallChunks = (int) (smallBytes / chunkBytes);
+    issue(others, smallChunks, scanner);
+    int uncommitted =
+        tables.values().stream()
+            .filter(table -> !table.small())
+            .mapToInt(TablePlan::uncommitted)
+            .sum();
+    pace.setUsed(smallChunks + uncommitted);
+  }
+
+  /**
+   * Begins small tables while their bytes fit the allowance, and returns the bytes on their way.
+   */
+  private long issueSmall(List<TablePlan> small, Optional<TablePlan> scanner) {
+    mergedSmall.review(progress.pos(shard), dispatcher.nowMillis(), pace);
+    long bytes = mergedSmall.bytes();
+    bytes += small.stream().filter(table -> table.unmerged() > 0).mapToLong(Planner::size).sum();
+    long mostBytes = pace.chunks(MAX_TASKS_PER_LANE) * chunkBytes;
+    int tasks = small.stream().mapToInt(TablePlan::unmerged).sum();
+    for (TablePlan table : small) {
+      boolean begun = table.unmerged() > 0;
+      boolean mayScan = scanner.equals(Optional.of(table));
+      int room = (table.tiny() ? MAX_TINY_TASKS : unmergedLimit(table)) - tasks;
+      if (mayScan || (room > 0 && (begun || bytes < mostBytes))) {
+        int issued = table.issue(Urgency.EARLY, room, limit(table), mayScan);
+        tasks += issued;
+        bytes += issued > 0 && !begun ? size(table) : 0;
+      }
+    }
+    return bytes;
+  }
+
+  /** These tables share one allowance, which the earlier ones use first. */
+  private void issue(List<TablePlan> group, int begun, Optional<TablePlan> scanner) {
+    int unmerged = group.stream().mapToInt(TablePlan::unmerged).sum();
+    int uncommitted = group.stream().mapToInt(TablePlan::uncommitted).sum();
+    int issued = begun;
+    for (TablePlan table : group) {
+      int room = Math.min(unmergedLimit(table) - unmerged, limit(table) - uncommitted) - issued;
+      boolean mayScan = scanner.equals(Optional.of(table));
+      if (room > 0 || mayScan) {
+        issued += table.issue(Urgency.BULK, room, limit(table), mayScan);
+      }
+    }
+  }
+
+  /** Each slot has two tasks in hand, and one that is queued or waits for the merger. */
+  private int unmergedLimit(TablePlan table) {
+    int lanes = table.table().capture().placement().lanes();
+    return Math.clamp(3L * dispatcher.slots(), 4, MAX_TASKS_PER_LANE * lanes);
+  }
+
+  /** As many again may be merged here, and wait for a commit or for another lane. */
+  private int limit(TablePlan table) {
+    return table.allowance(2 * unmergedLimit(table));
+  }
+
+  private static long size(TablePlan table) {
+    return table.table().estimatedBytes();
+  }
+}

@@ -1,0 +1,218 @@
+package dev.tidemark.copy.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.copy.task.Message;
+import dev.tidemark.copy.task.Repair;
+import dev.tidemark.copy.task.ScanLayout;
+import dev.tidemark.copy.task.ScanState;
+import dev.tidemark.copy.task.ScanState.Opened;
+import dev.tidemark.copy.task.ScanState.Piece;
+import dev.tidemark.copy.task.Task.Urgency;
+import dev.tidemark.copy.task.TaskStatus.Kind;
+import dev.tidemark.copy.task.TaskStatus.Phase;
+import dev.tidemark.copy.task.Work;
+import dev.tidemark.merge.merger.CopyView;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.source.Snapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a copy by one scan: hands its pieces to tasks that share a snapshot and, once the scan has
+ * been announced in the log, its stretches to folds.
+ */
+final class ScanPlan {
+  private static final long RESEND_MILLIS = 1_000;
+
+  private record Sent(Work.Scan work, long millis) {}
+
+  private final IssuedTasks issuedTasks;
+  private final Dispatcher dispatcher;
+  private final long chunkBytes;
+  private final Map<Integer, Piece> done = new TreeMap<>();
+  private final Map<Long, Sent> sent = new HashMap<>();
+  private @Nullable ScanState scan;
+
+  ScanPlan(IssuedTasks issuedTasks, Dispatcher dispatcher, long chunkBytes) {
+    this.issuedTasks = issuedTasks;
+    this.dispatcher = dispatcher;
+    this.chunkBytes = chunkBytes;
+  }
+
+  /**
+   * Returns false if the task belongs to another scan, whose pieces must not be mixed with these.
+   */
+  boolean learn(ScanState state) {
+    if (scan == null) {
+      scan = state;
+    }
+    if (!scan.opened().equals(state.opened())) {
+      return false;
+    }
+    state.news().forEach(piece -> done.putIfAbsent(piece.number(), piece));
+    return true;
+  }
+
+  void scan(CopyView table, @Nullable Repair repair) {
+    if (issuedTasks.standing(Kind.SCAN).anyMatch(claim -> claim.status().pos() > 0)) {
+      return;
+    }
+    List<IssuedTask> holders =
+        new ArrayList<>(tasks().stream().filter(claim -> claim.status().scan() != null).toList());
+    if (scan != null && holders.isEmpty()) {
+      // With the last holder went the snapshot, and pieces of another would not fit these.
+      reset();
+    }
+    table.showScan(scan == null ? 0 : 100 * done.size() / scan.layout().pieces());
+    if (scan != null) {
+      direct(table, repair, scan.layout(), scan.opened(), holders);
+    } else if (tasks().stream().allMatch(IssuedTask::raced) && !issuedTasks.backingOff()) {
+      ScanLayout layout =
+          ScanLayout.of(table.estimatedBytes() / chunkBytes, dispatcher.slots(), repair != null);
+      issue(table, new Work.Scan(layout, repair, null, List.of(), List.of(0), List.of(), true));
+    }
+  }
+
+  void reset() {
+    issuedTasks.dropIf(claim -> claim.is(Kind.SCAN));
+    scan = null;
+    done.clear();
+    sent.clear();
+  }
+
+  /** Returns how many tasks were issued, at most {@code room}. */
+  int fold(CopyView table, Mark.Scanned scanned, List<Chunk> uncovered, int room) {
+    int stretches = scanned.stretches();
+    Set<Chunk> claimed = new HashSet<>();
+    issuedTasks.standing(Kind.FOLD).forEach(claim -> claimed.add(claim.status().claim()));
+    Map<Integer, List<Chunk>> free = new TreeMap<>();
+    for (Chunk chunk : uncovered) {
+      int last = ScanLayout.stretchOf(chunk.toHash() - 1, stretches);
+      for (int at = ScanLayout.stretchOf(chunk.fromHash(), stretches); at <= last; at++) {
+        Chunk stretch = ScanLayout.stretch(at, stretches);
+        if (!claimed.contains(stretch) && (free.size() < room || free.containsKey(at))) {
+          long fromHash = Math.max(chunk.fromHash(), stretch.fromHash());
+          long toHash = Math.min(chunk.toHash(), stretch.toHash());
+          free.computeIfAbsent(at, _ -> new ArrayList<>())
+              .add(new Chunk(Range.ALL, fromHash, toHash));
+        }
+      }
+    }
+    free.forEach(
+        (at, chunks) -> issuedTasks.issue(table, Urgency.BULK, new Work.Fold(scanned, at, chunks)));
+    return free.size();
+  }
+
+  private List<IssuedTask> tasks() {
+    return issuedTasks
+        .all()
+        .filter(claim -> claim.is(Kind.SCAN) && !claim.status().phase().ended())
+        .toList();
+  }
+
+  private void direct(
+      CopyView table,
+      @Nullable Repair repair,
+      ScanLayout layout,
+      Opened opened,
+      List<IssuedTask> holders) {
+    // The sort is stable, so the anchor stays the same until it stalls or dies.
+    holders.sort(Comparator.comparing(IssuedTask::raced).thenComparing(claim -> !anchors(claim)));
+    List<String> shared =
+        holders.stream()
+            .limit(3)
+            .map(claim -> requireNonNull(claim.status().scan()).shared())
+            .toList();
+    boolean joinable = opened.byKey() || !shared.contains(Snapshot.UNSHARED);
+    // If nobody can take its place, a holder that has stalled once must still do all the rest.
+    Predicate<IssuedTask> relieved = holder -> joinable && holder.raced();
+    Map<IssuedTask, List<Integer>> todo = new LinkedHashMap<>();
+    TreeSet<Integer> free = new TreeSet<>(IntStream.range(0, layout.pieces()).boxed().toList());
+    free.removeAll(done.keySet());
+    for (IssuedTask holder : holders) {
+      List<Integer> pieces = new ArrayList<>(promised(holder));
+      pieces.removeIf(piece -> relieved.test(holder) ? !free.contains(piece) : !free.remove(piece));
+      todo.put(holder, pieces);
+    }
+    List<IssuedTask> joining =
+        tasks().stream().filter(claim -> claim.status().scan() == null).toList();
+    // A second piece hides the round trip, but near the end it would leave other slots idle.
+    for (int depth = 1; depth <= 2; depth++) {
+      for (Map.Entry<IssuedTask, List<Integer>> entry : todo.entrySet()) {
+        int kept = depth == 1 ? 0 : dispatcher.slots();
+        if (!relieved.test(entry.getKey())
+            && entry.getValue().size() < depth
+            && free.size() > kept) {
+          entry.getValue().add(free.removeFirst());
+        }
+      }
+    }
+    List<Piece> staged = List.copyOf(done.values());
+    for (int index = 0; index < holders.size(); index++) {
+      IssuedTask holder = holders.get(index);
+      List<Integer> pieces = requireNonNull(todo.get(holder));
+      // Two stay to the end, so that the snapshot outlives one of them.
+      if (pieces.isEmpty() && (index >= 2 || (index == 1 && holder.raced()))) {
+        issuedTasks.drop(holder);
+      } else {
+        amend(holder, new Work.Scan(layout, repair, opened, List.of(), pieces, staged, index == 0));
+      }
+    }
+    long working = holders.stream().filter(claim -> !claim.raced()).count();
+    long room = joinable ? dispatcher.slots() - holders.size() : 0;
+    long wanted = Math.min(room, Math.max(free.size(), 1 - working));
+    for (long count = joining.size(); count < wanted && !issuedTasks.backingOff(); count++) {
+      issue(table, new Work.Scan(layout, repair, opened, shared, List.of(), List.of(), false));
+    }
+    if (wanted <= 0) {
+      joining.stream().filter(claim -> claim.is(Phase.QUEUED)).forEach(issuedTasks::drop);
+    }
+    sent.keySet().retainAll(tasks().stream().map(IssuedTask::id).toList());
+  }
+
+  private boolean anchors(IssuedTask claim) {
+    Sent last = sent.get(claim.id());
+    return last != null && last.work().anchor();
+  }
+
+  /** An adopted task shows only the piece that it has in hand. */
+  private List<Integer> promised(IssuedTask holder) {
+    Sent last = sent.get(holder.id());
+    return last != null
+        ? last.work().todo()
+        : List.of(requireNonNull(holder.status().scan()).reading());
+  }
+
+  private void issue(CopyView table, Work.Scan work) {
+    sent.put(
+        issuedTasks.issue(table, Urgency.BULK, work).id(), new Sent(work, dispatcher.nowMillis()));
+  }
+
+  private void amend(IssuedTask holder, Work.Scan work) {
+    Sent last = sent.get(holder.id());
+    boolean due =
+        last == null
+            || !last.work().todo().equals(work.todo())
+            || last.work().anchor() != work.anchor()
+            || (work.anchor() && last.work().done().size() != work.done().size())
+            || dispatcher.nowMillis() - last.millis() > RESEND_MILLIS;
+    if (due) {
+      dispatcher.send(holder.node, new Message.Amend(holder.id(), work));
+      sent.put(holder.id(), new Sent(work, dispatcher.nowMillis()));
+    }
+  }
+}

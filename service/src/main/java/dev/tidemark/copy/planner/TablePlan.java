@@ -1,0 +1,270 @@
+package dev.tidemark.copy.planner;
+
+import dev.tidemark.copy.task.Repair;
+import dev.tidemark.copy.task.Task.Urgency;
+import dev.tidemark.copy.task.TaskStatus;
+import dev.tidemark.copy.task.TaskStatus.Kind;
+import dev.tidemark.copy.task.TaskStatus.Phase;
+import dev.tidemark.copy.task.Work;
+import dev.tidemark.merge.merger.CopyView;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Plane;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Placement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Plans one generation of one table. */
+final class TablePlan {
+  /** Below this size, one slot reads a table sooner than many can agree to share it. */
+  private static final int SCAN_FROM_CHUNKS = 8;
+
+  private static final int SMALL_CHUNKS = 4;
+
+  /** A tiny table is at most this part of a chunk. */
+  private static final int TINY_PER_CHUNK = 4;
+
+  /** Reading a longer history back would keep the rest of a batch waiting. */
+  private static final long BATCH_RECORDS = 20_000;
+
+  /** A batch that fails does not say which of its tables was to blame. */
+  private static final int BATCH_ATTEMPTS = 2;
+
+  /** How long readers get to report a task before its window is taken for abandoned. */
+  private static final long ORPHAN_MILLIS = 3_000;
+
+  /** How long a new planner waits to hear of the tasks behind the windows that it finds. */
+  private static final long ADOPT_MILLIS = 1_000;
+
+  private final long generation;
+  private final Dispatcher dispatcher;
+  private final ProgressView progress;
+  private final long chunkBytes;
+  private final Pace pace;
+  private final IssuedTasks issuedTasks;
+  private final RangePlan ranges;
+  private final ScanPlan scans;
+  private final long readyMillis;
+  private final Map<Long, Long> orphanedMillis = new HashMap<>();
+  private CopyView table;
+  private long mergedPos;
+  private int unmerged;
+  private int uncommitted;
+
+  TablePlan(
+      CopyView table, Dispatcher dispatcher, ProgressView progress, long chunkBytes, Pace pace) {
+    this.table = table;
+    this.dispatcher = dispatcher;
+    this.progress = progress;
+    this.chunkBytes = chunkBytes;
+    generation = table.generation();
+    this.pace = pace;
+    issuedTasks = new IssuedTasks(dispatcher, this::merged);
+    ranges = new RangePlan(issuedTasks, chunkBytes);
+    scans = new ScanPlan(issuedTasks, dispatcher, chunkBytes);
+    readyMillis = dispatcher.nowMillis() + (table.windows().isEmpty() ? 0 : ADOPT_MILLIS);
+  }
+
+  long generation() {
+    return generation;
+  }
+
+  CopyView table() {
+    return table;
+  }
+
+  void see(CopyView latest) {
+    table = latest;
+  }
+
+  void hear(String node, TaskStatus status) {
+    if (status.scan() != null && !scans.learn(status.scan())) {
+      issuedTasks.dropIf(claim -> claim.id() == status.id());
+      dispatcher.release(node, status.id());
+      return;
+    }
+    issuedTasks.hear(node, status);
+    if (status.kind() == Kind.READ && status.phase() == Phase.FINISHED) {
+      ranges.learn(status);
+    }
+  }
+
+  void abandon() {
+    issuedTasks.dropIf(_ -> true);
+  }
+
+  /** Ends what is no longer of use. */
+  void review(long pos, long unwatchedMillis) {
+    List<Integer> shards = table.capture().placement().shards();
+    mergedPos = pos;
+    // Reports also tell how far this shard's commits trail its merger. A small table adds little.
+    List<Integer> watched = shards.subList(small() ? 1 : 0, shards.size());
+    for (int shard : table.retracting() ? List.<Integer>of() : watched) {
+      mergedPos = Math.min(mergedPos, progress.pos(shard));
+    }
+    Set<Long> windows = table.windows().keySet();
+    issuedTasks.review(mergedPos, windows, unwatchedMillis);
+    if (!table.readable()) {
+      issuedTasks.dropIf(claim -> !claim.is(Kind.GIVE_UP));
+    }
+    issuedTasks.dropIf(claim -> claim.raced() && overtaken(claim));
+    closeOrphans(windows);
+    unmerged = issuedTasks.inFlight(pos);
+    uncommitted = issuedTasks.inFlight(mergedPos);
+  }
+
+  /** How many tasks weighed on this shard at the last review. */
+  int unmerged() {
+    return unmerged;
+  }
+
+  /** Those, and the ones that waited for a commit or for another lane. */
+  int uncommitted() {
+    return uncommitted;
+  }
+
+  boolean tiny() {
+    return table.copiedBytes() == 0 && table.estimatedBytes() <= chunkBytes / TINY_PER_CHUNK;
+  }
+
+  boolean small() {
+    return Math.max(table.estimatedBytes(), table.copiedBytes()) < SMALL_CHUNKS * chunkBytes;
+  }
+
+  /** How many tasks the table may have. Those of a small table are too few to cause lag. */
+  int allowance(int most) {
+    return small() ? most : pace.chunks(most);
+  }
+
+  /** A small table's chunks are not followed to their commit, so their waits do not compare. */
+  private void merged(long waitedMillis) {
+    if (!small()) {
+      pace.merged(waitedMillis);
+    }
+  }
+
+  boolean idle() {
+    return issuedTasks.inFlight(Long.MAX_VALUE) == 0;
+  }
+
+  /** Whether the table is best read in one scan. */
+  boolean needsScan() {
+    boolean unordered =
+        table.repair()
+            || table.capture().chunkColumns().isEmpty()
+            || table.regions().map(List::isEmpty).orElse(false);
+    return unordered
+        && table.readable()
+        && !table.retracting()
+        && !ranges.hasHugeRows(table)
+        && (table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes || !table.scans().isEmpty())
+        && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
+  }
+
+  /** Whether there may be a scan of this table, whose runs must be left alone. */
+  boolean scanning() {
+    return dispatcher.nowMillis() < readyMillis
+        || !table.scans().isEmpty()
+        || issuedTasks.all().anyMatch(claim -> claim.is(Kind.SCAN));
+  }
+
+  /**
+   * Returns how many tasks were issued.
+   *
+   * @param room how many more the shard can take
+   * @param limit how many the table may have, counting those that wait for its slowest lane
+   */
+  int issue(Urgency urgency, int room, int limit, boolean mayScan) {
+    if (!table.readable() || dispatcher.nowMillis() < readyMillis) {
+      return 0;
+    }
+    int allowed =
+        issuedTasks.backingOff() ? 0 : Math.min(room, limit - issuedTasks.inFlight(mergedPos));
+    boolean byScan = needsScan();
+    if (byScan && !table.scans().isEmpty()) {
+      scans.reset();
+      return allowed > 0
+          ? scans.fold(table, table.scans().getFirst(), table.uncovered(), allowed)
+          : 0;
+    }
+    if (byScan ? !mayScan : allowed <= 0) {
+      return 0;
+    }
+    Optional<Repair> repair = table.repair() ? frozen() : Optional.empty();
+    if (table.repair() && repair.isEmpty()) {
+      return 0;
+    }
+    if (byScan) {
+      issuedTasks.dropIf(claim -> claim.is(Kind.FOLD));
+      scans.scan(table, repair.orElse(null));
+      return 0;
+    }
+    scans.reset();
+    Urgency kind = fitsBatch(repair) ? Urgency.BATCH : urgency;
+    return ranges.issue(table, table.uncovered(), repair.orElse(null), kind, allowed);
+  }
+
+  private boolean fitsBatch(Optional<Repair> repair) {
+    long records =
+        repair.stream()
+            .flatMap(earlier -> earlier.lanes().stream())
+            .mapToLong(lane -> lane.lastSeq() - lane.firstSeq())
+            .sum();
+    return tiny()
+        && !table.retracting()
+        && records < BATCH_RECORDS
+        && ranges.issued() < BATCH_ATTEMPTS
+        && issuedTasks.all().findAny().isEmpty()
+        && table.uncovered().equals(List.of(Chunk.of(Range.ALL)));
+  }
+
+  /** A retraction is for this shard's lane alone. */
+  private Optional<Repair> frozen() {
+    Placement placement = table.capture().placement();
+    return new Generation(table.epoch(), generation, table.retracting())
+        .repair(table.retracting() ? placement.only(dispatcher.shard()) : placement, progress);
+  }
+
+  private boolean overtaken(IssuedTask claim) {
+    Chunk claimed = claim.status().claim();
+    return switch (claim.status().kind()) {
+      case SURVEY -> table.regions().isPresent();
+      case GIVE_UP -> !table.windows().containsKey(claim.status().read());
+      case SCAN -> false;
+      case READ, FOLD -> {
+        Plane plane = new Plane(table.capture().shape(), table.capture().chunkColumns());
+        yield table.uncovered().stream()
+            .noneMatch(left ->
+                left.fromHash() < claimed.toHash()
+                    && claimed.fromHash() < left.toHash()
+                    && plane.overlap(left.range(), claimed.range()));
+      }
+    };
+  }
+
+  /** An open window costs the merger memory for every change, so none may be left behind. */
+  private void closeOrphans(Set<Long> windows) {
+    if (windows.isEmpty()) {
+      orphanedMillis.clear();
+      return;
+    }
+    Set<Long> orphans = new TreeSet<>(windows);
+    issuedTasks.all().forEach(claim -> orphans.remove(claim.status().read()));
+    if (!table.scans().isEmpty() && needsScan()) {
+      orphans.remove(table.scans().getFirst().read());
+    }
+    orphanedMillis.keySet().retainAll(orphans);
+    long now = dispatcher.nowMillis();
+    for (long read : orphans) {
+      if (now - orphanedMillis.computeIfAbsent(read, _ -> now) > ORPHAN_MILLIS
+          && dispatcher.slots() > 0) {
+        issuedTasks.issue(table, Urgency.CHORE, new Work.GiveUp(read));
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tidemark.copy.reader;
+
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.row.RowCursor;
+import dev.tidemark.model.table.Placement;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages a read's sorted rows and offers them in high marks. Rows that exceed a chunk's size are
+ * cut into buckets at hash boundaries, and the buckets tile the chunks that were asked for.
+ */
+final class ChunkStager {
+  /**
+   * The read that the marks belong to.
+   *
+   * @param ahead how many marks may wait for the mergers, which bounds what is staged
+   */
+  record Terms(long read, Token token, boolean repair, int ahead) {}
+
+  private final JobContext context;
+  private final Terms terms;
+  private final RowCursor rows;
+  private final Deque<Chunk> left;
+  private final Deque<Long> unmerged = new ArrayDeque<>();
+  private boolean hasRow;
+  private Mark.@Nullable High staged;
+
+  /** Stages the first bucket. Only {@link #step} uses the session. */
+  ChunkStager(JobContext context, Terms terms, RowCursor rows, List<Chunk> chunks) {
+    this.context = context;
+    this.terms = terms;
+    this.rows = rows;
+    left = new ArrayDeque<>(chunks);
+    hasRow = rows.next();
+    staged = stageNext();
+  }
+
+  TaskRunner.Step step() {
+    if (staged != null) {
+      if (left.isEmpty()) {
+        return context.finish(staged);
+      }
+      unmerged.add(context.mark(staged));
+      staged = null;
+    } else if (unmerged.size() >= terms.ahead()) {
+      if (mergedPos() < unmerged.getFirst()) {
+        return TaskRunner.Step.WAITING;
+      }
+      unmerged.removeFirst();
+    } else {
+      staged = stageNext();
+    }
+    return TaskRunner.Step.BUSY;
+  }
+
+  private long mergedPos() {
+    ProgressView progress = context.ports().progress();
+    return context.placement().shards().stream().mapToLong(progress::pos).min().orElseThrow();
+  }
+
+  private Mark.High stageNext() {
+    Placement placement = context.placement();
+    LaneSegments lanes = new LaneSegments(context.capture(), placement.lanes());
+    Chunk wanted = left.removeFirst();
+    long toHash = fill(lanes, wanted);
+    if (toHash < wanted.toHash()) {
+      left.addFirst(new Chunk(wanted.range(), toHash, wanted.toHash()));
+    }
+    return new Mark.High(
+        placement,
+        context.generation(),
+        terms.read(),
+        terms.token(),
+        new Chunk(wanted.range(), wanted.fromHash(), toHash),
+        context.ports().staging().stage(placement, lanes.finish()),
+        terms.repair(),
+        left.isEmpty());
+  }
+
+  /** Returns the hash at which the bucket ends. */
+  private long fill(LaneSegments lanes, Chunk wanted) {
+    // The slack keeps a read that is a little above its aim in one piece.
+    long roomBytes = context.limits().chunkBytes() * 3 / 2;
+    long lastHash = -1;
+    for (; hasRow && rows.hash() < wanted.toHash(); hasRow = rows.next()) {
+      long hash = rows.hash();
+      if (hash >= wanted.fromHash()) {
+        if (lanes.bytes() >= roomBytes && hash != lastHash) {
+          return hash;
+        }
+        lanes.add(rows);
+        lastHash = hash;
+      }
+    }
+    return wanted.toHash();
+  }
+}

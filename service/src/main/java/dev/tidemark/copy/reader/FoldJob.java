@@ -1,0 +1,69 @@
+package dev.tidemark.copy.reader;
+
+import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.task.Work;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.row.Tally;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums one stretch of the hash axis over all of a scan's runs, and offers it. It reads no table.
+ */
+final class FoldJob implements Job {
+  /** Many folds of a scan run at once. */
+  private static final int MARKS_AHEAD = 2;
+
+  private final JobContext context;
+  private final Work.Fold work;
+  private final Tally tally;
+  private int runsRead;
+  private @Nullable ChunkStager chunkStager;
+
+  FoldJob(JobContext context, Work.Fold work) {
+    this.context = context;
+    this.work = work;
+    tally = context.limits().newTally(context.capture());
+  }
+
+  @Override
+  public TaskRunner.Step step(long nowMillis) {
+    Mark.Scanned scan = work.scan();
+    if (runsRead < scan.runs().size()) {
+      // If a run is gone, closing the window makes the planner scan again for what is left.
+      return add(scan.runs().get(runsRead++))
+          ? TaskRunner.Step.BUSY
+          : context.finish(new Mark.GiveUp(context.placement(), scan.read()));
+    }
+    if (chunkStager == null) {
+      long read = context.openWindow(id -> new Mark.Fold(context.placement(), id, scan.read()));
+      ChunkStager.Terms terms =
+          new ChunkStager.Terms(read, scan.token(), scan.repair(), MARKS_AHEAD);
+      chunkStager = new ChunkStager(context, terms, tally.sorted(), work.chunks());
+      return TaskRunner.Step.BUSY;
+    }
+    return chunkStager.step();
+  }
+
+  @Override
+  public void close() {
+    tally.close();
+  }
+
+  private boolean add(RunAddress run) {
+    Runs runs = context.ports().runs();
+    Optional<byte[]> index = runs.get(run);
+    if (index.isEmpty()) {
+      return false;
+    }
+    for (RunAddress address : RunFormat.blocksOf(index.get(), work.stretch())) {
+      Optional<byte[]> block = runs.get(address);
+      if (block.isEmpty()) {
+        return false;
+      }
+      RunFormat.readRows(block.get(), tally::add);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tidemark.copy.reader;
+
+import dev.tidemark.copy.task.Work;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.source.Snapshot;
+import java.util.List;
+
+/** A task under way. */
+interface Job extends AutoCloseable {
+  /** Returns {@code IDLE} once the task is done. */
+  TaskRunner.Step step(long nowMillis);
+
+  /** Whether it has a read of about one chunk before it, for which another job's mark can wait. */
+  default boolean isReadingBriefly() {
+    return false;
+  }
+
+  /** Whether it is at work on another thread, and leaves the session to the next job meanwhile. */
+  default boolean isAside() {
+    return false;
+  }
+
+  @Override
+  default void close() {}
+
+  static Job of(JobContext context) {
+    return switch (context.localTask().task().work()) {
+      case Work.Read read -> {
+        List<LocalTask> others =
+            context.taskQueue().takeBeside(context.localTask(), context.limits().chunkBytes());
+        yield others.isEmpty() ? new ReadJob(context, read) : new BatchJob(context, others);
+      }
+      case Work.Scan _ -> new ScanJob(context);
+      case Work.Fold fold -> new FoldJob(context, fold);
+      case Work.Survey(int parts) -> _ -> survey(context, parts);
+      case Work.GiveUp(long read) ->
+          _ -> context.finish(new Mark.GiveUp(context.placement(), read));
+    };
+  }
+
+  /**
+   * A sample loses a bound for each part that lies inside a tie. Where ties hold a quarter of the
+   * table, the index cannot spread the work, and no regions at all tell the planner to scan. So
+   * they do if the index does not follow the order in which the rows are stored.
+   */
+  private static TaskRunner.Step survey(JobContext context, int parts) {
+    List<Integer> columns = context.capture().chunkColumns();
+    List<List<String>> bounds;
+    boolean scan;
+    try (Snapshot snapshot = context.session().snapshot(context.capture().shape())) {
+      bounds = snapshot.sample(columns, parts);
+      scan =
+          4 * bounds.size() < 3 * parts
+              || snapshot.isScattered(columns, bounds.get(bounds.size() / 2));
+    }
+    return context.finish(
+        new Mark.Regions(context.placement(), context.generation(), scan ? List.of() : bounds));
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tidemark.copy.reader;
+
+import dev.tidemark.copy.task.Work;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.source.Session;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+
+/**
+ * What a job works with. Its session stays the same from first step to last.
+ *
+ * @param retiring whether the slot is being taken away
+ */
+record JobContext(
+    ReadingPorts ports,
+    TaskQueue taskQueue,
+    Limits limits,
+    Session session,
+    LocalTask localTask,
+    LongConsumer pace,
+    Executor aside,
+    BooleanSupplier retiring) {
+
+  Capture capture() {
+    return localTask.task().capture();
+  }
+
+  /** The lanes that this task's marks and rows are for. */
+  Placement placement() {
+    boolean retracts =
+        localTask.task().work() instanceof Work.Read read
+            && read.repair() != null
+            && read.repair().retracting()
+            && read.repair().lanes().size() == 1;
+    return retracts ? capture().placement().only(localTask.shard()) : capture().placement();
+  }
+
+  long generation() {
+    return localTask.task().generation();
+  }
+
+  long mark(Mark mark) {
+    localTask.checkCancelled();
+    return session.mark(List.of(mark.encode()));
+  }
+
+  /** Writes the task's last mark. */
+  TaskRunner.Step finish(Mark mark) {
+    localTask.marked(mark(mark));
+    return TaskRunner.Step.IDLE;
+  }
+
+  /** Writes a low mark, and returns the id of the read. */
+  long openWindow(Range range) {
+    return openWindow(read -> new Mark.Low(placement(), generation(), read, range));
+  }
+
+  long openWindow(LongFunction<Mark> opening) {
+    long read = newRead();
+    mark(opening.apply(read));
+    return read;
+  }
+
+  /** Draws the id of a window that is about to be opened. */
+  long newRead() {
+    long read = ports.random().nextLong(1, Long.MAX_VALUE);
+    localTask.opened(read);
+    return read;
+  }
+
+  /** For another task that shares this one's session. */
+  JobContext forTask(LocalTask other, LongConsumer otherPace) {
+    return new JobContext(ports, taskQueue, limits, session, other, otherPace, aside, retiring);
+  }
+
+  /** Tells the planner now, as it has more to hand out once it knows. */
+  void report() {
+    taskQueue.report(localTask.shard());
+  }
+}

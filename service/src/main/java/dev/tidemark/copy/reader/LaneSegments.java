@@ -1,0 +1,47 @@
+package dev.tidemark.copy.reader;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.RowCursor;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Deals a chunk's sorted rows out to its lanes. */
+final class LaneSegments {
+  private final List<List<Segment>> lanes = new ArrayList<>();
+  private final Segment.Builder[] builders;
+  private final boolean counts;
+  private long bytes;
+
+  LaneSegments(Capture capture, int laneCount) {
+    counts = capture.settings().format().hasCounts();
+    builders = new Segment.Builder[laneCount];
+    for (int lane = 0; lane < laneCount; lane++) {
+      lanes.add(new ArrayList<>());
+      builders[lane] = new Segment.Builder(lanes.getLast()::add);
+    }
+  }
+
+  /** Adds the row that the cursor is at. */
+  void add(RowCursor row) {
+    long hash = row.hash();
+    Slice image = row.image();
+    builders[builders.length == 1 ? 0 : RowHasher.lane(hash, builders.length)].add(
+        hash, image, row.count());
+    bytes += (image.length() + ReadJob.ROW_OVERHEAD_BYTES) * (counts ? 1 : Math.abs(row.count()));
+  }
+
+  /** About what the rows so far will take as output. */
+  long bytes() {
+    return bytes;
+  }
+
+  List<List<Segment>> finish() {
+    for (Segment.Builder builder : builders) {
+      builder.flush();
+    }
+    return lanes;
+  }
+}

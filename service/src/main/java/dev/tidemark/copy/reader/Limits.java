@@ -1,0 +1,37 @@
+package dev.tidemark.copy.reader;
+
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Tally;
+import dev.tidemark.model.table.Capture;
+import java.nio.file.Path;
+
+/**
+ * The sizes that reading keeps to.
+ *
+ * @param chunkBytes the size to aim for
+ * @param budgetBytes the heap that may hold rows
+ */
+public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
+  /** Below this, the marks around a chunk cost more than its rows. */
+  private static final long SMALL_CHUNK_BYTES = 256 << 10;
+
+  /** One slot's share. A chunk is held as a tally, as segments and as the record that is staged. */
+  public Limits sharedBy(int slots) {
+    long share =
+        Math.max(budgetBytes / Math.max(1, slots), 4 * Math.min(chunkBytes, SMALL_CHUNK_BYTES));
+    return new Limits(Math.min(chunkBytes, share / 4), share, spillDirectory);
+  }
+
+  /** Whether the next read may fill its tally while these rows are still being staged. */
+  boolean hasRoomBeside(Tally tally) {
+    return budgetBytes >= 10 * chunkBytes
+        && !tally.spilled()
+        && tally.memoryBytes() <= 2 * chunkBytes;
+  }
+
+  /** It may take all of the budget that the chunk being staged does not need. */
+  Tally newTally(Capture capture) {
+    long tallyBytes = Math.max(budgetBytes / 2, budgetBytes - 5 * chunkBytes);
+    return new Tally(new RowHasher(capture.shape().key()), tallyBytes, spillDirectory);
+  }
+}

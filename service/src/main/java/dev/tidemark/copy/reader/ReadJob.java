@@ -1,0 +1,183 @@
+package dev.tidemark.copy.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.copy.task.Repair;
+import dev.tidemark.copy.task.Work;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.row.Tally;
+import dev.tidemark.source.Snapshot;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one range on one session, from its low mark to its last high mark. */
+final class ReadJob implements Job {
+  /** What a row costs beyond its image, in a tally and again in the output. */
+  static final long ROW_OVERHEAD_BYTES = 32;
+
+  private static final int MARKS_AHEAD = 8;
+
+  /** If the next read took much longer than this, the mark that waits for it would be raced. */
+  private static final long BRIEF_MILLIS = 500;
+
+  private enum Stage {
+    SUBTRACT,
+    OPEN_WINDOW,
+    TAKE_SNAPSHOT,
+    READ,
+    PACK,
+    ASIDE,
+    OFFER
+  }
+
+  private final JobContext context;
+  private final Work.Read work;
+  private final @Nullable Repair repair;
+  private final Tally tally;
+  private final Subtraction subtraction;
+  private Stage stage;
+  private Range range;
+  private long read;
+  private @Nullable Snapshot snapshot;
+  private long readMillis;
+  private @Nullable Token token;
+  private @Nullable CompletableFuture<ChunkStager> packing;
+  private @Nullable ChunkStager chunkStager;
+
+  ReadJob(JobContext context, Work.Read work) {
+    this.context = context;
+    this.work = work;
+    repair = work.repair();
+    range = work.chunks().getFirst().range();
+    if (repair != null && !(work.whole() && range.equals(Range.ALL))) {
+      throw new IllegalArgumentException("a repair reads the whole table");
+    }
+    tally = context.limits().newTally(context.capture());
+    subtraction = new Subtraction(context, tally, repair == null ? List.of() : repair.lanes());
+    stage = repair == null ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
+  }
+
+  @Override
+  public TaskRunner.Step step(long nowMillis) {
+    return switch (stage) {
+      case SUBTRACT -> subtract(nowMillis);
+      case OPEN_WINDOW -> {
+        read = context.openWindow(range);
+        yield next(Stage.TAKE_SNAPSHOT);
+      }
+      case TAKE_SNAPSHOT -> {
+        readMillis = nowMillis;
+        yield repair != null && repair.retracting() ? readNothing() : takeSnapshot();
+      }
+      case READ -> read(requireNonNull(snapshot));
+      case PACK -> pack(nowMillis);
+      case ASIDE -> rejoin(requireNonNull(packing));
+      case OFFER -> requireNonNull(chunkStager).step();
+    };
+  }
+
+  @Override
+  public boolean isReadingBriefly() {
+    return !work.whole() && stage.compareTo(Stage.PACK) < 0;
+  }
+
+  @Override
+  public boolean isAside() {
+    return stage == Stage.ASIDE;
+  }
+
+  @Override
+  public void close() {
+    tally.close();
+    closeSnapshot();
+  }
+
+  /** Comes first, so that neither the window nor the snapshot is open meanwhile. */
+  private TaskRunner.Step subtract(long nowMillis) {
+    TaskRunner.Step step = subtraction.step(nowMillis);
+    if (step != TaskRunner.Step.IDLE) {
+      return step;
+    }
+    return requireNonNull(repair).digest().equals(subtraction.digest())
+        ? next(Stage.OPEN_WINDOW)
+        : context.finish(new Mark.OutputLost(context.placement(), context.generation()));
+  }
+
+  private TaskRunner.Step takeSnapshot() {
+    snapshot = context.session().snapshot(context.capture().shape());
+    if (!work.whole()) {
+      long rows =
+          Math.max(1, context.limits().chunkBytes() / (work.rowBytes() + ROW_OVERHEAD_BYTES));
+      Optional<List<String>> bound =
+          snapshot.boundAfter(context.capture().chunkColumns(), range, rows);
+      if (bound.isPresent()) {
+        // The rest of the range can go to another slot while this one is still reading.
+        range = new Range(range.from(), bound.get());
+        context.localTask().narrow(range);
+        context.report();
+      }
+    }
+    return next(Stage.READ);
+  }
+
+  private TaskRunner.Step readNothing() {
+    token = context.session().token();
+    return next(Stage.PACK);
+  }
+
+  private TaskRunner.Step read(Snapshot open) {
+    token = open.token();
+    try (RowCollector rowCollector = new RowCollector(context, tally)) {
+      open.read(context.capture().chunkColumns(), range, rowCollector);
+      closeSnapshot();
+    }
+    return next(Stage.PACK);
+  }
+
+  /** Sorting and staging take as long as the read did, and need no connection. */
+  private TaskRunner.Step pack(long nowMillis) {
+    if (work.whole()
+        || nowMillis - readMillis > BRIEF_MILLIS
+        || !context.limits().hasRoomBeside(tally)) {
+      chunkStager = offer();
+      return next(Stage.OFFER);
+    }
+    packing = CompletableFuture.supplyAsync(() -> LargeBuffers.step(this::offer), context.aside());
+    return next(Stage.ASIDE);
+  }
+
+  private TaskRunner.Step rejoin(CompletableFuture<ChunkStager> packed) {
+    if (!packed.isDone()) {
+      return TaskRunner.Step.WAITING;
+    }
+    chunkStager = packed.join();
+    return next(Stage.OFFER);
+  }
+
+  private ChunkStager offer() {
+    List<Chunk> chunks =
+        work.chunks().stream()
+            .map(part -> new Chunk(range, part.fromHash(), part.toHash()))
+            .toList();
+    ChunkStager.Terms terms =
+        new ChunkStager.Terms(read, requireNonNull(token), repair != null, MARKS_AHEAD);
+    return new ChunkStager(context, terms, tally.sorted(), chunks);
+  }
+
+  private TaskRunner.Step next(Stage following) {
+    stage = following;
+    return TaskRunner.Step.BUSY;
+  }
+
+  private void closeSnapshot() {
+    Snapshot open = snapshot;
+    snapshot = null;
+    Optional.ofNullable(open).ifPresent(Snapshot::close);
+  }
+}

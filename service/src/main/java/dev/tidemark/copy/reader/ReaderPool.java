@@ -1,0 +1,158 @@
+package dev.tidemark.copy.reader;
+
+import dev.tidemark.bytes.LargeBuffers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Gives each of a node's slots a thread, and keeps their number to the node's share. */
+public final class ReaderPool implements AutoCloseable {
+  private static final long TICK_MILLIS = 50;
+  private static final long WAITING_MILLIS = 2;
+  private static final long IDLE_MILLIS = 100;
+
+  /** How long a slot that is taken away may go on with its task. */
+  private static final long NOTICE_MILLIS = 300;
+
+  private static final long CLOSE_MILLIS = 500;
+
+  private static final Executor ASIDE =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("reader-aside").daemon().factory());
+
+  private final ReadingPorts ports;
+  private final Limits limits;
+  private final TaskQueue taskQueue;
+  private final List<Worker> workers = new CopyOnWriteArrayList<>();
+  private volatile int slots;
+  private volatile long bytesPerSecond;
+  private final RateCap cap = new RateCap(() -> bytesPerSecond);
+  private boolean ticking;
+  private boolean closed;
+
+  public ReaderPool(ReadingPorts ports, Limits limits, TaskQueue taskQueue) {
+    this.ports = ports;
+    this.limits = limits;
+    this.taskQueue = taskQueue;
+  }
+
+  public static long nowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  public synchronized void resize(int share, long readBytesPerSecond) {
+    slots = closed ? 0 : share;
+    // A slot that has been taken away may still be reading.
+    bytesPerSecond = readBytesPerSecond * Math.max(1, slots);
+    List<Worker> active = new ArrayList<>(workers);
+    active.removeIf(worker -> worker.retired);
+    if (active.size() > slots) {
+      Map<Worker, Long> stakes = new HashMap<>();
+      active.forEach(worker -> stakes.put(worker, worker.slot.stake()));
+      active.sort(Comparator.comparing(stakes::get));
+      active.subList(0, active.size() - slots).forEach(Worker::retire);
+    }
+    if (slots > 0 && !ticking) {
+      ticking = true;
+      Thread.ofPlatform().name("reader-queue").daemon().start(this::tickWhileNeeded);
+    }
+    fill();
+  }
+
+  public void wake() {
+    workers.forEach(worker -> LockSupport.unpark(worker.thread));
+  }
+
+  public boolean isCapped() {
+    return cap.isHolding();
+  }
+
+  public int activeReads() {
+    return (int) workers.stream().filter(worker -> worker.slot.stake() > 0).count();
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      resize(0, 0);
+    }
+    workers.forEach(worker -> worker.slot.abort());
+    long deadline = nowMillis() + CLOSE_MILLIS;
+    while (!workers.isEmpty() && nowMillis() < deadline) {
+      park(WAITING_MILLIS);
+    }
+  }
+
+  /** A retired worker counts until it has closed its connection. */
+  private synchronized void fill() {
+    while (workers.size() < slots) {
+      Worker worker = new Worker();
+      workers.add(worker);
+      worker.thread.start();
+    }
+  }
+
+  private void tickWhileNeeded() {
+    while (stillNeeded()) {
+      long now = nowMillis();
+      taskQueue.tick(now);
+      for (Worker worker : workers) {
+        if (worker.retired && now - worker.retiredMillis > NOTICE_MILLIS) {
+          worker.slot.abort();
+        }
+      }
+      park(TICK_MILLIS);
+    }
+  }
+
+  private synchronized boolean stillNeeded() {
+    fill();
+    ticking = !workers.isEmpty();
+    return ticking;
+  }
+
+  private static void park(long millis) {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  private final class Worker {
+    final Thread thread = Thread.ofPlatform().name("reader").daemon().unstarted(this::run);
+    final TaskRunner slot;
+    volatile long retiredMillis;
+    volatile boolean retired;
+
+    Worker() {
+      slot = new TaskRunner(ports, taskQueue, () -> limits.sharedBy(slots), cap.newReader(), ASIDE);
+    }
+
+    void retire() {
+      retiredMillis = nowMillis();
+      slot.retire();
+      retired = true;
+      LockSupport.unpark(thread);
+    }
+
+    private void run() {
+      try (slot) {
+        while (true) {
+          TaskRunner.Step step = LargeBuffers.step(() -> slot.step(nowMillis()));
+          if (step == TaskRunner.Step.IDLE && retired) {
+            return;
+          }
+          if (step != TaskRunner.Step.BUSY) {
+            park(step == TaskRunner.Step.IDLE ? IDLE_MILLIS : WAITING_MILLIS);
+          }
+        }
+      } finally {
+        workers.remove(this);
+      }
+    }
+  }
+}

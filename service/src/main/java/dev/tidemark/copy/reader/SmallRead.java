@@ -1,0 +1,158 @@
+package dev.tidemark.copy.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.StagingWriter;
+import dev.tidemark.copy.task.Repair;
+import dev.tidemark.copy.task.Work;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.row.RowCursor;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.row.Tally;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One table's part in a {@link BatchJob}. It becomes a single chunk, or nothing. */
+final class SmallRead {
+  final JobContext context;
+  private final @Nullable Repair repair;
+
+  /** For each lane: first the earlier output, negated, and after the read the chunk. */
+  private List<List<Segment>> lanes = List.of();
+
+  private long read;
+  private long bytes;
+  private long readBytes;
+  private boolean subtracted;
+  private @Nullable Tally tally;
+  private @Nullable RowCollector rowCollector;
+  private @Nullable Token token;
+
+  SmallRead(JobContext context) {
+    this.context = context;
+    repair = ((Work.Read) context.localTask().task().work()).repair();
+  }
+
+  boolean isRepair() {
+    return repair != null;
+  }
+
+  boolean isRead() {
+    return token != null;
+  }
+
+  boolean isSubtracted() {
+    return subtracted;
+  }
+
+  /** The size of the rows that have been packed. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** The size of the rows that the source has given. */
+  long readBytes() {
+    return readBytes;
+  }
+
+  /** False if the earlier output is large, late or wrong. A read of its own sorts that out. */
+  boolean subtract() {
+    context.localTask().checkCancelled();
+    Repair earlier = requireNonNull(repair);
+    try (Tally emitted = newTally()) {
+      Subtraction subtraction = new Subtraction(context, emitted, earlier.lanes());
+      TaskRunner.Step step = TaskRunner.Step.BUSY;
+      while (step == TaskRunner.Step.BUSY) {
+        step = subtraction.step(0);
+      }
+      if (step != TaskRunner.Step.IDLE
+          || emitted.spilled()
+          || !earlier.digest().equals(subtraction.digest())) {
+        return false;
+      }
+      pack(emitted);
+      subtracted = true;
+      return true;
+    }
+  }
+
+  Mark open() {
+    read = context.newRead();
+    return new Mark.Low(context.placement(), context.generation(), read, Range.ALL);
+  }
+
+  void accept(Slice image) {
+    readBytes += image.length() + ReadJob.ROW_OVERHEAD_BYTES;
+    rowCollector().accept(image);
+  }
+
+  void finish(Token seen) {
+    rowCollector().close();
+    try (Tally rows = requireNonNull(tally)) {
+      lanes.forEach(lane -> lane.forEach(segment -> segment.forEach(rows::add)));
+      pack(rows);
+    }
+    tally = null;
+    rowCollector = null;
+    token = seen;
+  }
+
+  StagingWriter.Rows rows() {
+    return new StagingWriter.Rows(context.placement(), lanes);
+  }
+
+  Mark offer(List<Staged> staged) {
+    return new Mark.High(
+        context.placement(),
+        context.generation(),
+        read,
+        requireNonNull(token),
+        Chunk.of(Range.ALL),
+        staged,
+        isRepair(),
+        true);
+  }
+
+  /** Closes the window, if one was opened. */
+  Stream<Mark> giveUp() {
+    return read == 0 ? Stream.of() : Stream.of(new Mark.GiveUp(context.placement(), read));
+  }
+
+  void dropRows() {
+    if (tally != null) {
+      tally.close();
+    }
+    tally = null;
+    rowCollector = null;
+    lanes = List.of();
+  }
+
+  private RowCollector rowCollector() {
+    if (rowCollector == null) {
+      tally = context.limits().newTally(context.capture());
+      rowCollector = new RowCollector(context, tally);
+    }
+    return rowCollector;
+  }
+
+  private Tally newTally() {
+    RowHasher hasher = new RowHasher(context.capture().shape().key());
+    return new Tally(hasher, context.limits().chunkBytes() / 2, context.limits().spillDirectory());
+  }
+
+  private void pack(Tally rows) {
+    LaneSegments packed = new LaneSegments(context.capture(), context.placement().lanes());
+    for (RowCursor cursor = rows.sorted(); cursor.next(); ) {
+      packed.add(cursor);
+    }
+    lanes = packed.finish();
+    bytes = packed.bytes();
+  }
+}

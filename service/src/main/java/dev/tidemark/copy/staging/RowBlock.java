@@ -1,0 +1,65 @@
+package dev.tidemark.copy.staging;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.bytes.Zstandard;
+
+/**
+ * The rows of a segment, compressed. A column's values resemble one another far more than they do
+ * their neighbours in a row, so they are first dealt out into {@link Streams}.
+ *
+ * <pre>
+ * block = varint plain length | varint streams | varint length of each | Zstandard frames
+ * </pre>
+ *
+ * With no streams, the frames hold the rows as they are.
+ */
+public final class RowBlock {
+  /**
+   * A frame has its own code for bytes, which pays for itself from about this size. Shorter streams
+   * share a frame, and fewer rows than this are not dealt out.
+   */
+  private static final int FRAME_BYTES = 2 << 10;
+
+  private RowBlock() {}
+
+  /** Appends the block. A large row stays as it is, as there is no room for another copy of it. */
+  public static void write(Slice rows, ByteWriter out) {
+    out.writeVarLong(rows.length());
+    try (Zstandard zstandard = new Zstandard()) {
+      if (rows.length() < FRAME_BYTES || LargeBuffers.isLarge(rows.length())) {
+        out.writeVarLong(0);
+        zstandard.compress(rows, out);
+        return;
+      }
+      int[] lengths = Streams.measure(rows);
+      byte[] dealt = Streams.deal(rows, lengths);
+      out.writeVarLong(lengths.length);
+      for (int length : lengths) {
+        out.writeVarLong(length);
+      }
+      int from = 0;
+      int to = 0;
+      for (int length : lengths) {
+        to += length;
+        if (to - from >= FRAME_BYTES || (to == dealt.length && to > from)) {
+          zstandard.compress(new Slice(dealt, from, to - from), out);
+          from = to;
+        }
+      }
+    }
+  }
+
+  public static Slice read(Slice block) {
+    ByteReader in = new ByteReader(block);
+    long plainBytes = in.readVarLong();
+    int[] lengths = new int[Math.toIntExact(in.readVarLong())];
+    for (int stream = 0; stream < lengths.length; stream++) {
+      lengths[stream] = Math.toIntExact(in.readVarLong());
+    }
+    byte[] plain = Zstandard.decompress(in.rest(), plainBytes);
+    return Slice.of(lengths.length == 0 ? plain : Streams.gather(plain, lengths));
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tidemark.copy.task;
+
+import dev.tidemark.model.row.Digest;
+import java.util.List;
+
+/**
+ * The earlier output that a read must subtract.
+ *
+ * @param digest what all of {@code lanes} add up to
+ * @param retracting whether to take the source table as empty
+ */
+public record Repair(List<Records> lanes, Digest digest, boolean retracting) {
+  /**
+   * A lane's records, with both ends included. No others may follow those that are {@code last}.
+   */
+  public record Records(int lane, long firstSeq, long lastSeq, boolean last) {
+    /** One of {@code parts} runs of seq that together make up these records. */
+    public Records part(int part, int parts) {
+      long count = lastSeq - firstSeq + 1;
+      return new Records(
+          lane,
+          firstSeq + count * part / parts,
+          firstSeq + count * (part + 1) / parts - 1,
+          last && part == parts - 1);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.tidemark.copy.task;
+
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.row.RowHasher;
+
+/**
+ * How a scan is divided: into physical pieces for reading, and then into equal stretches of the
+ * hash axis for folding. A repair has as many pieces again, of the earlier output.
+ *
+ * @param stretches a power of two
+ */
+public record ScanLayout(int sourcePieces, boolean repair, int stretches) {
+  private static final int MAX_PIECES = 512;
+
+  /**
+   * A fold fetches one block from each piece. Letting both counts grow as the square root of the
+   * size keeps those blocks near a sixteenth of a chunk.
+   */
+  public static ScanLayout of(long chunks, int slots, boolean repair) {
+    long pieces = Math.max((long) Math.sqrt(4.0 * chunks), Math.min(2L * slots, chunks));
+    // A last round of a few pieces would leave the other slots idle, and the output waiting.
+    // More pieces rather than fewer, as one that outgrows its slot's memory is sorted on disk.
+    long inWholeRounds = pieces > slots ? Math.ceilDiv(pieces, slots) * slots : pieces;
+    int sourcePieces = Math.clamp(inWholeRounds, 1, MAX_PIECES);
+    int stretches = Math.clamp(chunks, 1, 4 * sourcePieces);
+    return new ScanLayout(sourcePieces, repair, Integer.highestOneBit(stretches));
+  }
+
+  public int pieces() {
+    return repair ? 2 * sourcePieces : sourcePieces;
+  }
+
+  public static int stretchOf(long hash, int stretches) {
+    return (int) (hash / (RowHasher.LIMIT / stretches));
+  }
+
+  public static Chunk stretch(int stretch, int stretches) {
+    long width = RowHasher.LIMIT / stretches;
+    return new Chunk(Range.ALL, stretch * width, (stretch + 1) * width);
+  }
+}

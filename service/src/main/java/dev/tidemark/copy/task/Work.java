@@ -1,0 +1,48 @@
+package dev.tidemark.copy.task;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.mark.Mark;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a task does. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "work")
+public sealed interface Work {
+  /** Cuts the table into about this many regions. */
+  record Survey(int parts) implements Work {}
+
+  /**
+   * Reads a range under one snapshot.
+   *
+   * @param chunks the range's uncovered stretches of the hash axis, in order
+   * @param whole whether to read all of the range, or only its first chunk's worth
+   * @param rowBytes the expected size of a row
+   */
+  record Read(List<Chunk> chunks, boolean whole, long rowBytes, @Nullable Repair repair)
+      implements Work {}
+
+  /**
+   * Takes part in reading the whole table under a shared snapshot. It is amended as the scan goes.
+   *
+   * @param opened null for the task that is to open the scan
+   * @param shared ids by which to join the snapshot
+   * @param done the pieces that the planner knows to be staged
+   * @param anchor whether this task must keep the snapshot open, and announce the result
+   */
+  record Scan(
+      ScanLayout layout,
+      @Nullable Repair repair,
+      ScanState.@Nullable Opened opened,
+      List<String> shared,
+      List<Integer> todo,
+      List<ScanState.Piece> done,
+      boolean anchor)
+      implements Work {}
+
+  /** Sums one stretch of a finished scan's runs, and offers these chunks of it. */
+  record Fold(Mark.Scanned scan, int stretch, List<Chunk> chunks) implements Work {}
+
+  /** Closes a window that no read will finish. */
+  record GiveUp(long read) implements Work {}
+}

@@ -1,0 +1,107 @@
+package dev.tidemark.follow.journal;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.Description;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link Batch}, inside an {@link Envelope}. Numbers are varints unless a width is given.
+ *
+ * <pre>
+ * batch    = lineage | floor | from.pos | from.entries | to.pos | to.entries | stamp | entry*
+ * lineage  = epoch | boot | compared pos | head pos | head stamp | timeline | fork pos
+ * begin    = 1 | pos | txid | commit time
+ * row      = 2 | number | relation | layout: 4 | sized before | sized after
+ * truncate = 3 | number | relation
+ * altered  = 4 | number | relation | images changed | sized description
+ * mark     = 5 | number | sized mark
+ * commit   = 6
+ * </pre>
+ *
+ * <p>Version 1 had no timeline and no fork position.
+ */
+public final class BatchBuilder {
+  static final int VERSION = 2;
+  static final int DESCRIPTION_VERSION = 1;
+  static final int BEGIN = 1;
+  static final int ROW = 2;
+  static final int TRUNCATE = 3;
+  static final int ALTERED = 4;
+  static final int MARK = 5;
+  static final int COMMIT = 6;
+
+  private static final int KEPT_BUFFER_BYTES = 256 << 10;
+
+  private ByteWriter entries = new ByteWriter(1024);
+
+  public int bytes() {
+    return entries.length();
+  }
+
+  public void begin(long pos, long txid, long commitMicros) {
+    entries.writeByte(BEGIN);
+    entries.writeVarLong(pos);
+    entries.writeVarLong(txid);
+    entries.writeVarLong(commitMicros);
+  }
+
+  public void row(
+      long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+    start(ROW, number);
+    entries.writeVarLong(relation);
+    entries.writeInt(layout);
+    entries.writeSized(before);
+    entries.writeSized(after);
+  }
+
+  public void truncate(long number, long relation) {
+    start(TRUNCATE, number);
+    entries.writeVarLong(relation);
+  }
+
+  public void altered(long number, long relation, Description now, boolean imagesChanged) {
+    start(ALTERED, number);
+    entries.writeVarLong(relation);
+    entries.writeByte(imagesChanged ? 1 : 0);
+    entries.writeSized(Slice.of(Envelope.sealJson(DESCRIPTION_VERSION, now)));
+  }
+
+  public void mark(long number, Slice mark) {
+    start(MARK, number);
+    entries.writeSized(mark);
+  }
+
+  public void commit() {
+    entries.writeByte(COMMIT);
+  }
+
+  /** Returns the batch and starts an empty one. */
+  public byte[] finish(Batch.Lineage lineage, long floor, Cursor from, Cursor to, long stamp) {
+    ByteWriter header = new ByteWriter(80);
+    LongStream.of(
+            lineage.epoch(),
+            lineage.boot(),
+            lineage.comparedPos(),
+            lineage.headPos(),
+            lineage.headStamp(),
+            lineage.timeline(),
+            lineage.forkPos())
+        .forEach(header::writeVarLong);
+    LongStream.of(floor, from.pos(), from.entries(), to.pos(), to.entries(), stamp)
+        .forEach(header::writeVarLong);
+    byte[] batch = Envelope.seal(VERSION, header.slice(), entries.slice());
+    if (entries.array().length > KEPT_BUFFER_BYTES) {
+      entries = new ByteWriter(1024);
+    }
+    entries.setLength(0);
+    return batch;
+  }
+
+  private void start(int tag, long number) {
+    entries.writeByte(tag);
+    entries.writeVarLong(number);
+  }
+}

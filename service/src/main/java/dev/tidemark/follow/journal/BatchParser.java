@@ -1,0 +1,79 @@
+package dev.tidemark.follow.journal;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.source.Description;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads what {@link BatchBuilder} wrote. Images are views of the given bytes. */
+public final class BatchParser {
+  private static final Entry COMMIT = new Entry.Commit();
+
+  private BatchParser() {}
+
+  /** Empty for a damaged batch. Only its merger deals with one, so that it stops no other shard. */
+  public static Optional<Batch> parseIfIntact(Slice bytes) {
+    try {
+      return Optional.of(parse(bytes));
+    } catch (DamagedDataException e) {
+      return Optional.empty();
+    }
+  }
+
+  public static Batch parse(Slice bytes) {
+    ByteReader in = new ByteReader(Envelope.open("a journal batch", BatchBuilder.VERSION, bytes));
+    boolean hasTimeline = new ByteReader(bytes).readByte() > 1;
+    Batch.Lineage lineage =
+        new Batch.Lineage(
+            (int) in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            hasTimeline ? (int) in.readVarLong() : 0,
+            hasTimeline ? in.readVarLong() : 0);
+    long floor = in.readVarLong();
+    Cursor from = new Cursor(in.readVarLong(), in.readVarLong());
+    Cursor to = new Cursor(in.readVarLong(), in.readVarLong());
+    long stamp = in.readVarLong();
+    List<Entry> entries = new ArrayList<>();
+    while (in.hasMore()) {
+      entries.add(entry(in));
+    }
+    return new Batch(lineage, floor, from, to, stamp, entries);
+  }
+
+  private static Entry entry(ByteReader in) {
+    return switch (in.readByte()) {
+      case BatchBuilder.BEGIN ->
+          new Entry.Begin(in.readVarLong(), in.readVarLong(), in.readVarLong());
+      case BatchBuilder.ROW ->
+          new Entry.Row(
+              in.readVarLong(), in.readVarLong(), in.readInt(), in.readSized(), in.readSized());
+      case BatchBuilder.TRUNCATE -> new Entry.Truncate(in.readVarLong(), in.readVarLong());
+      case BatchBuilder.ALTERED -> altered(in);
+      case BatchBuilder.MARK -> new Entry.Marked(in.readVarLong(), Mark.decode(sized(in)));
+      case BatchBuilder.COMMIT -> COMMIT;
+      default -> throw new DamagedDataException("a journal batch has an unknown entry");
+    };
+  }
+
+  private static Entry altered(ByteReader in) {
+    long number = in.readVarLong();
+    long relation = in.readVarLong();
+    boolean imagesChanged = in.readByte() != 0;
+    Description now =
+        Envelope.openJson(
+            "a description", BatchBuilder.DESCRIPTION_VERSION, sized(in), Description.class);
+    return new Entry.Altered(number, relation, now, imagesChanged);
+  }
+
+  private static Slice sized(ByteReader in) {
+    return in.read(in.readVarLong() - 1);
+  }
+}

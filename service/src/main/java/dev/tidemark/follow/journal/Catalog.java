@@ -1,0 +1,76 @@
+package dev.tidemark.follow.journal;
+
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The few facts that outlive every node: the source that the pipeline is bound to, and where each
+ * table lives. The first word on anything stands, and only the routes of relations that no longer
+ * exist are taken back, so writers need no fencing. Every call sees all that was added before it
+ * began.
+ */
+public interface Catalog {
+  Optional<Binding> binding();
+
+  /**
+   * Returns the binding in force: this one, unless its epoch or a higher one was taken. It always
+   * writes, so neither it nor a later call can be answered by a replica that was behind before it.
+   */
+  Binding bind(Binding binding);
+
+  /**
+   * The routes that no tombstone has replaced. All routes of a table have the placement of its
+   * first.
+   */
+  List<Route> routes();
+
+  /** Adds routes, and returns them with the placements in force. */
+  List<Route> add(List<Route> routes);
+
+  /** Takes back the routes of these tables' relations. Their placements stay in force. */
+  void bury(List<Tombstone> tombstones);
+
+  /** Of every name that has been buried, whether or not a table has it now. */
+  Map<TableName, Tombstone> tombstones();
+
+  /** Every route ever added, those that were taken back first. */
+  default List<Route> history() {
+    List<Route> live = routes();
+    Stream<Route> buried = tombstones().values().stream().flatMap(Route::of);
+    return Stream.concat(buried, live.stream()).toList();
+  }
+
+  /** The source at this address, with this identity, is in its {@code epoch}th history. */
+  record Binding(String address, String identity, int epoch) {
+    /** Stands in for a binding that was lost. The next relay begins a new epoch above it. */
+    public static Binding unknown(int epoch) {
+      return new Binding("", "", epoch);
+    }
+
+    public boolean isUnknown() {
+      return identity.isEmpty();
+    }
+
+    /** Whether this is the same database, perhaps moved, or its replacement in the same place. */
+    public boolean admits(String foundAddress, String foundIdentity) {
+      return isUnknown() || identity.equals(foundIdentity) || address.equals(foundAddress);
+    }
+  }
+
+  /**
+   * A relation has had, or is about to have, the name of this placement's table. It is added before
+   * the start mark that needs it is written. Mergers ignore changes that they do not need, so a
+   * relay may follow every route it has heard of.
+   */
+  record Route(long relation, Placement placement) {
+    /** Those that the tombstone replaces. */
+    public static Stream<Route> of(Tombstone tombstone) {
+      return tombstone.relations().stream().map(each -> new Route(each, tombstone.placement()));
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tidemark.follow.journal;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.source.Description;
+import org.jspecify.annotations.Nullable;
+
+/** One item of a batch. {@code number} counts a transaction's entries from 1, over all shards. */
+public sealed interface Entry {
+  /** Opens a transaction. A batch that begins inside one repeats this first. */
+  record Begin(long pos, long txid, long commitMicros) implements Entry {}
+
+  /** A row changed. */
+  record Row(long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after)
+      implements Entry {}
+
+  /** A table was emptied. */
+  record Truncate(long number, long relation) implements Entry {}
+
+  /** A table's definition changed. */
+  record Altered(long number, long relation, Description now, boolean imagesChanged)
+      implements Entry {}
+
+  /** A mark. */
+  record Marked(long number, Mark mark) implements Entry {}
+
+  /** Closes the transaction. */
+  record Commit() implements Entry {}
+}

@@ -1,0 +1,20 @@
+package dev.tidemark.follow.journal;
+
+/**
+ * Epochs only rise, and each voids the start marks of those before it. The low half counts the
+ * source's histories. The high half counts lost catalogs, after which the history goes on.
+ */
+public final class Epochs {
+  private static final int HISTORIES = 1 << 16;
+
+  private Epochs() {}
+
+  /** A later epoch of the same history. */
+  public static int renewed(int epoch) {
+    return Math.addExact(epoch, HISTORIES);
+  }
+
+  public static boolean shareHistory(int one, int other) {
+    return one % HISTORIES == other % HISTORIES;
+  }
+}

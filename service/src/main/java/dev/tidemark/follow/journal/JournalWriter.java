@@ -1,0 +1,28 @@
+package dev.tidemark.follow.journal;
+
+import dev.tidemark.bytes.Slice;
+import java.util.Optional;
+
+/** A relay's side of the journal, for one thread. Once a call has thrown, open another. */
+public interface JournalWriter extends AutoCloseable {
+  int shards();
+
+  /** The shard's last batch, whoever wrote it. */
+  Optional<Slice> last(int shard);
+
+  /** The largest batch that it takes. */
+  default long maxBatchBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Appends in order. Blocks only while too many bytes are on their way. */
+  void append(int shard, byte[] batch);
+
+  /**
+   * How many of this writer's appends, counted from its first, are durable. Throws if one failed.
+   */
+  long durable();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,116 @@
+package dev.tidemark.follow.journal;
+
+/** Turns a shard's batches, with their repeats and holes, into each entry once and in log order. */
+public final class Sequencer {
+  /** Receives the result. */
+  public interface Listener {
+    void accept(Entry entry);
+
+    /** The log above {@code from} and up to {@code to} is lost. It may end an open transaction. */
+    void gap(long from, long to);
+
+    /** The source has another history, which goes on from this position. */
+    void restart(int epoch, long pos);
+
+    /** The history goes on from this position, but the routes of tables may have been lost. */
+    void renew(int epoch, long pos);
+  }
+
+  /** For a merger that has nothing from any run of the source to doubt. No run has this id. */
+  public static final long UNKNOWN_BOOT = 0;
+
+  private int epoch;
+  private long boot;
+  private Cursor cursor;
+
+  public Sequencer(int epoch, long boot, Cursor cursor) {
+    this.boot = boot;
+    this.epoch = epoch;
+    this.cursor = cursor;
+  }
+
+  public int epoch() {
+    return epoch;
+  }
+
+  /** The run of the source from which the entries up to the cursor last came. */
+  public long boot() {
+    return boot;
+  }
+
+  public Cursor cursor() {
+    return cursor;
+  }
+
+  public void accept(Batch batch, Listener listener) {
+    Batch.Lineage lineage = batch.lineage();
+    if (lineage.epoch() > epoch && Epochs.shareHistory(lineage.epoch(), epoch)) {
+      renew(lineage.epoch(), listener);
+    }
+    boolean restarted = boot != UNKNOWN_BOOT && lineage.boot() != boot;
+    // A relay that found the journal empty has compared nothing, and the next will trust its
+    // batches.
+    boolean blind = restarted && lineage.headPos() == 0;
+    if (lineage.epoch() < epoch
+        || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0 && !blind)) {
+      return;
+    }
+    if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
+      if (!skipTo(batch, listener)) {
+        return;
+      }
+    } else if (restarted && cursor.pos() > lineage.comparedPos()) {
+      // A late write got in after this relay compared histories, and the source has restarted.
+      listener.gap(lineage.comparedPos(), cursor.pos());
+      cursor = Cursor.after(cursor.pos());
+    }
+    boot = lineage.boot();
+    long pos = 0;
+    for (Entry entry : batch.entries()) {
+      pos = entry instanceof Entry.Begin begin ? begin.pos() : pos;
+      if (pos > cursor.pos() || (pos == cursor.pos() && number(entry) > cursor.entries())) {
+        listener.accept(entry);
+      }
+    }
+    if (batch.to().compareTo(cursor) > 0) {
+      cursor = batch.to();
+    }
+  }
+
+  private void renew(int newEpoch, Listener listener) {
+    if (!cursor.betweenTransactions()) {
+      listener.gap(cursor.pos() - 1, cursor.pos());
+      cursor = Cursor.after(cursor.pos());
+    }
+    listener.renew(newEpoch, cursor.pos());
+    epoch = newEpoch;
+  }
+
+  /** Moves over what lies before the batch, unless a relay can still send it. */
+  private boolean skipTo(Batch batch, Listener listener) {
+    Cursor resume = Cursor.after(batch.from().pos());
+    if (batch.lineage().epoch() > epoch) {
+      listener.restart(batch.lineage().epoch(), resume.pos());
+    } else if (Cursor.after(batch.floor()).compareTo(cursor) > 0) {
+      long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
+      long forkPos = batch.lineage().forkPos();
+      listener.gap(forkPos == 0 ? reached : Math.min(reached, forkPos), resume.pos());
+    } else {
+      return false;
+    }
+    epoch = batch.lineage().epoch();
+    cursor = resume;
+    return true;
+  }
+
+  private static long number(Entry entry) {
+    return switch (entry) {
+      case Entry.Row row -> row.number();
+      case Entry.Begin _ -> 0;
+      case Entry.Commit _ -> Long.MAX_VALUE;
+      case Entry.Marked marked -> marked.number();
+      case Entry.Truncate truncate -> truncate.number();
+      case Entry.Altered altered -> altered.number();
+    };
+  }
+}

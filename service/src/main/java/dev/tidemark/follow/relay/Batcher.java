@@ -1,0 +1,130 @@
+package dev.tidemark.follow.relay;
+
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchBuilder;
+import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Entry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts the log into each shard's chain of batches. */
+final class Batcher {
+  /** A batch ends after the transaction that takes it to this size. */
+  private static final int BATCH_BYTES = 64 << 10;
+
+  private final Outbox outbox;
+
+  private final int splitBytes;
+  private final Feed[] feeds;
+  private final List<Feed> inTransaction = new ArrayList<>();
+
+  private long floor;
+  private @Nullable Feed latest;
+  private long latestNumber;
+
+  private long committedPos;
+  private long committedStamp;
+  private Entry.Begin transaction = new Entry.Begin(0, 0, 0);
+
+  private static final class Feed {
+    final int shard;
+    final Batch.Lineage lineage;
+    final BatchBuilder builder = new BatchBuilder();
+    Cursor from;
+    boolean open;
+
+    Feed(int shard, Batch.Lineage lineage, long start) {
+      this.lineage = lineage;
+      this.shard = shard;
+      this.from = Cursor.after(start);
+    }
+  }
+
+  /** A transaction is split over batches only once it has taken one past {@code splitBytes}. */
+  Batcher(Outbox outbox, List<Batch.Lineage> lineages, long start, int splitBytes) {
+    this.outbox = outbox;
+
+    this.splitBytes = splitBytes;
+    this.floor = start;
+    this.committedPos = start;
+    this.feeds = new Feed[outbox.shards()];
+    Arrays.setAll(feeds, shard -> new Feed(shard, lineages.get(shard), start));
+  }
+
+  long committedPos() {
+    return committedPos;
+  }
+
+  /** The position up to which every shard's batches have been sent. Ask only after a flush. */
+  long sentPos() {
+    return Arrays.stream(feeds).mapToLong(feed -> feed.from.pos()).min().orElseThrow();
+  }
+
+  void confirmed(long pos) {
+    floor = pos;
+  }
+
+  void begin(Entry.Begin begin) {
+    transaction = begin;
+  }
+
+  /** The builder to which this shard's entry with this number is to be added. */
+  BatchBuilder builder(int shard, long number) {
+    Feed feed = feeds[shard];
+    Feed last = latest;
+    // Otherwise each shard could be left holding a huge row until the commit.
+    if (last != null && last != feed && last.open && last.builder.bytes() >= 2L * splitBytes) {
+      send(last, new Cursor(transaction.pos(), latestNumber), stamp());
+      open(last);
+    }
+    latest = feed;
+    latestNumber = number;
+    if (!feed.open) {
+      feed.open = true;
+      inTransaction.add(feed);
+      open(feed);
+    } else if (feed.builder.bytes() >= splitBytes) {
+      send(feed, new Cursor(transaction.pos(), number - 1), stamp());
+      open(feed);
+      flush(false);
+    }
+    return feed.builder;
+  }
+
+  void commit() {
+    committedPos = transaction.pos();
+    committedStamp = stamp();
+    for (Feed feed : inTransaction) {
+      feed.open = false;
+      feed.builder.commit();
+      if (feed.builder.bytes() >= BATCH_BYTES) {
+        send(feed, Cursor.after(committedPos), committedStamp);
+      }
+    }
+    inTransaction.clear();
+  }
+
+  /** Sends the whole transactions that wait; with {@code all}, tells idle shards the position. */
+  void flush(boolean all) {
+    for (Feed feed : feeds) {
+      if (!feed.open && (feed.builder.bytes() > 0 || (all && feed.from.pos() < committedPos))) {
+        send(feed, Cursor.after(committedPos), committedStamp);
+      }
+    }
+  }
+
+  private void open(Feed feed) {
+    feed.builder.begin(transaction.pos(), transaction.txid(), transaction.commitMicros());
+  }
+
+  private long stamp() {
+    return History.stamp(transaction.txid(), transaction.commitMicros());
+  }
+
+  private void send(Feed feed, Cursor to, long stamp) {
+    outbox.append(feed.shard, feed.builder.finish(feed.lineage, floor, feed.from, to, stamp), to);
+    feed.from = to;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.follow.relay;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the source's word of a new table into a {@link Mark.Created}, so that the rows which follow
+ * it have a route. Tables that are created in a row are admitted together, as that asks Kafka.
+ *
+ * <p>Relays with different configs may disagree on a table. Each passes on exactly one entry for it
+ * all the same, so they number a transaction's entries alike, and a merger can go on with either.
+ */
+final class NewTables implements LogListener {
+  private static final int BATCH_TABLES = 200;
+
+  private final LogListener next;
+  private final Admission admission;
+  private final List<Created> waiting = new ArrayList<>();
+
+  private record Created(Shape shape, boolean late) {}
+
+  NewTables(LogListener next, Admission admission) {
+    this.next = next;
+    this.admission = admission;
+  }
+
+  @Override
+  public void created(Shape shape, boolean late) {
+    waiting.add(new Created(shape, late));
+    if (waiting.size() == BATCH_TABLES) {
+      admit();
+    }
+  }
+
+  @Override
+  public void begin(long pos, long txid, long commitMicros) {
+    next.begin(pos, txid, commitMicros);
+  }
+
+  @Override
+  public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+    caughtUp().change(relation, layout, before, after);
+  }
+
+  @Override
+  public void truncate(long relation) {
+    caughtUp().truncate(relation);
+  }
+
+  @Override
+  public void altered(long relation, Description now, boolean imagesChanged) {
+    caughtUp().altered(relation, now, imagesChanged);
+  }
+
+  @Override
+  public void mark(Slice mark) {
+    caughtUp().mark(mark);
+  }
+
+  @Override
+  public void commit() {
+    caughtUp().commit();
+  }
+
+  private LogListener caughtUp() {
+    if (!waiting.isEmpty()) {
+      admit();
+    }
+    return next;
+  }
+
+  private void admit() {
+    Map<Long, Admission.Admitted> admitted =
+        admission.admit(waiting.stream().map(Created::shape).toList());
+    for (Created table : waiting) {
+      Admission.Admitted found = admitted.get(table.shape().relation());
+      if (found == null) {
+        next.created(table.shape(), table.late());
+      } else {
+        next.mark(
+            Slice.of(new Mark.Created(found.capture(), table.late(), found.namesake()).encode()));
+      }
+    }
+    waiting.clear();
+  }
+}

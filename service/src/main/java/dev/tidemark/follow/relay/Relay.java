@@ -1,0 +1,139 @@
+package dev.tidemark.follow.relay;
+
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** One run of the relay, from opening the source's log until a call throws. */
+public final class Relay implements AutoCloseable {
+  private static final int SPLIT_BYTES = 512 << 10;
+  private static final int FLUSH_MILLIS = 6;
+  private static final int IDLE_WAIT_MILLIS = 50;
+
+  /** How often even an idle shard is told the position. */
+  private static final int TELL_MILLIS = 200;
+
+  /** A successor sends the last two rounds again before anything new. */
+  private static final int ROUND_MILLIS = 50;
+
+  /** After this many appends, every shard has been told of this position. */
+  private record Round(long appends, long pos) {}
+
+  private final Outbox outbox;
+  private final LogTail tail;
+  private final Batcher batcher;
+  private final LogListener router;
+  private final Deque<Round> rounds = new ArrayDeque<>();
+
+  private long flushedPos;
+  private long roundPos;
+  private long durablePos;
+  private long flushedMillis = Long.MIN_VALUE;
+  private long toldMillis = Long.MIN_VALUE;
+  private long roundMillis = Long.MIN_VALUE;
+
+  /** Takes over the journal writer, and closes it also if the start fails. */
+  public Relay(
+      Source source,
+      String owner,
+      JournalWriter journal,
+      Catalog catalog,
+      Admission admission,
+      Path spillDirectory) {
+    this(source, owner, journal, catalog, admission, spillDirectory, SPLIT_BYTES);
+  }
+
+  /** As above, splitting transactions over batches of this size. */
+  public Relay(
+      Source source,
+      String owner,
+      JournalWriter journal,
+      Catalog catalog,
+      Admission admission,
+      Path spillDirectory,
+      int splitBytes) {
+    outbox = new Outbox(journal, spillDirectory);
+    LogTail opened = null;
+    long start;
+    try {
+      History history = new History(catalog, journal);
+      opened = source.tail(owner);
+      Catalog.Binding binding = history.open(source.address(), opened);
+      if (history.compare(binding, opened)) {
+        long boot = opened.boot();
+        opened.close();
+        opened = source.tail(owner);
+        if (opened.boot() != boot) {
+          throw new SourceException("the source has restarted again");
+        }
+      }
+      tail = opened;
+      start = history.start(binding, tail);
+      batcher = new Batcher(outbox, history.lineages(binding, tail), start, splitBytes);
+      // Read after the tail has opened, so it has the route of every start mark below the tail.
+      List<Catalog.Route> routes = catalog.routes();
+      // A batch may be nearly full when a change is added.
+      long maxChangeBytes = journal.maxBatchBytes() - splitBytes * 5L / 4;
+      router =
+          new NewTables(new Router(batcher, journal.shards(), routes, maxChangeBytes), admission);
+    } catch (RuntimeException e) {
+      if (opened != null) {
+        opened.close();
+      }
+      journal.close();
+      throw e;
+    }
+    flushedPos = start;
+    roundPos = start;
+    durablePos = start;
+  }
+
+  /** Does a slice of work, waiting briefly if there is none. */
+  public void step(long nowMillis) {
+    outbox.pump();
+    boolean busy = batcher.committedPos() > flushedPos || outbox.isHolding();
+    tail.poll(router, busy ? 1 : IDLE_WAIT_MILLIS);
+    long pos = batcher.committedPos();
+    boolean tell = pos > roundPos && nowMillis >= toldMillis + TELL_MILLIS;
+    if (tell || nowMillis >= flushedMillis + FLUSH_MILLIS) {
+      batcher.flush(tell);
+      flushedPos = pos;
+      flushedMillis = nowMillis;
+      toldMillis = tell ? nowMillis : toldMillis;
+      endRoundIfDue(nowMillis);
+    }
+    confirm();
+  }
+
+  private void endRoundIfDue(long nowMillis) {
+    if (nowMillis >= roundMillis + ROUND_MILLIS && batcher.sentPos() > roundPos) {
+      roundPos = batcher.sentPos();
+      roundMillis = nowMillis;
+      rounds.add(new Round(outbox.appends(), roundPos));
+    }
+  }
+
+  /** Stays one round behind, so that a successor meets the journal's last transaction again. */
+  private void confirm() {
+    long durable = outbox.durable();
+    while (!rounds.isEmpty() && rounds.getFirst().appends() <= durable) {
+      tail.confirm(durablePos);
+      batcher.confirmed(durablePos);
+      durablePos = rounds.removeFirst().pos();
+    }
+  }
+
+  @Override
+  public void close() {
+    try (outbox) {
+      tail.close();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tidemark.follow.relay;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Hands each entry of the log to the shards that need it. */
+final class Router implements LogListener {
+  private final Batcher batcher;
+
+  private final Routes routes = new Routes();
+  private final int[] allShards;
+  private final long maxChangeBytes;
+  private long number;
+  private boolean starts;
+
+  Router(Batcher batcher, int shards, List<Catalog.Route> known, long maxChangeBytes) {
+    this.maxChangeBytes = maxChangeBytes;
+    this.batcher = batcher;
+
+    this.allShards = IntStream.range(0, shards).toArray();
+    known.forEach(route -> routes.add(route.relation(), route.placement()));
+  }
+
+  @Override
+  public void begin(long pos, long txid, long commitMicros) {
+    batcher.begin(new Entry.Begin(pos, txid, commitMicros));
+    number = 0;
+  }
+
+  @Override
+  public void change(long relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+    number++;
+    boolean fits =
+        (before == null ? 0L : before.length()) + (after == null ? 0 : after.length())
+            <= maxChangeBytes;
+    for (int shard : routes.of(relation)) {
+      if (fits) {
+        batcher.builder(shard, number).row(number, relation, layout, before, after);
+      } else {
+        // A merger takes a change in a layout that it does not know for a gap, and repairs the
+        // table.
+        batcher.builder(shard, number).row(number, relation, ~layout, null, null);
+      }
+    }
+  }
+
+  @Override
+  public void truncate(long relation) {
+    number++;
+    for (int shard : routes.of(relation)) {
+      batcher.builder(shard, number).truncate(number, relation);
+    }
+  }
+
+  @Override
+  public void altered(long relation, Description now, boolean imagesChanged) {
+    number++;
+    for (int shard : routes.of(relation)) {
+      batcher.builder(shard, number).altered(number, relation, now, imagesChanged);
+    }
+    if (now instanceof Description.Dropped) {
+      routes.remove(relation);
+    }
+  }
+
+  @Override
+  public void mark(Slice bytes) {
+    number++;
+    Mark mark = Mark.decode(bytes);
+    if (mark instanceof Mark.Start start) {
+      routes.add(start.capture().shape().relation(), start.placement());
+      starts = true;
+    } else if (mark instanceof Mark.Created created) {
+      routes.add(created.capture().shape().relation(), created.placement());
+      starts = true;
+    } else if (mark instanceof Mark.Watch watch) {
+      routes.add(watch.relation(), watch.placement());
+    }
+    int[] shards = mark instanceof Mark.ForTable one ? Routes.lanes(one.placement()) : allShards;
+    for (int shard : shards) {
+      batcher.builder(shard, number).mark(number, bytes);
+    }
+  }
+
+  @Override
+  public void commit() {
+    batcher.commit();
+    if (starts) {
+      // A merger saves a new table only between batches, and must do so before it emits any of it.
+      batcher.flush(false);
+      starts = false;
+    }
+  }
+}

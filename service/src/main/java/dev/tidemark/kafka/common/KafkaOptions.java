@@ -1,0 +1,51 @@
+package dev.tidemark.kafka.common;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Where a pipeline's topics are.
+ *
+ * @param properties passed to every client
+ * @param shards used only when the pipeline is created
+ * @param sharedTopics whether new tables go into one topic
+ * @param alwaysTransactions whether all output goes in transactions, whatever the broker
+ * @param alwaysReplicate whether even staged chunks go only to topics that Kafka replicates
+ */
+public record KafkaOptions(
+    String name,
+    String bootstrap,
+    Map<String, String> properties,
+    int shards,
+    boolean sharedTopics,
+    boolean alwaysTransactions,
+    boolean alwaysReplicate) {
+  /** Properties with this prefix are settings for tables' topics and the early topic. */
+  public static final String TOPIC_PREFIX = "topic.";
+
+  public KafkaOptions(
+      String name,
+      String bootstrap,
+      Map<String, String> properties,
+      int shards,
+      boolean sharedTopics) {
+    this(name, bootstrap, properties, shards, sharedTopics, false, false);
+  }
+
+  /** The properties that have {@link #TOPIC_PREFIX}, without it. */
+  public Map<String, String> topicSettings() {
+    Map<String, String> settings = new HashMap<>();
+    properties.forEach((name, value) -> {
+      if (name.startsWith(TOPIC_PREFIX)) {
+        settings.put(name.substring(TOPIC_PREFIX.length()), value);
+      }
+    });
+    return settings;
+  }
+
+  /** Leaves out the properties, which may hold a password. */
+  @Override
+  public String toString() {
+    return "KafkaOptions[" + name + " at " + bootstrap + "]";
+  }
+}

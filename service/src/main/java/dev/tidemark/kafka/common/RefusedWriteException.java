@@ -1,0 +1,61 @@
+package dev.tidemark.kafka.common;
+
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.source.TableException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A topic refuses a write, and will do so until an operator changes something. */
+public final class RefusedWriteException extends PipelineException {
+  private static final long serialVersionUID = 1;
+
+  private final String topic;
+  private final Errors error;
+  private final @Nullable String table;
+
+  /** {@code table} is null unless Kafka objects to one record, and that has a table's header. */
+  public RefusedWriteException(String topic, @Nullable String table, Errors error) {
+    super("the topic " + topic + explain(error));
+    this.topic = topic;
+    this.table = table;
+    this.error = error;
+  }
+
+  public String topic() {
+    return topic;
+  }
+
+  /** Whether this table's records cannot be written. */
+  public boolean concerns(Placement placement) {
+    return table == null
+        ? placement.topic().equals(topic)
+        : placement.table().toString().equals(table);
+  }
+
+  /** Whether it is about a topic that a whole shard needs, whichever of its tables were to fail. */
+  public boolean concernsAll(String pipeline) {
+    TopicNames names = new TopicNames(pipeline);
+    return table == null && (names.fixed().contains(topic) || names.shared().equals(topic));
+  }
+
+  /** For a write of one table's copied rows, where no other table is to blame for their size. */
+  public RuntimeException whileCopying() {
+    return error == Errors.MESSAGE_TOO_LARGE
+        ? new TableException(
+            "a row is too large for the topic %s; shorten it, exclude its large column, or raise that topic's max.message.bytes"
+                .formatted(topic))
+        : this;
+  }
+
+  private static String explain(Errors error) {
+    return switch (error) {
+      case MESSAGE_TOO_LARGE -> " refuses a record as too large; raise its max.message.bytes";
+      case RECORD_LIST_TOO_LARGE -> " refuses a record as too large; raise its segment.bytes";
+      case INVALID_RECORD ->
+          " refuses a record, as a compacted one does if it has no key; set its cleanup.policy to delete";
+      case TOPIC_AUTHORIZATION_FAILED ->
+          " is denied to this Kafka user; grant all operations on it";
+      default -> " refuses a write: " + error.message();
+    };
+  }
+}

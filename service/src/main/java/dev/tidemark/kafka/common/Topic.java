@@ -1,0 +1,32 @@
+package dev.tidemark.kafka.common;
+
+/** The topics that every pipeline has. All but the catalog have one partition per shard. */
+public enum Topic {
+  CHECKPOINTS("_checkpoints", 16),
+  JOURNAL("_journal", 100),
+  STAGING("_staging", 100),
+  PROGRESS("progress", 16),
+  SCHEMAS("schemas", 16),
+  EARLY("early", 256),
+  CATALOG("_catalog", 16);
+
+  private final String suffix;
+  private final int segmentMegabytes;
+
+  Topic(String suffix, int segmentMegabytes) {
+    this.suffix = suffix;
+    this.segmentMegabytes = segmentMegabytes;
+  }
+
+  String suffix() {
+    return suffix;
+  }
+
+  /**
+   * Kafka frees disk a whole segment at a time, so the topics that are trimmed have small ones. It
+   * also refuses a batch that is larger than a segment, so those with rows must fit the largest.
+   */
+  public int segmentBytes() {
+    return segmentMegabytes << 20;
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * Marks: Tidemark's own entries in the source's log. Whatever changes the output enters as a mark,
- * so it has a log position, and every replay of the journal meets it at the same place.
- */
-@NullMarked
-package dev.tidemark.mark;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,454 @@
+package dev.tidemark.merge.merger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.Lane;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane of one table. Its state changes only here, by a {@link Transition}, and {@link #check}
+ * says what must hold in each. {@link Lifecycle} decides which move a mark calls for, {@link
+ * Follower} merges rows, and {@link Following} accounts for the changes that have no event.
+ */
+final class LaneState {
+  /** Why the lane's output has to be emptied before anything else happens to it. */
+  enum Damage {
+    NONE,
+    /** The source has another history. */
+    RESTORED,
+    /** Journal or staged data is gone, so records that were sent cannot be sent again alike. */
+    LOST
+  }
+
+  /** The table's present shape, for early changes, while the lane holds rows of an older one. */
+  record Next(Lane lane, RowHasher hasher) {}
+
+  record Failure(String reason, boolean retry) {}
+
+  /** The log has said nothing about this relation since {@code pos}, and has had no gap. */
+  record Watch(long relation, long pos) {}
+
+  record Saved(
+      Placement placement,
+      @Nullable Capture capture,
+      boolean unstarted,
+      @Nullable Shape nextShape,
+      TableState state,
+      long generation,
+      boolean following,
+      boolean joining,
+      long followedToPos,
+      boolean written,
+      boolean approved,
+      boolean paused,
+      Damage damage,
+      @Nullable Failure failure,
+      LaneProgress.@Nullable Gap gap,
+      Ledger.Saved ledger,
+      Copy.@Nullable Saved copy,
+      @Nullable Fingerprint fingerprint,
+      @Nullable Watch watch,
+      long refusedMillis,
+      long freshSeq) {
+
+    static Saved of(Placement placement) {
+      return new Saved(
+          placement,
+          null,
+          false,
+          null,
+          TableState.PENDING,
+          0,
+          false,
+          false,
+          0,
+          false,
+          false,
+          false,
+          Damage.NONE,
+          null,
+          null,
+          Ledger.Saved.NEW,
+          null,
+          null,
+          null,
+          0,
+          0);
+    }
+  }
+
+  final Shard shard;
+  final Placement placement;
+  final int index;
+  Ledger ledger;
+  private final Following following;
+
+  /** Whether any lane may have emitted rows. Set by marks alone, so that lanes agree on it. */
+  boolean written;
+
+  /** Whether an operator has asked for the next start, and so accepts a change of shape. */
+  boolean approved;
+
+  boolean paused;
+
+  /** When its topic refused a record, if it has emitted none since; else zero. */
+  long refusedMillis;
+
+  /** The latest that was logged since the present copy, or the last one, began. */
+  @Nullable Fingerprint fingerprint;
+
+  RowHasher hasher = new RowHasher(List.of());
+
+  /** Whether the current transaction, and whether any since the last report, has touched it. */
+  boolean touched;
+
+  boolean unreported;
+
+  private TableState state;
+  private long generation;
+  private long freshSeq;
+  private Damage damage;
+  private @Nullable Failure failure;
+  private @Nullable Copy copy;
+  private @Nullable Next next;
+  private @Nullable Watch watch;
+  private @Nullable Lane lane;
+
+  /** Whether it has its capture from a {@code Mark.Created} alone, and so may have no topic. */
+  private boolean unstarted;
+
+  LaneState(Shard shard, Saved saved) {
+    this.shard = shard;
+    placement = saved.placement();
+    index = placement.shards().indexOf(shard.index);
+    ledger = new Ledger(shard, saved.ledger());
+    state = saved.state();
+    generation = saved.generation();
+    following = new Following(saved);
+    watch = saved.watch();
+    unstarted = saved.unstarted();
+    refusedMillis = saved.refusedMillis();
+    freshSeq = saved.freshSeq();
+    written = saved.written();
+    approved = saved.approved();
+    paused = saved.paused();
+    damage = saved.damage();
+    failure = saved.failure();
+    fingerprint = saved.fingerprint();
+    if (saved.capture() != null) {
+      setCapture(saved.capture());
+    }
+    if (saved.nextShape() != null) {
+      setNext(saved.nextShape());
+    }
+    if (saved.copy() != null) {
+      setCopy(saved.copy(), new Windows(shard, saved.copy().windows()));
+    }
+  }
+
+  TableState state() {
+    return state;
+  }
+
+  long generation() {
+    return generation;
+  }
+
+  Damage damage() {
+    return damage;
+  }
+
+  @Nullable Copy copy() {
+    return copy;
+  }
+
+  @Nullable Next next() {
+    return next;
+  }
+
+  boolean isJoining() {
+    return following.isJoining();
+  }
+
+  boolean isFollowing() {
+    return following.isActive();
+  }
+
+  void watch(long relation) {
+    if (watch == null || watch.relation() != relation) {
+      watch = new Watch(relation, shard.pos());
+    }
+  }
+
+  /** The log says that this relation's definition has changed. */
+  void unwatch(long relation) {
+    if (watch != null && watch.relation() == relation) {
+      watch = null;
+    }
+  }
+
+  /** Whether the lane would know if the relation had lost its name or its logging after pos. */
+  boolean hasWatched(long relation, long pos) {
+    return follows(relation)
+        || (watch != null && watch.relation() == relation && watch.pos() <= pos);
+  }
+
+  /**
+   * Takes the changes of this capture's relation from here on. Unless this is the lane's first move
+   * and {@code onTime}, the changes that it has missed are announced as a gap.
+   */
+  void follow(Capture capture, boolean onTime) {
+    if (!follows(capture.shape().relation())) {
+      unfollow();
+    }
+    if (onTime && generation == 0) {
+      following.begin();
+    }
+    following.resume(shard.pos());
+    dropCopy();
+    setCapture(capture);
+    next = null;
+    watch = null;
+    unstarted = false;
+  }
+
+  /** As {@link #follow}, for a table that has yet to be started. */
+  void followCreated(Capture capture, boolean onTime) {
+    boolean wasKnown = isKnown();
+    follow(capture, onTime);
+    unstarted = !wasKnown;
+    if (state != TableState.PENDING) {
+      move(Transition.CREATE);
+    }
+  }
+
+  /** From the present transaction on, changes have no events. */
+  void unfollow() {
+    unfollowAbove(shard.pos() - 1);
+  }
+
+  void unfollowAbove(long pos) {
+    shard.followingChanged |= following.isActive();
+    following.stop(pos);
+    next = null;
+  }
+
+  /** Every transaction that was open when the present copy began has ended. */
+  void passBarrier() {
+    if (copy != null && !copy.retracting()) {
+      shard.followingChanged |= following.isJoining();
+      following.passBarrier(shard.pos());
+    }
+  }
+
+  void announceGap(long from, long to) {
+    following.announce(from, to);
+  }
+
+  /**
+   * Entries above {@code pos} may have been missed. Any of them could have given the relation
+   * another name or taken it out of the log, so only a new start can say whose changes follow.
+   */
+  void interrupt(long pos, Damage cause) {
+    // Zero stands for a lane that was itself lost.
+    unfollowAbove(cause == Damage.LOST && pos > 0 ? Math.max(pos, shard.committedPos) : pos);
+    watch = null;
+    freeze();
+    damage = cause.compareTo(damage) > 0 ? cause : damage;
+  }
+
+  /** Also voids any start that was based on the damaged lane. */
+  void healed() {
+    damage = Damage.NONE;
+    freeze();
+    generation = shard.pos();
+  }
+
+  void clearNext() {
+    next = null;
+  }
+
+  void setNext(Shape shape) {
+    Capture capture = new Capture(shape, placement, capture().settings(), List.of());
+    next = new Next(new Lane(capture, index), new RowHasher(shape.key()));
+  }
+
+  Saved save() {
+    Long eventsTo = following.eventsTo();
+    return new Saved(
+        placement,
+        hasCapture() ? capture() : null,
+        unstarted,
+        next == null ? null : next.lane().capture().shape(),
+        state,
+        generation,
+        following.isActive(),
+        following.isJoining(),
+        eventsTo == null ? 0 : eventsTo,
+        written,
+        approved,
+        paused,
+        damage,
+        failure,
+        following.gap(),
+        ledger.save(),
+        copy == null ? null : copy.save(),
+        fingerprint,
+        watch,
+        refusedMillis,
+        freshSeq);
+  }
+
+  LaneProgress report() {
+    unreported = false;
+    following.reported();
+    Ledger.Saved emitted = ledger.save();
+    return new LaneProgress(
+        placement,
+        index,
+        state,
+        isKnown() && (copy == null || !copy.retracting()) ? capture().shape().relation() : 0,
+        isKnown() ? capture().shape().layout() : 0,
+        isKnown() ? capture().settings() : null,
+        generation,
+        emitted.seq(),
+        emitted.earlySeq(),
+        emitted.firstSeq(),
+        emitted.digest(),
+        copy != null && copy.repair() ? copy.terms.frozen() : null,
+        copy == null ? 0 : copy.copiedRows(),
+        copy == null ? 0 : copy.copiedBytes(),
+        copy == null ? 0 : copy.estimatedRows(),
+        paused || shard.paused,
+        copy != null && !copy.isPastBarrier(),
+        failure == null ? null : failure.reason(),
+        failure != null && failure.retry(),
+        following.gap(),
+        following.eventsTo(),
+        copy == null ? "" : copy.map(),
+        copy == null ? 0 : copy.scanPercent());
+  }
+
+  /** Whether the table has ever been started. */
+  boolean isKnown() {
+    return hasCapture() && !unstarted;
+  }
+
+  boolean hasCapture() {
+    return lane != null;
+  }
+
+  Lane lane() {
+    return requireNonNull(lane);
+  }
+
+  Capture capture() {
+    return lane().capture();
+  }
+
+  boolean canTruncate() {
+    return capture().settings().format().hasTruncate();
+  }
+
+  boolean awaitsOperator() {
+    return failure != null && !failure.retry();
+  }
+
+  /** A copy under way carries on, with its covered part and windows. */
+  void setCapture(Capture capture) {
+    lane = new Lane(capture, index, capture.settings().format().hasTruncate() ? 0 : freshSeq);
+    hasher = new RowHasher(capture.shape().key());
+    if (copy != null) {
+      setCopy(copy.save(), copy.windows);
+    }
+  }
+
+  /** A gap can hide from one lane the chunk that another has emitted. */
+  void agreeOnWritten(boolean byAnyLane) {
+    written |= byAnyLane && isKnown() && placement.lanes() > 1;
+  }
+
+  /** What was emitted stays as it is. A complete copy keeps its generation; all else ends it. */
+  void move(Transition transition) {
+    state = transition.from(state);
+    generation = transition == Transition.COMPLETE ? generation : shard.pos();
+    failure = null;
+    dropCopy();
+  }
+
+  /** Asks for a new start, unless the lane is not being captured anyway. */
+  void freeze() {
+    if (Transition.FREEZE.leaves(state)) {
+      move(Transition.FREEZE);
+    }
+  }
+
+  void fail(String reason, boolean retry) {
+    move(Transition.FAIL);
+    failure = new Failure(reason, retry);
+  }
+
+  /** Throws if the parts of the lane contradict its state. */
+  void check() {
+    boolean consistent =
+        switch (state) {
+          case PENDING, FAILED -> copy == null;
+          case COPYING, REPAIRING -> copy != null && (isFollowing() || copy.retracting());
+          case LIVE -> copy == null && isFollowing() && !following.isJoining() && next == null;
+          case RETIRED -> copy == null && !isFollowing();
+        };
+    if (!consistent || (failure != null) != (state == TableState.FAILED)) {
+      throw new IllegalStateException(
+          "the lane of %s cannot be %s".formatted(placement.table(), state));
+    }
+  }
+
+  void beginCopy(Copy.Mode mode, long estimatedBytes, long estimatedRows) {
+    move(mode == Copy.Mode.FRESH ? Transition.COPY : Transition.REPAIR);
+    fingerprint = null;
+    LaneProgress.Frozen frozen =
+        new LaneProgress.Frozen(ledger.save().seq(), ledger.save().digest());
+    Copy.Terms terms = new Copy.Terms(generation, mode, frozen, estimatedBytes, estimatedRows);
+    setCopy(Copy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
+  }
+
+  /** Empties the output with a truncate record, if it has rows and its format has one. */
+  void tryToEmpty() {
+    if (written && canTruncate()) {
+      ledger.truncate(lane(), false);
+      written = false;
+    }
+  }
+
+  /** Counts from nothing again, and leaves what was emitted standing. */
+  void abandonOutput() {
+    ledger.emptied();
+    written = false;
+    freshSeq = ledger.save().firstSeq();
+    setCapture(capture());
+  }
+
+  void dropCopy() {
+    if (copy != null) {
+      copy.close();
+      copy = null;
+    }
+  }
+
+  private boolean follows(long relation) {
+    return isFollowing() && capture().shape().relation() == relation;
+  }
+
+  private void setCopy(Copy.Saved saved, Windows windows) {
+    copy = new Copy(shard, capture(), saved, windows);
+    copy.setPaused(paused);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.tidemark.merge.merger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** One shard's lanes, by name and by the relation that they follow. */
+final class Lanes {
+  private final Shard shard;
+  private final Map<TableName, LaneState> byName = new TreeMap<>();
+  private final Map<Long, List<LaneState>> byRelation = new HashMap<>();
+  private boolean indexed;
+
+  Lanes(Shard shard, List<LaneState.Saved> saved) {
+    this.shard = shard;
+    saved.forEach(lane -> byName.put(lane.placement().table(), new LaneState(shard, lane)));
+  }
+
+  /** In name order. */
+  Collection<LaneState> all() {
+    sweep();
+    return byName.values();
+  }
+
+  /** Whether it has the lane that {@link #of(Placement)} gives. */
+  boolean has(Placement placement) {
+    sweep();
+    LaneState lane = byName.get(placement.table());
+    // Until a table is started, its lane may have been made from a mark of a lost catalog, or from
+    // one that names a single lane.
+    return lane != null && (lane.hasCapture() || lane.placement.equals(placement));
+  }
+
+  LaneState of(Placement placement) {
+    if (!has(placement)) {
+      byName.put(placement.table(), new LaneState(shard, LaneState.Saved.of(placement)));
+    }
+    return requireNonNull(byName.get(placement.table()));
+  }
+
+  /** A table's first lane plans its copy. After a gap, only a lane itself knows its rows' shape. */
+  List<CopyView> planned() {
+    List<CopyView> copies = new ArrayList<>();
+    for (LaneState lane : all()) {
+      Copy copy = lane.copy();
+      if (copy != null && (lane.index == 0 || copy.retracting())) {
+        copies.add(copy);
+      }
+    }
+    return copies;
+  }
+
+  /** The lowest position that a window needs; the maximum if none does. */
+  long neededPos() {
+    return copies().mapToLong(copy -> copy.windows.neededPos()).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** The position of the oldest open window's low mark; the maximum if none is open. */
+  long oldestLowPos() {
+    return copies()
+        .flatMap(copy -> copy.windows.all().stream())
+        .mapToLong(Windows.Window::lowPos)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void sweep() {
+    if (!shard.forgotten.isEmpty()) {
+      shard.forgotten.forEach(byName::remove);
+      shard.forgotten.clear();
+      reindex();
+    }
+  }
+
+  private Stream<Copy> copies() {
+    return all().stream().flatMap(lane -> Stream.ofNullable(lane.copy()));
+  }
+
+  /** To be called when a lane may have taken on another relation. */
+  void reindex() {
+    indexed = false;
+  }
+
+  /** The lanes whose shape has this relation. After a gap hid a rename, there can be two. */
+  List<LaneState> of(long relation) {
+    sweep();
+    if (!indexed) {
+      byRelation.clear();
+      for (LaneState lane : all()) {
+        if (lane.hasCapture()) {
+          long key = lane.capture().shape().relation();
+          byRelation.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(lane);
+        }
+      }
+      indexed = true;
+    }
+    return byRelation.getOrDefault(relation, List.of());
+  }
+}

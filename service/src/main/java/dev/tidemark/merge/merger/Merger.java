@@ -1,0 +1,435 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.model.chunk.UnorderedValueException;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Output;
+import dev.tidemark.source.TableException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Merges one shard's entries, which a {@link Sequencer} gives it once each and in order. */
+public final class Merger implements Sequencer.Listener, AutoCloseable {
+  /** A topic has refused a record of these tables, which was emitted at or below {@code pos}. */
+  public record Refusal(Predicate<Placement> tables, String reason, long pos) {}
+
+  private final List<Refusal> refusals = new ArrayList<>();
+  private final Shard shard;
+  private final Lanes lanes;
+  private final StagingFloor stagingFloor = new StagingFloor();
+  private final List<LaneState> touched = new ArrayList<>();
+  private final TableEvents events;
+  private @Nullable Entry merging;
+  private boolean orphaned;
+  private long changes;
+  private boolean damaged = true;
+  private boolean hasDamagedNewcomer;
+  private boolean replaying;
+  private boolean eventful;
+  private boolean reshaped;
+  private boolean replayable = true;
+
+  public Merger(
+      int index,
+      MergerState state,
+      StagingReader staging,
+      Output output,
+      long budgetBytes,
+      Path spillDirectory,
+      LongSupplier wallMillis) {
+    shard = new Shard(index, staging, new Spills(budgetBytes, spillDirectory), output, wallMillis);
+    shard.transaction = state.transaction();
+    shard.emitted = state.emitted();
+    shard.epoch = state.epoch();
+    shard.paused = state.paused();
+    lanes = new Lanes(shard, state.lanes());
+    events = new TableEvents(shard);
+    changes = state.changes();
+    orphaned = state.orphaned();
+  }
+
+  /** While replaying what was committed before, lost data is noted, and answered afterwards. */
+  public void setOutput(Output output, boolean isReplaying) {
+    shard.output = output;
+    replaying = isReplaying;
+    events.mute(isReplaying);
+  }
+
+  /** An earlier owner has committed the events up to this position, whatever is lost since. */
+  public void committedThrough(long pos) {
+    shard.committedPos = pos;
+  }
+
+  /** The changes to these tables above {@code pos} may not have reached their topics. */
+  public void outputBroken(Set<String> brokenTables, long pos) {
+    for (LaneState lane : lanes.all()) {
+      if (brokenTables.contains(lane.placement.table().toString())) {
+        events.broken(lane);
+        lane.ledger.release(Ending.LAST);
+        lane.interrupt(Math.max(0, Math.min(pos, shard.pos() - 1)), LaneState.Damage.LOST);
+        damaged = true;
+        // A replay would take the records that were dropped for sent.
+        replayable = false;
+      }
+    }
+  }
+
+  @Override
+  public void accept(Entry entry) {
+    merging = entry;
+    switch (entry) {
+      case Entry.Begin begin -> {
+        shard.transaction = begin;
+        if (!refusals.isEmpty() && !replaying) {
+          failRefused();
+        }
+        if (damaged) {
+          heal();
+        }
+      }
+      case Entry.Row row -> {
+        changes++;
+        apply(row.relation(), lane -> Follower.row(lane, row));
+      }
+      case Entry.Commit _ -> {
+        // The next batch may be committed as a part, which has no report. It must not hold a
+        // table's first record, as a salvage looks only at tables that were reported.
+        if (hasDamagedNewcomer) {
+          heal();
+        }
+        release();
+      }
+      case Entry.Marked marked -> mark(marked.mark());
+      case Entry.Truncate truncate -> apply(truncate.relation(), Lifecycle::truncate);
+      case Entry.Altered altered -> {
+        lanes.all().forEach(lane -> lane.unwatch(altered.relation()));
+        apply(altered.relation(), lane -> Lifecycle.altered(lane, altered));
+      }
+    }
+  }
+
+  /** Takes an entry from before the saved state, to refill the windows. */
+  public void restore(Entry entry) {
+    if (entry instanceof Entry.Begin begin) {
+      shard.transaction = begin;
+    } else if (entry instanceof Entry.Row row) {
+      for (LaneState lane : lanes.of(row.relation())) {
+        if (lane.isFollowing()) {
+          Follower.restore(lane, row);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void gap(long from, long to) {
+    events.interrupted(
+        lanes.all().size(),
+        "the source's log lacks the changes from %d to %d, which will have no events"
+            .formatted(from, to),
+        "repaired");
+    interrupt(from, to, LaneState.Damage.NONE);
+    lanes.all().forEach(lane -> lane.announceGap(from, to));
+  }
+
+  @Override
+  public void restart(int epoch, long pos) {
+    events.interrupted(
+        lanes.all().size(),
+        "the source was restored or replaced, and its positions have gone back",
+        "truncated and copied again");
+    // Positions may fall now, and a successor goes by the highest that it finds.
+    shard.output.withhold();
+    refusals.clear();
+    shard.committedPos = 0;
+    shard.epoch = epoch;
+    interrupt(pos, pos, LaneState.Damage.RESTORED);
+  }
+
+  @Override
+  public void renew(int epoch, long pos) {
+    events.interrupted(lanes.all().size(), "Kafka has lost the pipeline's catalog", "repaired");
+    shard.epoch = epoch;
+    interrupt(pos, pos, LaneState.Damage.NONE);
+  }
+
+  /** Journal that was, or may have been, merged before is gone. */
+  public void journalLost(int epoch) {
+    // A replay cannot go on from here, so this is news even during one.
+    events.mute(false);
+    events.interrupted(
+        lanes.all().size(), "Kafka has lost part of the journal", "truncated and copied again");
+    events.mute(replaying);
+    shard.epoch = epoch;
+    orphaned = true;
+    replayable = false;
+    interrupt(Math.max(0, shard.pos() - 1), shard.pos(), LaneState.Damage.LOST);
+  }
+
+  /** Has the tables fail before they emit again what was refused. */
+  public void avoid(Refusal refusal) {
+    refusals.add(refusal);
+  }
+
+  /** This new refusal, and the earlier ones whose effect may not be committed yet. */
+  public List<Refusal> refusals(Predicate<Placement> tables, String reason) {
+    Refusal latest = new Refusal(tables, reason, shard.pos());
+    return Stream.concat(refusals.stream(), Stream.of(latest)).toList();
+  }
+
+  /** Lets go of the batch that has just been merged, as its transaction goes on. */
+  public void parkHeldChanges() {
+    touched.forEach(lane -> lane.ledger.park());
+  }
+
+  public MergerState save() {
+    reshaped = false;
+    shard.followingChanged = false;
+    replayable = true;
+    List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
+    return new MergerState(
+        shard.epoch, shard.transaction, changes, shard.emitted, shard.paused, orphaned, saved);
+  }
+
+  public ShardProgress report(long pos, boolean full) {
+    eventful = false;
+    List<LaneProgress> reported = new ArrayList<>();
+    for (LaneState lane : lanes.all()) {
+      if (full || lane.unreported) {
+        reported.add(lane.report());
+      }
+    }
+    long commitMicros = shard.transaction.commitMicros();
+    return new ShardProgress(shard.index, shard.epoch, pos, commitMicros, changes, full, reported);
+  }
+
+  /** What has happened to tables since the last call, other than in a replay. */
+  public List<TableEvent> takeEvents() {
+    return events.take();
+  }
+
+  /** Whether something has happened since the last report that others are waiting to hear. */
+  public boolean isEventful() {
+    return eventful;
+  }
+
+  /** Whether lanes may be out of step with their topics until the next transaction begins. */
+  public boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Whether the next commit must save the state, as a replay might not lead to it. */
+  public boolean mustSave() {
+    return reshaped || shard.followingChanged;
+  }
+
+  /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */
+  public boolean isReplayable() {
+    return replayable;
+  }
+
+  public long emitted() {
+    return shard.emitted;
+  }
+
+  public long spilledBytes() {
+    return shard.spills.spilledBytes();
+  }
+
+  /** The copies that this shard plans. */
+  public List<CopyView> copies() {
+    return lanes.planned();
+  }
+
+  /** The lowest position that a window needs; the maximum if none does. */
+  public long neededPos() {
+    return lanes.neededPos();
+  }
+
+  /** By partition of staging, the offset below which no chunk can count any more. */
+  public Map<Integer, Long> stagingFloor() {
+    return stagingFloor.floor(lanes.oldestLowPos());
+  }
+
+  @Override
+  public void close() {
+    lanes.all().forEach(LaneState::dropCopy);
+    shard.spills.clearParking();
+  }
+
+  private void mark(Mark mark) {
+    switch (mark) {
+      case Mark.Heartbeat heartbeat -> heartbeat(heartbeat);
+      case Mark.PauseAll pause -> {
+        shard.paused = pause.paused();
+        for (LaneState lane : lanes.all()) {
+          // Resuming all also lifts the pauses of single tables.
+          if (!pause.paused()) {
+            Lifecycle.mark(lane, new Mark.Pause(lane.placement, false));
+          }
+          lane.unreported = true;
+        }
+        eventful = true;
+      }
+      case Mark.ForTable one -> markTable(one);
+    }
+  }
+
+  private void markTable(Mark.ForTable mark) {
+    boolean isNew = !lanes.has(mark.placement());
+    LaneState lane = lanes.of(mark.placement());
+    if (mark instanceof Mark.High high) {
+      stagingFloor.saw(high.stagedFor(shard.index), shard.pos());
+    }
+    boolean wasKnown = lane.isKnown();
+    if (orphaned && !wasKnown && mark instanceof Mark.Created) {
+      // Its early records could repeat seqs that were sent before the loss. Its start has a gap.
+      return;
+    }
+    apply(lane, same -> Lifecycle.mark(same, mark));
+    if (orphaned && !wasKnown && lane.isKnown()) {
+      lane.interrupt(0, LaneState.Damage.LOST);
+      damaged = true;
+      hasDamagedNewcomer = true;
+    }
+    if (isNew || mark instanceof Mark.Start || mark instanceof Mark.Created) {
+      lanes.reindex();
+      reshaped |= !wasKnown;
+    }
+    eventful |= !(mark instanceof Mark.Low || mark instanceof Mark.Watch);
+  }
+
+  private void heartbeat(Mark.Heartbeat heartbeat) {
+    for (LaneState lane : lanes.all()) {
+      Copy copy = lane.copy();
+      if (copy != null) {
+        lane.unreported |= !copy.isPastBarrier();
+        copy.heartbeat(heartbeat);
+        if (copy.isPastBarrier()) {
+          lane.passBarrier();
+        }
+      }
+    }
+    for (Fingerprint now : heartbeat.fingerprints()) {
+      apply(now.relation(), lane -> Lifecycle.inspected(lane, now));
+    }
+  }
+
+  private void apply(long relation, Consumer<LaneState> step) {
+    for (LaneState lane : lanes.of(relation)) {
+      if (lane.isFollowing()) {
+        apply(lane, step);
+      }
+    }
+  }
+
+  private void apply(LaneState lane, Consumer<LaneState> step) {
+    if (lane.damage() != LaneState.Damage.NONE) {
+      return;
+    }
+    touch(lane);
+    TableState before = lane.state();
+    boolean hadRows = lane.written;
+    Capture described = merging instanceof Entry.Altered && lane.isKnown() ? lane.capture() : null;
+    try {
+      step.accept(lane);
+    } catch (UnorderedValueException e) {
+      lane.freeze();
+    } catch (TableException e) {
+      lane.fail(String.valueOf(e.getMessage()), false);
+    }
+    lane.check();
+    if (lane.state() != before) {
+      eventful = true;
+      events.moved(lane, before, hadRows, merging);
+    } else if (described != null
+        && before == TableState.LIVE
+        && !described.shape().columns().equals(lane.capture().shape().columns())) {
+      events.reshaped(lane);
+    }
+    damaged |= lane.damage() != LaneState.Damage.NONE;
+  }
+
+  private void touch(LaneState lane) {
+    lane.unreported = true;
+    if (!lane.touched) {
+      lane.touched = true;
+      touched.add(lane);
+    }
+  }
+
+  private void failRefused() {
+    for (Refusal refusal : refusals) {
+      if (shard.pos() <= refusal.pos()) {
+        for (LaneState lane : lanes.all()) {
+          if (lane.isKnown() && lane.refusedMillis == 0 && refusal.tables().test(lane.placement)) {
+            touch(lane);
+            TableState before = lane.state();
+            Restarts.refuse(lane, refusal.reason());
+            events.moved(lane, before, false, merging);
+            replayable = false;
+            eventful = true;
+            reshaped = true;
+          }
+        }
+      }
+    }
+  }
+
+  private void heal() {
+    damaged = false;
+    hasDamagedNewcomer = false;
+    for (LaneState lane : lanes.all()) {
+      if (lane.damage() == LaneState.Damage.LOST && replaying) {
+        damaged = true;
+      } else if (lane.damage() != LaneState.Damage.NONE) {
+        touch(lane);
+        replayable &= lane.damage() != LaneState.Damage.LOST;
+        Lifecycle.heal(lane);
+        eventful = true;
+        reshaped = true;
+      }
+    }
+  }
+
+  private void release() {
+    for (LaneState lane : touched) {
+      boolean exact = lane.state() == TableState.LIVE && lane.lane().freshSeq() == 0;
+      lane.ledger.release(exact ? Ending.EXACT : Ending.LAST);
+      lane.touched = false;
+    }
+    touched.clear();
+    shard.spills.clearParking();
+  }
+
+  /** Entries above {@code from} may be missing, and the log goes on after {@code pos}. */
+  private void interrupt(long from, long pos, LaneState.Damage damage) {
+    shard.transaction = new Entry.Begin(pos, 0, shard.transaction.commitMicros());
+    for (LaneState lane : lanes.all()) {
+      touch(lane);
+      lane.interrupt(from, damage);
+    }
+    release();
+    stagingFloor.forget();
+    damaged = true;
+    eventful = true;
+    reshaped = true;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tidemark.merge.merger;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import java.util.List;
+
+/**
+ * A merger between two transactions, less its windows' changes, which are read from the journal
+ * again.
+ *
+ * @param orphaned whether state or journal was once lost, so that a new table's topic may hold
+ *     records
+ */
+public record MergerState(
+    int epoch,
+    Entry.Begin transaction,
+    long changes,
+    long emitted,
+    boolean paused,
+    boolean orphaned,
+    List<LaneState.Saved> lanes) {
+
+  public static final MergerState EMPTY =
+      new MergerState(0, new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
+
+  /** Output may have gone beyond the last report, so each lane must be emptied and copied again. */
+  public static MergerState salvaged(ShardProgress last) {
+    return new MergerState(
+        last.epoch(),
+        new Entry.Begin(last.pos(), 0, last.commitMicros()),
+        last.changes(),
+        0,
+        !last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused),
+        true,
+        last.lanes().stream().map(lane -> salvaged(lane, last.pos())).toList());
+  }
+
+  /** The tables that may have records in their topics. */
+  public List<Placement> started() {
+    return lanes.stream()
+        .filter(lane -> lane.capture() != null && !lane.unstarted())
+        .map(LaneState.Saved::placement)
+        .toList();
+  }
+
+  private static LaneState.Saved salvaged(LaneProgress lane, long pos) {
+    // A report has no columns, and a truncate needs none.
+    Shape bare =
+        new Shape(
+            lane.placement().table(),
+            lane.relation(),
+            lane.layout(),
+            List.of(),
+            List.of(),
+            List.of());
+    boolean stopped = lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED;
+    return new LaneState.Saved(
+        lane.placement(),
+        lane.settings() == null
+            ? null
+            : new Capture(bare, lane.placement(), lane.settings(), List.of()),
+        false,
+        null,
+        stopped ? lane.state() : TableState.PENDING,
+        lane.generation(),
+        false,
+        false,
+        requireNonNullElse(lane.eventsTo(), lane.settings() == null ? 0 : pos),
+        false,
+        true,
+        lane.paused(),
+        LaneState.Damage.LOST,
+        lane.error() == null ? null : new LaneState.Failure(lane.error(), lane.retry()),
+        lane.gap(),
+        new Ledger.Saved(lane.seq(), lane.earlySeq(), lane.firstSeq(), lane.digest()),
+        null,
+        null,
+        null,
+        0,
+        0);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Lane;
+import java.util.List;
+
+/** Trades a dropped table's lane for its {@link Tombstone}, and back. */
+final class Tombstones {
+  private Tombstones() {}
+
+  /**
+   * A lane with no capture goes too, as a late mark for a forgotten table makes one. A consumer
+   * that is behind must still learn how far the lane came, and old reports are trimmed, so its last
+   * one goes to the schemas topic, which is kept.
+   */
+  static void forget(LaneState lane, Tombstone tombstone) {
+    Ledger.Saved emitted = lane.ledger.save();
+    boolean idle = lane.state() == TableState.RETIRED || !lane.hasCapture();
+    if (!idle
+        || !emitted.digest().equals(Digest.EMPTY)
+        || !tombstone.raised(lane.index, emitted.seq(), emitted.earlySeq()).equals(tombstone)) {
+      return;
+    }
+    Shard shard = lane.shard;
+    if (lane.hasCapture()) {
+      long micros = shard.transaction.commitMicros();
+      ShardProgress last =
+          new ShardProgress(
+              shard.index, shard.epoch, shard.pos(), micros, 0, false, List.of(lane.report()));
+      lane.ledger.schema(new Lane(lane.capture(), lane.index, lane.lane().freshSeq(), last));
+    }
+    shard.forgotten.add(lane.placement.table());
+  }
+
+  /** A lane that was not forgotten is at or beyond the tombstone, and stays as it is. */
+  static void revive(LaneState lane, Tombstone tombstone) {
+    if (!lane.hasCapture() && lane.index < tombstone.seqs().size()) {
+      Ledger.Saved emitted = lane.ledger.save();
+      long seq = Math.max(emitted.seq(), tombstone.seqs().get(lane.index));
+      long earlySeq = Math.max(emitted.earlySeq(), tombstone.earlySeqs().get(lane.index));
+      lane.ledger = new Ledger(lane.shard, new Ledger.Saved(seq, earlySeq, seq + 1, Digest.EMPTY));
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tidemark.merge.merger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.row.Tally;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One generation's open windows, and the changes that they may need. */
+final class Windows implements AutoCloseable {
+  /**
+   * The window needs the changes from {@code fromPos} on. Its low mark is at {@code lowPos}. {@code
+   * byKey} is that of the scan that it is a fold of.
+   */
+  record Window(
+      long read,
+      Range range,
+      long fromPos,
+      long lowPos,
+      Mark.@Nullable Scanned scan,
+      boolean byKey) {}
+
+  record Saved(List<Window> open, long doubtfulFrom) {
+    static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE);
+  }
+
+  private record Doubtful(long txid, long pos) {}
+
+  private final Shard shard;
+  private final Backlog backlog;
+  private final Map<Long, Window> open = new LinkedHashMap<>();
+  private final Deque<Doubtful> doubtful = new ArrayDeque<>();
+  private final long savedDoubtfulFrom;
+
+  Windows(Shard shard, Saved saved) {
+    this.shard = shard;
+    this.backlog = new Backlog(shard.spills);
+    this.savedDoubtfulFrom = saved.doubtfulFrom();
+    saved.open().forEach(window -> open.put(window.read(), window));
+  }
+
+  Saved save() {
+    return new Saved(List.copyOf(open.values()), doubtfulFrom());
+  }
+
+  /** Keeps one half of a change of the current transaction. */
+  void add(long hash, long count, Slice image) {
+    add(hash, count, image, true);
+  }
+
+  /** As {@link #add}, for a transaction that was merged before the state was saved. */
+  void restore(long hash, long count, Slice image) {
+    add(hash, count, image, shard.pos() >= savedDoubtfulFrom);
+  }
+
+  private void add(long hash, long count, Slice image, boolean isDoubtful) {
+    Entry.Begin begin = shard.transaction;
+    if (isDoubtful && (doubtful.isEmpty() || doubtful.getLast().pos() != begin.pos())) {
+      doubtful.add(new Doubtful(begin.txid(), begin.pos()));
+    }
+    backlog.add(begin.pos(), hash, begin.txid(), count, image);
+  }
+
+  /** Every read whose low mark follows this token in the log sees what it saw. */
+  void logged(Token token) {
+    doubtful.removeIf(commit -> token.sees(commit.txid()));
+    backlog.trim(neededPos());
+  }
+
+  void open(long read, Range range) {
+    open.putIfAbsent(
+        read,
+        new Window(read, range, Math.min(doubtfulFrom(), shard.pos()), shard.pos(), null, false));
+  }
+
+  /** Nothing is staged under a scan's own window, so from here on it holds no staging back. */
+  void scanned(Mark.Scanned scan) {
+    open.computeIfPresent(
+        scan.read(),
+        (read, window) ->
+            new Window(read, window.range(), window.fromPos(), Long.MAX_VALUE, scan, scan.byKey()));
+  }
+
+  void branch(long read, long scan) {
+    Window trunk = open.get(scan);
+    if (trunk != null) {
+      open.computeIfAbsent(
+          read,
+          _ -> new Window(read, trunk.range(), trunk.fromPos(), shard.pos(), null, trunk.byKey()));
+    }
+  }
+
+  boolean isOpen(long read) {
+    return open.containsKey(read);
+  }
+
+  boolean isByKey(long read) {
+    return requireNonNull(open.get(read)).byKey();
+  }
+
+  void close(long read) {
+    open.remove(read);
+  }
+
+  Collection<Window> all() {
+    return open.values();
+  }
+
+  /** The lowest position that any window, open or still to come, can need. */
+  long neededPos() {
+    long pos = doubtfulFrom();
+    for (Window window : open.values()) {
+      pos = Math.min(pos, window.fromPos());
+    }
+    return pos;
+  }
+
+  /**
+   * Adds up the changes to the chunk that its token did not see. By key, each weighs more than the
+   * one before. As a keyed image comes and goes in turn, its sum is then never zero, and has the
+   * sign of its last change.
+   */
+  void fold(Mark.High high, Predicate<Slice> inRange, Tally tally) {
+    long step = isByKey(high.read()) ? 1 : 0;
+    long[] weight = {1};
+    backlog.scan(
+        requireNonNull(open.get(high.read())).fromPos(),
+        high.chunk(),
+        (hash, txid, count, image) -> {
+          if (high.chunk().hasHash(hash) && !high.token().sees(txid) && inRange.test(image)) {
+            tally.add(hash, image, count * weight[0]);
+            weight[0] += step;
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    backlog.close();
+  }
+
+  private long doubtfulFrom() {
+    return doubtful.isEmpty() ? Long.MAX_VALUE : doubtful.getFirst().pos();
+  }
+}

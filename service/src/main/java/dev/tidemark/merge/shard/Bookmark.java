@@ -1,0 +1,13 @@
+package dev.tidemark.merge.shard;
+
+import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Sequencer;
+
+/** A place between batches in a shard's journal: the next offset, and the cursor there. */
+record Bookmark(long offset, int epoch, long boot, Cursor cursor) {
+  static final Bookmark START = new Bookmark(-1, 0, Sequencer.UNKNOWN_BOOT, Cursor.after(0));
+
+  Sequencer sequencer() {
+    return new Sequencer(epoch, boot, cursor);
+  }
+}

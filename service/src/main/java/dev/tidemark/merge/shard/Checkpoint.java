@@ -1,0 +1,104 @@
+package dev.tidemark.merge.shard;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.merge.merger.MergerState;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import java.util.Map;
+
+/**
+ * A merger's saved state.
+ *
+ * @param windowsFrom where the changes that its windows need begin
+ */
+record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
+  static final Checkpoint FIRST = new Checkpoint(Bookmark.START, Bookmark.START, MergerState.EMPTY);
+
+  /**
+   * Version 1 is read alike. Its release knew no commit inside a transaction and no spare
+   * transactional id, so it must refuse a shard that has had either.
+   */
+  private static final int VERSION = 3;
+
+  /** From this version on a checkpoint is compressed, as it names every column of every table. */
+  private static final int FIRST_COMPRESSED = 3;
+
+  /**
+   * Stands in for a lost one. It goes on from as far as output has gone, or the journal if that is
+   * further, so the truncates come at a position that no record has had.
+   */
+  static Checkpoint salvaged(ShardProgress last, ShardLog log) {
+    Cursor emitted = Cursor.after(emittedPos(last, log));
+    Bookmark at = journalEnd(log, new Bookmark(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted));
+    return new Checkpoint(at, at, MergerState.salvaged(last));
+  }
+
+  /** The furthest place in the journal of the same history, or this one if none is further. */
+  static Bookmark journalEnd(ShardLog log, Bookmark known) {
+    Bookmark[] at = {known};
+    // The last batch need not be the furthest, as a relay that was replaced may write late.
+    log.scanJournal(batch ->
+        BatchParser.parseIfIntact(batch)
+            .map(Checkpoint::endOf)
+            .filter(end ->
+                Epochs.shareHistory(end.epoch(), known.epoch())
+                    && end.cursor().compareTo(at[0].cursor()) >= 0)
+            .ifPresent(end -> at[0] = new Bookmark(-1, known.epoch(), end.boot(), end.cursor())));
+    return at[0];
+  }
+
+  /**
+   * Not every commit has a report. Records that the last one counts are passed over, as they may be
+   * from before a restore of the source.
+   */
+  private static long emittedPos(ShardProgress last, ShardLog log) {
+    Map<String, LaneProgress> started =
+        last.lanes().stream()
+            .filter(lane -> lane.settings() != null)
+            .collect(toMap(lane -> lane.placement().table().toString(), lane -> lane));
+    long pos = last.pos();
+    for (ShardLog.LastRecord record :
+        log.lastRecords(started.values().stream().map(LaneProgress::placement).toList())) {
+      LaneProgress lane = started.get(record.table());
+      if (lane != null && record.seq() > (record.early() ? lane.earlySeq() : lane.seq())) {
+        pos = Math.max(pos, record.pos());
+      }
+    }
+    return pos;
+  }
+
+  private static Bookmark endOf(Batch batch) {
+    Batch.Lineage lineage = batch.lineage();
+    Cursor end = Cursor.after(Math.max(batch.to().pos(), lineage.headPos()));
+    return new Bookmark(-1, lineage.epoch(), lineage.boot(), end);
+  }
+
+  byte[] encode() {
+    return Envelope.sealCompressedJson(VERSION, this);
+  }
+
+  static Checkpoint decode(Slice bytes) {
+    return Envelope.version(bytes) < FIRST_COMPRESSED
+        ? Envelope.openJson("a checkpoint", VERSION, bytes, Checkpoint.class)
+        : Envelope.openCompressedJson("a checkpoint", VERSION, bytes, Checkpoint.class);
+  }
+
+  /** How far committed output has come, and how many seqs that took. */
+  record Place(Bookmark at, long emitted) {
+    byte[] encode() {
+      return Envelope.sealJson(VERSION, this);
+    }
+
+    static Place decode(Slice bytes) {
+      return Envelope.openJson("a commit's place", VERSION, bytes, Place.class);
+    }
+  }
+}

@@ -1,0 +1,283 @@
+package dev.tidemark.merge.shard;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.merge.merger.Merger;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds a shard's journal to its merger. After a takeover it first refills the windows, then
+ * replays up to the last commit with the output muted, and only then emits. At first the output
+ * leaves out what earlier owners wrote after that commit, and until then nothing is committed.
+ *
+ * <pre>
+ * windowsFrom ─ refill ─ checkpoint ─ replay ─ last commit ─ catch up ─ end of tails ─ emit ─►
+ * </pre>
+ */
+final class JournalReplayer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalReplayer.class);
+
+  /** Far more than an owner writes on one lease. A longer catching up could never be committed. */
+  private static final long MAX_TAIL_SEQS = 200_000_000;
+
+  private enum Phase {
+    REFILL,
+    REPLAY,
+    CATCH_UP,
+    EMIT
+  }
+
+  private record Parsed(long offset, Batch batch, boolean hasChunks) {}
+
+  private final Merger merger;
+  private final Deque<Parsed> waiting = new ArrayDeque<>();
+  private final int shard;
+  private final ShardLog log;
+  private final Bookmark checkpoint;
+  private final Checkpoint.Place committed;
+  private final Tails tails;
+  private final Sequencer.Listener refill;
+
+  /** Places from which windows could be refilled, oldest first. */
+  private final Deque<Bookmark> bookmarks = new ArrayDeque<>();
+
+  private Phase phase = Phase.REFILL;
+  private Sequencer sequencer;
+  private long offset;
+
+  JournalReplayer(
+      int shard,
+      ShardLog log,
+      Merger merger,
+      Checkpoint saved,
+      Checkpoint.Place committed,
+      Tails tails) {
+    this.shard = shard;
+    this.tails = tails;
+    tails.beginAfter(committed.at().cursor());
+    this.log = log;
+    this.merger = merger;
+    this.checkpoint = saved.at();
+    this.committed = committed;
+    this.refill = new Refill();
+    sequencer = saved.windowsFrom().sequencer();
+    offset = saved.windowsFrom().offset();
+    bookmarks.add(saved.windowsFrom());
+    log.seek(offset);
+    advancePhase();
+  }
+
+  /** Whether the merger is emitting and between transactions, so that it may commit and plan. */
+  boolean isAtRest() {
+    return phase == Phase.EMIT && sequencer.cursor().betweenTransactions();
+  }
+
+  boolean isInsideTransaction() {
+    return phase == Phase.EMIT && !isAtRest();
+  }
+
+  /** Whether a transaction comes next that may be long, and a new table is yet to be saved. */
+  boolean awaitsSave() {
+    return merger.mustSave()
+        && !merger.isDamaged()
+        && isAtRest()
+        && !waiting.isEmpty()
+        && !waiting.getFirst().batch().to().betweenTransactions();
+  }
+
+  Bookmark here() {
+    return new Bookmark(offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor());
+  }
+
+  Checkpoint checkpoint() {
+    Bookmark here = here();
+    bookmarks.add(here);
+    long neededPos = merger.neededPos();
+    Bookmark from = bookmarks.removeFirst();
+    while (!bookmarks.isEmpty()
+        && (bookmarks.getFirst().cursor().pos() < neededPos
+            || bookmarks.getFirst().epoch() < here.epoch())) {
+      from = bookmarks.removeFirst();
+    }
+    bookmarks.addFirst(from);
+    return new Checkpoint(from, here, merger.save());
+  }
+
+  /** Merges waiting batches, and stops early after a slow one so that the caller can commit. */
+  void advance(int waitMillis) {
+    if (waiting.isEmpty()) {
+      fetch(waitMillis);
+    }
+    boolean slow = false;
+    while (!waiting.isEmpty() && !slow && !awaitsSave()) {
+      Parsed next = waiting.removeFirst();
+      slow = next.hasChunks() || !next.batch().from().betweenTransactions();
+      sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
+      if (!sequencer.cursor().betweenTransactions()) {
+        merger.parkHeldChanges();
+      }
+      offset = next.offset() + 1;
+      advancePhase();
+    }
+  }
+
+  @Override
+  public void close() {
+    merger.close();
+  }
+
+  private void fetch(int waitMillis) {
+    List<ShardLog.Stored> fetched;
+    try {
+      fetched = log.poll(waitMillis);
+    } catch (JournalLostException e) {
+      if (isInsideTransaction()) {
+        // Half a transaction must not be committed. The next owner meets the loss before it.
+        throw e;
+      }
+      lost(e, -1);
+      return;
+    }
+    if (here().equals(Bookmark.START) && !fetched.isEmpty() && fetched.getFirst().offset() > 0) {
+      // Only a merger trims the journal, so there has been one before.
+      merger.journalLost(0);
+    }
+    if (offset < 0 && !fetched.isEmpty()) {
+      // "The oldest that is kept" would mean something else once more of the journal is lost.
+      offset = fetched.getFirst().offset();
+      bookmarks.clear();
+      bookmarks.add(here());
+    }
+    for (ShardLog.Stored stored : fetched) {
+      try {
+        Batch batch = BatchParser.parse(stored.batch());
+        waiting.add(new Parsed(stored.offset(), batch, announceChunks(batch)));
+      } catch (DamagedDataException e) {
+        if (waiting.isEmpty()) {
+          lost(e, stored.offset() + 1);
+        } else {
+          log.seek(stored.offset());
+        }
+        return;
+      }
+    }
+  }
+
+  private boolean announceChunks(Batch batch) {
+    boolean any = false;
+    for (Entry entry : batch.entries()) {
+      if (entry instanceof Entry.Marked(long _, Mark.High high) && phase != Phase.REFILL) {
+        Staged staged = high.stagedFor(shard);
+        if (!staged.equals(Staged.NOTHING)) {
+          log.staging().expect(staged);
+          any = true;
+        }
+      }
+    }
+    return any;
+  }
+
+  private void advancePhase() {
+    if (phase == Phase.REFILL && offset >= checkpoint.offset()) {
+      phase = Phase.REPLAY;
+      merger.setOutput(log.output().muted(), true);
+      if (!here().equals(checkpoint)) {
+        diverged();
+      }
+    }
+    if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
+      if (new Checkpoint.Place(here(), merger.emitted()).equals(committed)) {
+        phase = Phase.CATCH_UP;
+        merger.setOutput(log.output(), false);
+      } else {
+        diverged();
+      }
+    }
+    if (phase == Phase.CATCH_UP
+        && (tails.arePassed(offset, sequencer.cursor())
+            || merger.emitted() > committed.emitted() + MAX_TAIL_SEQS)) {
+      for (String table : tails.broken()) {
+        LOG.warn("The last records of {} cannot be found or made again; it is copied again", table);
+      }
+      endCatchingUp();
+      merger.setOutput(log.output(), false);
+    }
+  }
+
+  /** Leaves the output muted. */
+  private void endCatchingUp() {
+    phase = Phase.EMIT;
+    // A record that is held back is not known to be the last at its position, so it is dropped.
+    merger.setOutput(log.output().muted(), true);
+    merger.outputBroken(tails.broken(), committed.at().cursor().pos() - 1);
+    tails.close();
+  }
+
+  private void diverged() {
+    log.checkOwner();
+    LOG.warn("Shard {} cannot be replayed as it was merged; its tables are copied again", shard);
+    giveUpHistory();
+  }
+
+  private void lost(RuntimeException cause, long nextOffset) {
+    log.checkOwner();
+    LOG.warn("Shard {}: {}; its tables are copied again", shard, cause.getMessage());
+    offset = nextOffset;
+    log.seek(offset);
+    giveUpHistory();
+  }
+
+  /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
+  private void giveUpHistory() {
+    // Deleted records can have gone as far as the journal does.
+    long deletedPos =
+        tails.hasDoubts() ? Checkpoint.journalEnd(log, committed.at()).cursor().pos() : 0;
+    endCatchingUp();
+    Bookmark last = committed.at();
+    boolean behind =
+        sequencer.epoch() != last.epoch()
+            ? sequencer.epoch() < last.epoch()
+            : sequencer.cursor().compareTo(last.cursor()) < 0;
+    Bookmark from = behind ? last : here();
+    long tailsPos =
+        Epochs.shareHistory(from.epoch(), last.epoch()) ? Math.max(tails.lastPos(), deletedPos) : 0;
+    Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));
+    sequencer = new Sequencer(from.epoch(), from.boot(), furthest);
+    merger.journalLost(sequencer.epoch());
+    merger.setOutput(log.output(), false);
+    bookmarks.clear();
+    bookmarks.add(here());
+  }
+
+  /** A gap or a restart ends every window, so none that is open can need what lies before one. */
+  private final class Refill implements Sequencer.Listener {
+    /** Positions of an earlier epoch would pass for recent ones. */
+    @Override
+    public void accept(Entry entry) {
+      if (sequencer.epoch() == checkpoint.epoch()) {
+        merger.restore(entry);
+      }
+    }
+
+    @Override
+    public void gap(long from, long to) {}
+
+    @Override
+    public void restart(int epoch, long pos) {}
+
+    @Override
+    public void renew(int epoch, long pos) {}
+  }
+}

@@ -1,0 +1,15 @@
+package dev.tidemark.merge.shard;
+
+import dev.tidemark.merge.merger.CopyView;
+import java.util.List;
+
+/** Gets a shard's tables read. It cannot change the output except by having marks written. */
+public interface Planning {
+  /**
+   * Called on the shard's thread between transactions: after every chunk, and at least every 50 ms.
+   *
+   * @param copies the tables under copy whose first lane is in this shard, valid during the call
+   * @param pos the position that the merger has reached
+   */
+  void plan(List<CopyView> copies, long pos, long nowMillis);
+}

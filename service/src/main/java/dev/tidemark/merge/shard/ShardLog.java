@@ -1,0 +1,117 @@
+package dev.tidemark.merge.shard;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Output;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's hold on a shard's topics, for one thread. Opening it fences every earlier owner. Once
+ * a call has thrown, close it and open another.
+ */
+public interface ShardLog extends AutoCloseable {
+  /** The latest saved state and the latest commit's place; empty if they are not both there. */
+  Optional<Saved> recover();
+
+  /**
+   * Shuts earlier owners out of these tables' output, and has it leave out what they wrote after
+   * their last commit. Call it once, after {@link #recover}. Without it, all output goes in
+   * transactions.
+   */
+  default Tails readTails(List<Placement> started) {
+    return Tails.none();
+  }
+
+  /**
+   * What the shard's reports add up to, for when nothing can be recovered. Empty only if there is
+   * no sign of an earlier commit.
+   */
+  Optional<ShardProgress> lastReport();
+
+  /** Gives each batch that the journal holds now. */
+  void scanJournal(Consumer<Slice> batches);
+
+  /**
+   * The last committed record of each of the shard's partitions in these tables' topics, and in the
+   * topic of early changes.
+   */
+  List<LastRecord> lastRecords(List<Placement> tables);
+
+  /** Makes the next poll begin at this offset. A negative one means the oldest that is kept. */
+  void seek(long offset);
+
+  /**
+   * A bounded number of bytes of the journal, in order, waiting at most this long for the first.
+   *
+   * @throws JournalLostException if the offset to read is no longer, or not yet, in the journal
+   */
+  List<Stored> poll(int waitMillis);
+
+  /** Throws if another owner has taken over, whose trimming would look like a loss. */
+  void checkOwner();
+
+  StagingReader staging();
+
+  Output output();
+
+  /** Whether output reaches consumers without a commit, unless it is withheld. */
+  default boolean isPlain() {
+    return false;
+  }
+
+  /** Sends the output so far on its way. */
+  default void flush() {}
+
+  /**
+   * Commits, once all output so far is stored. It may return before the commit is complete; if that
+   * then fails, a later call throws.
+   *
+   * @param place opaque and small
+   * @param state opaque; null to keep the last one
+   */
+  void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress);
+
+  /** Runs the action, on any thread, once the next commit is complete. A mirror never does. */
+  default void afterNextCommit(Runnable action) {}
+
+  /**
+   * As {@link #commit}, inside a source transaction. Records that the output holds back are left
+   * out; a replay into its {@link Output#muted muted} form brings them back.
+   */
+  void commitPart(byte[] place, byte @Nullable [] state);
+
+  /**
+   * How far apart commits and flushes should be, for them to cost little beside the output that
+   * they carry.
+   */
+  int commitGapMillis();
+
+  /** How long output may stay uncommitted, with time to spare before Kafka would abort it. */
+  int patienceMillis();
+
+  /**
+   * Once all commits so far are complete, deletes the journal and staging below these offsets,
+   * checkpoints older than the latest state, and progress older than the last full report but one.
+   * Best effort, and does not wait.
+   */
+  void trim(long journalOffset, Map<Integer, Long> stagingOffsets);
+
+  @Override
+  void close();
+
+  /** A journal batch and where it is. */
+  record Stored(long offset, Slice batch) {}
+
+  /** The headers of a record of output. */
+  record LastRecord(String table, boolean early, long seq, long pos) {}
+
+  /** What {@link #commit} was last given. */
+  record Saved(Slice state, Slice place) {}
+}

@@ -1,0 +1,232 @@
+package dev.tidemark.model.mark;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.Tombstone;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message to mergers. Any mark may be written twice or late by a node that was taken for dead, so
+ * each says what it was based on, and a merger ignores one that has been overtaken.
+ *
+ * <p>A table's generation is the position at which its current copy began.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "mark")
+public sealed interface Mark {
+  int VERSION = 2;
+
+  /**
+   * Moves every table's position on, and tells mergers which commits are no longer doubtful.
+   *
+   * @param token taken on the same session, just before this mark was written
+   * @param since what {@code Session.mark} returned for this session's previous mark, or zero. This
+   *     mark's transaction id is a barrier for all commits below that position.
+   * @param fingerprints taken before the token
+   */
+  record Heartbeat(
+      Token token,
+      long since,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Fingerprint> fingerprints)
+      implements Mark {
+    public Heartbeat(Token token, long since) {
+      this(token, since, List.of());
+    }
+  }
+
+  /** Pauses or resumes the copying of every table, future ones included. */
+  record PauseAll(boolean paused) implements Mark {}
+
+  /** A mark for the lanes of one table. Those of a retraction name only their own lane's shard. */
+  sealed interface ForTable extends Mark {
+    Placement placement();
+  }
+
+  /**
+   * The source has begun to log a new table. Its changes go to {@code early} until it is started.
+   * The relay puts this in the journal, in place of the source's own word of it.
+   *
+   * @param late whether the table may have had changes before
+   * @param namesake what is left of an earlier table of this name
+   */
+  record Created(Capture capture, boolean late, @Nullable Tombstone namesake) implements ForTable {
+    @Override
+    public Placement placement() {
+      return capture.placement();
+    }
+  }
+
+  /** A start will follow. It is void if the log shows DDL on this relation, or a gap, before it. */
+  record Watch(Placement placement, long relation) implements ForTable {}
+
+  /**
+   * Begins a generation: a copy, or a repair if rows have been emitted.
+   *
+   * @param epoch the source's, as the writer knew it. A restored log may hold starts of earlier
+   *     ones.
+   * @param basis the highest generation that the writer saw in any lane; zero for a new table
+   * @param written whether the writer saw rows in any lane. After a gap, lanes may not agree.
+   * @param estimatedBytes for planning only, as is {@code estimatedRows}
+   * @param describedAfter the relation had this name, and was being logged, at some time after this
+   *     position. Zero if the mark holds without a {@link Watch}, as those of 0.3.0 did.
+   * @param late whether the pipeline was running without this table
+   */
+  record Start(
+      Capture capture,
+      int epoch,
+      long basis,
+      boolean written,
+      long estimatedBytes,
+      long estimatedRows,
+      long describedAfter,
+      boolean late)
+      implements ForTable {
+    public Start(Capture capture, int epoch, long basis, boolean written, long bytes, long rows) {
+      this(capture, epoch, basis, written, bytes, rows, 0, false);
+    }
+
+    public Start confirmed(long pos, boolean isLate) {
+      return new Start(capture, epoch, basis, written, estimatedBytes, estimatedRows, pos, isLate);
+    }
+
+    public long relation() {
+      return capture.shape().relation();
+    }
+
+    @Override
+    public Placement placement() {
+      return capture.placement();
+    }
+  }
+
+  /** The table cannot be captured. With {@code retry}, the coordinator keeps asking the source. */
+  record Refuse(Placement placement, long basis, String reason, boolean retry)
+      implements ForTable {}
+
+  /** The table is no longer captured. If it was dropped, its output is emptied. */
+  record Retire(Placement placement, long basis, boolean written, boolean dropped)
+      implements ForTable {}
+
+  /**
+   * The catalog has this tombstone, so a retired lane that has gone no further need not be kept.
+   */
+  record Forget(Tombstone tombstone) implements ForTable {
+    @Override
+    public Placement placement() {
+      return tombstone.placement();
+    }
+  }
+
+  /** A table has taken the name of one that may have been forgotten, and goes on from its seqs. */
+  record Revive(Tombstone tombstone) implements ForTable {
+    @Override
+    public Placement placement() {
+      return tombstone.placement();
+    }
+  }
+
+  /** An operator wants the table read again. Also clears a failure. */
+  record Resnapshot(Placement placement) implements ForTable {}
+
+  /** As {@link Resnapshot}, but every row is emitted again, whatever the topic holds. */
+  record FreshCopy(Placement placement) implements ForTable {}
+
+  /** Pauses or resumes the copying of one table. */
+  record Pause(Placement placement, boolean paused) implements ForTable {}
+
+  /** A reader found that the table does not have this shape. */
+  record Stale(Placement placement, long generation, Shape shape) implements ForTable {}
+
+  /** A reader found that the retained output is not what was emitted, so it cannot be repaired. */
+  record OutputLost(Placement placement, long generation) implements ForTable {}
+
+  /** Bounds that cut the table into regions, which can be read side by side. */
+  record Regions(Placement placement, long generation, List<List<String>> bounds)
+      implements ForTable {}
+
+  /** Opens the window of a read inside {@code range}. Written before the read's token is taken. */
+  record Low(Placement placement, long generation, long read, Range range) implements ForTable {}
+
+  /**
+   * Offers a chunk. Written once the rows are staged durably, and on the session that took the
+   * token unless the token is in the log already.
+   *
+   * @param staged one entry per lane
+   * @param repair whether the rows emitted before this generation have been subtracted
+   * @param closes whether this is the read's last chunk
+   */
+  record High(
+      Placement placement,
+      long generation,
+      long read,
+      Token token,
+      Chunk chunk,
+      List<Staged> staged,
+      boolean repair,
+      boolean closes)
+      implements ForTable {
+    public Staged stagedFor(int shard) {
+      return staged.get(placement.shards().indexOf(shard));
+    }
+  }
+
+  /**
+   * The whole table has been read under one token, into sorted runs that no merger reads. Written
+   * on a session that held the token's snapshot. It is kept, for planners, while the window is
+   * open.
+   *
+   * @param stretches the number of equal parts of the hash axis by which the runs can be fetched
+   * @param byKey whether its pieces saw any number of commits beyond the token, so that the rows
+   *     whose keys those changed must be taken from the log
+   */
+  record Scanned(
+      Placement placement,
+      long generation,
+      long read,
+      Token token,
+      int stretches,
+      List<RunAddress> runs,
+      boolean repair,
+      boolean byKey)
+      implements ForTable {
+    /** A scan under one snapshot. */
+    public Scanned(
+        Placement placement,
+        long generation,
+        long read,
+        Token token,
+        int stretches,
+        List<RunAddress> runs,
+        boolean repair) {
+      this(placement, generation, read, token, stretches, runs, repair, false);
+    }
+  }
+
+  /**
+   * Opens a window that begins where the open window of {@code scan} does, for a read that takes
+   * its rows and token from that scan. Staging is then held back only while such a read lasts.
+   */
+  record Fold(Placement placement, long read, long scan) implements ForTable {}
+
+  /** Closes the window of a read that will not finish. */
+  record GiveUp(Placement placement, long read) implements ForTable {}
+
+  default byte[] encode() {
+    return Envelope.sealJson(VERSION, this);
+  }
+
+  static Mark decode(Slice bytes) {
+    return Envelope.openJson("a mark", VERSION, bytes, Mark.class);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tidemark.model.progress;
+
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's committed output.
+ *
+ * @param relation zero until the table has been started, as is {@code layout}; also zero while a
+ *     repair only deletes what was emitted
+ * @param settings null until the table has been started
+ * @param generation the position of the latest start, or of a later event that ended its copy
+ * @param seq of the last record; the first is 1
+ * @param firstSeq records below this one add up to nothing, and may have another shape or format
+ * @param frozen what a repair subtracts; null outside one
+ * @param retry whether a failure ends by itself once the source accepts the table
+ * @param waiting whether the copy waits for transactions that were open when it started
+ * @param gap the latest stretch of the log that was lost, or in which the table was not followed
+ * @param eventsTo changes above this position may have no events; null while every change has one
+ * @param map a {@link dev.tidemark.model.chunk.CopyMap}; empty outside a copy or a repair
+ * @param scanPercent how much of a scan has been read, while that goes on; else zero
+ */
+public record LaneProgress(
+    Placement placement,
+    int lane,
+    TableState state,
+    long relation,
+    int layout,
+    @Nullable Settings settings,
+    long generation,
+    long seq,
+    long earlySeq,
+    long firstSeq,
+    Digest digest,
+    @Nullable Frozen frozen,
+    long copiedRows,
+    long copiedBytes,
+    long estimatedRows,
+    boolean paused,
+    boolean waiting,
+    @Nullable String error,
+    boolean retry,
+    @Nullable Gap gap,
+    @Nullable Long eventsTo,
+    String map,
+    int scanPercent) {
+
+  /** Whether the lane is deleting what it has emitted, row by row. */
+  public boolean retracting() {
+    return state == TableState.REPAIRING && relation == 0;
+  }
+
+  /** The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}. */
+  public record Frozen(long lastSeq, Digest digest) {}
+
+  /** Commits above {@code from} and up to {@code to} were never captured one by one. */
+  public record Gap(long from, long to) {}
+}

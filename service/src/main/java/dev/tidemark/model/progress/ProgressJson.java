@@ -1,0 +1,203 @@
+package dev.tidemark.model.progress;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.TableName;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The records of the progress topic, which docs/formats.md describes to consumers. The nested
+ * records are the public form, so a rename in the model cannot change it.
+ */
+public final class ProgressJson {
+  private static final int VERSION = 1;
+  private static final int HALF_DIGITS = 16;
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .changeDefaultPropertyInclusion(
+              inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .enable(tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+
+  private ProgressJson() {}
+
+  public static byte[] encode(ShardProgress progress) {
+    return JSON.writeValueAsBytes(
+        new Report(
+            VERSION,
+            progress.shard(),
+            progress.epoch(),
+            progress.pos(),
+            progress.commitMicros(),
+            progress.changes(),
+            progress.full(),
+            progress.lanes().stream().map(LaneReport::of).toList()));
+  }
+
+  public static ShardProgress decode(byte[] json) {
+    try {
+      Report report = JSON.readValue(json, Report.class);
+      if (report.version() != VERSION) {
+        throw new IllegalArgumentException("its version is " + report.version());
+      }
+      return new ShardProgress(
+          report.shard(),
+          report.epoch(),
+          report.pos(),
+          report.ts(),
+          report.changes(),
+          report.full(),
+          report.lanes().stream().map(LaneReport::toModel).toList());
+    } catch (RuntimeException e) {
+      throw new DamagedDataException("a progress record is not of version " + VERSION, e);
+    }
+  }
+
+  private static Digest parseDigest(long rows, String hex) {
+    return new Digest(
+        rows,
+        HexFormat.fromHexDigitsToLong(hex, 0, HALF_DIGITS),
+        HexFormat.fromHexDigitsToLong(hex, HALF_DIGITS, 2 * HALF_DIGITS));
+  }
+
+  private record Report(
+      int version,
+      int shard,
+      int epoch,
+      long pos,
+      long ts,
+      long changes,
+      boolean full,
+      List<LaneReport> lanes) {}
+
+  private record FrozenReport(long seq, long rows, String digest) {}
+
+  private record GapReport(long from, long to) {}
+
+  private record LaneReport(
+      String table,
+      String schema,
+      String name,
+      String topic,
+      int partition,
+      int lane,
+      List<Integer> shards,
+      TableState state,
+      long seq,
+      long firstSeq,
+      long earlySeq,
+      long rows,
+      String digest,
+      @Nullable Format format,
+      @Nullable GapReport gap,
+      @Nullable Long eventsTo,
+      @Nullable String error,
+      @Nullable FrozenReport frozen,
+      long relation,
+      int layout,
+      long generation,
+      long copiedRows,
+      long copiedBytes,
+      long estimatedRows,
+      @Nullable String map,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int scanPercent,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retry,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stopOnSchemaChange,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean debeziumSchemas,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings) {
+
+    static LaneReport of(LaneProgress lane) {
+      Placement placement = lane.placement();
+      Settings settings = lane.settings();
+      LaneProgress.Gap gap = lane.gap();
+      LaneProgress.Frozen frozen = lane.frozen();
+      return new LaneReport(
+          placement.table().toString(),
+          placement.table().schema(),
+          placement.table().table(),
+          placement.topic(),
+          placement.partition(lane.lane()),
+          lane.lane(),
+          placement.shards(),
+          lane.state(),
+          lane.seq(),
+          lane.firstSeq(),
+          lane.earlySeq(),
+          lane.digest().rows(),
+          lane.digest().hex(),
+          settings == null ? null : settings.format(),
+          gap == null ? null : new GapReport(gap.from(), gap.to()),
+          lane.eventsTo(),
+          lane.error(),
+          frozen == null
+              ? null
+              : new FrozenReport(frozen.lastSeq(), frozen.digest().rows(), frozen.digest().hex()),
+          lane.relation(),
+          lane.layout(),
+          lane.generation(),
+          lane.copiedRows(),
+          lane.copiedBytes(),
+          lane.estimatedRows(),
+          lane.map().isEmpty() ? null : lane.map(),
+          lane.scanPercent(),
+          placement.shared(),
+          lane.paused(),
+          lane.waiting(),
+          lane.retry(),
+          settings != null && settings.stopOnSchemaChange(),
+          settings != null && settings.debeziumSchemas(),
+          settings != null && settings.tombstones(),
+          settings != null && settings.decimalStrings());
+    }
+
+    LaneProgress toModel() {
+      return new LaneProgress(
+          new Placement(new TableName(schema, name), topic, shared, shards),
+          lane,
+          state,
+          relation,
+          layout,
+          format == null
+              ? null
+              : new Settings(
+                  format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings),
+          generation,
+          seq,
+          earlySeq,
+          firstSeq,
+          parseDigest(rows, digest),
+          frozen == null
+              ? null
+              : new LaneProgress.Frozen(frozen.seq(), parseDigest(frozen.rows(), frozen.digest())),
+          copiedRows,
+          copiedBytes,
+          estimatedRows,
+          paused,
+          waiting,
+          error,
+          retry,
+          gap == null ? null : new LaneProgress.Gap(gap.from(), gap.to()),
+          eventsTo,
+          map == null ? "" : map,
+          scanPercent);
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package dev.tidemark.model.progress;
+
+import dev.tidemark.model.table.Placement;
+import java.util.List;
+import java.util.Optional;
+
+/** The latest committed progress of all shards. Safe to share between threads; may trail. */
+public interface ProgressView {
+  /** A full report; empty until the shard has committed once. */
+  Optional<ShardProgress> shard(int shard);
+
+  /** The shard's position, or zero. Cheaper than {@link #shard}. */
+  long pos(int shard);
+
+  /** The table's lanes that have reported, in lane order. */
+  List<LaneProgress> lanes(Placement placement);
+}

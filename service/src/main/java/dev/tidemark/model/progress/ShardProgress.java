@@ -1,0 +1,26 @@
+package dev.tidemark.model.progress;
+
+import java.util.List;
+
+/**
+ * Every lane of a shard has emitted all its records up to {@code pos}.
+ *
+ * @param epoch rises when the source is restored or replaced, and positions start anew
+ * @param commitMicros the source's time at {@code pos}
+ * @param changes a running count of the source changes that the shard has merged
+ * @param full whether {@code lanes} has every lane, or only those that differ from the last report
+ */
+public record ShardProgress(
+    int shard,
+    int epoch,
+    long pos,
+    long commitMicros,
+    long changes,
+    boolean full,
+    List<LaneProgress> lanes) {
+
+  /** Says nothing of any lane. */
+  public static ShardProgress none(int shard) {
+    return new ShardProgress(shard, 0, 0, 0, 0, true, List.of());
+  }
+}

@@ -1,0 +1,13 @@
+package dev.tidemark.model.progress;
+
+/** Where a lane of a table stands. */
+public enum TableState {
+  /** Waiting for the coordinator to start a generation. What was emitted is frozen. */
+  PENDING,
+  COPYING,
+  REPAIRING,
+  LIVE,
+  FAILED,
+  /** Dropped, or no longer included. */
+  RETIRED
+}

@@ -1,0 +1,73 @@
+package dev.tidemark.model.table;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One captured column.
+ *
+ * @param type the source's name for the type, such as {@code numeric(12,2)}
+ * @param labels an enum's labels in the source's order; empty for other types
+ * @param delimiter what separates the items of an array, unless that is a comma
+ */
+public record Column(
+    String name,
+    String type,
+    Kind kind,
+    Order order,
+    boolean nullable,
+    List<String> labels,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Character delimiter) {
+  /** A node may hold a million columns, of which many share a name and most a type. */
+  public Column {
+    name = name.intern();
+    type = type.intern();
+    labels = labels.isEmpty() ? List.of() : labels.stream().map(String::intern).toList();
+  }
+
+  public Column(
+      String name, String type, Kind kind, Order order, boolean nullable, List<String> labels) {
+    this(name, type, kind, order, nullable, labels, null);
+  }
+
+  /** Whether a value appears in the output as it did under {@code older}. */
+  boolean continues(Column older) {
+    return name.equals(older.name)
+        && (type.equals(older.type) || unlimited(type).equals(unlimited(older.type)))
+        && Objects.equals(delimiter, older.delimiter);
+  }
+
+  /**
+   * The type without a limit on its length or precision, which decides what fits but not how it
+   * reads. A decimal's scale does decide that. If a new limit changes values, the source says so.
+   */
+  private static String unlimited(String type) {
+    return type.replaceFirst("^character varying(\\(\\d+\\))?$", "text")
+        .replaceFirst("^numeric\\(\\d+,", "numeric(,");
+  }
+
+  /** How a value appears in the output. */
+  public enum Kind {
+    /** Decimal digits that fit in 64 bits. */
+    INTEGER,
+    /** {@code t} or {@code f}. */
+    BOOLEAN,
+    TEXT
+  }
+
+  /** A way to order the values' text that agrees exactly with the source's own order. */
+  public enum Order {
+    /** There is none, so the column cannot bound a chunk. */
+    NONE,
+    /** Decimal numbers, between {@code -Infinity} and {@code Infinity}, with {@code NaN} on top. */
+    NUMBER,
+    /** ISO dates and timestamps in UTC, with {@code BC}, long years and the infinities. */
+    CALENDAR,
+    /** Unsigned bytes of the text. */
+    BYTES,
+    /** The order of {@link Column#labels}. */
+    LABELS
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tidemark.model.table;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What the source's catalog shows of everything that decides how a table's stored rows read. Two of
+ * them, taken at different times, reveal a change that the log did not announce.
+ *
+ * @param file changes whenever the rows are written anew, as they are or otherwise
+ * @param overflowFile changes with {@code file} unless the rows were kept as they are; zero if the
+ *     table has none
+ * @param fields one for each column of its {@link Shape}
+ * @param facts hashes of other things that rows depend on, such as each label of an enum. New ones
+ *     do no harm.
+ */
+public record Fingerprint(
+    long relation, long file, long overflowFile, List<Field> fields, List<Long> facts) {
+  public Fingerprint {
+    fields = new PackedFields(fields);
+  }
+
+  /**
+   * One column.
+   *
+   * @param identity a hash of its place, name and type
+   * @param version changes whenever anything about it does
+   * @param filled whether rows older than the column read as its default
+   * @param unlimited as {@code identity}, but without a limit on the type's length or precision;
+   *     zero if the type has none to lift
+   */
+  public record Field(
+      long identity,
+      long version,
+      boolean filled,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long unlimited) {
+    public Field(long identity, long version, boolean filled) {
+      this(identity, version, filled, 0);
+    }
+
+    private boolean readsAs(Field older) {
+      return identity == older.identity || (unlimited != 0 && unlimited == older.unlimited);
+    }
+  }
+
+  /** Whether rows that no logged change has touched are sure to read as they did then. */
+  public boolean continues(Fingerprint older) {
+    if (fields.size() < older.fields.size() || !Set.copyOf(facts).containsAll(older.facts)) {
+      return false;
+    }
+    boolean moved = file != older.file;
+    boolean mayBeConverted = moved && (overflowFile == 0 || overflowFile != older.overflowFile);
+    for (int index = 0; index < older.fields.size(); index++) {
+      Field was = older.fields.get(index);
+      Field now = fields.get(index);
+      if (!now.readsAs(was) || (mayBeConverted && now.version != was.version)) {
+        return false;
+      }
+    }
+    // A move writes a new column's default into the rows, and leaves no other trace of it.
+    return fields.subList(older.fields.size(), fields.size()).stream()
+        .noneMatch(added -> added.filled || moved);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.tidemark.model.table;
+
+import java.util.List;
+
+/**
+ * A table's definition, without its excluded columns. Columns are named by their index in {@code
+ * columns}, which is also their place in an image.
+ *
+ * @param relation the source's id for the table; it survives a rename and is never zero
+ * @param layout a hash of the columns' names and types. The source puts the same value on every
+ *     change logged under this definition. Never zero.
+ * @param key the primary key; empty if there is none, if part of it is excluded, or if two rows may
+ *     share it between one change and the next
+ * @param indexes the leading columns of each index that can serve a range of values
+ */
+public record Shape(
+    TableName name,
+    long relation,
+    int layout,
+    List<Column> columns,
+    List<Integer> key,
+    List<List<Integer>> indexes) {
+
+  /** Whether an image under {@code older} means the same, and hashes the same, under this shape. */
+  public boolean continues(Shape older) {
+    if (!name.equals(older.name) || !key.equals(older.key)) {
+      return false;
+    }
+    for (int index = 0; index < older.columns.size(); index++) {
+      if (index >= columns.size() || !columns.get(index).continues(older.columns.get(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tidemark.output.encoding;
+
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.Codec;
+import dev.tidemark.output.arrow.ArrowCodec;
+import dev.tidemark.output.debezium.DebeziumCodec;
+import dev.tidemark.output.json.JsonCodec;
+
+/** Chooses the codec of a format. */
+public final class Codecs {
+  private Codecs() {}
+
+  public static Codec of(Capture capture) {
+    return switch (capture.settings().format()) {
+      case JSON -> new JsonCodec(capture.shape());
+      case ARROW -> new ArrowCodec(capture.shape());
+      case DEBEZIUM -> new DebeziumCodec(capture);
+    };
+  }
+
+  /** The codec of the early topic, whatever the table's format. */
+  public static Codec early(Shape shape) {
+    return new JsonCodec(shape);
+  }
+}

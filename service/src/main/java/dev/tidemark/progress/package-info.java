@@ -1,5 +1,0 @@
-/** How far each table's committed output has come: the content of the progress topic. */
-@NullMarked
-package dev.tidemark.progress;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,6 +1,0 @@
-package dev.tidemark.row;
-
-import dev.tidemark.bytes.Slice;
-
-/** Some copies of one row, for the few rows that are held back as objects. */
-public record CountedRow(Slice image, long count) {}

@@ -1,5 +1,0 @@
-/** Where a chunk's rows wait between the reader and the merger. */
-@NullMarked
-package dev.tidemark.staging;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,223 @@
+package dev.tidemark.cluster.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.source.Session.Writing;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Random;
+import java.util.function.DoublePredicate;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+
+/** A model of a source with 2,000 transactions a second, whose signs depend on the MB/s read. */
+class BrakeTest {
+  private static final double FULL = 600;
+  private static final int SEEDS = 10;
+  private static final int STEP_MILLIS = 50;
+
+  private final Random random = new Random();
+  private Strain strain = new Strain(10);
+  private Brake brake = new Brake(strain);
+  private long nowMillis;
+
+  /** A cap takes 300 ms to reach the readers. */
+  private final Deque<Long> caps = new ArrayDeque<>(Collections.nCopies(6, 0L));
+
+  private DoubleUnaryOperator writeMillis = _ -> 0;
+  private DoubleUnaryOperator commitMillis = _ -> 1;
+  private DoubleUnaryOperator working = _ -> 4;
+
+  @BeforeEach
+  void seed(RepetitionInfo repetition) {
+    random.setSeed(repetition.getCurrentRepetition());
+  }
+
+  @RepeatedTest(SEEDS)
+  void aSourceWithNoWritersIsReadAtFullSpeedThroughout() {
+    commitMillis = rate -> 1 + rate / 500;
+    assertThat(copy(300).min()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aSourceThatCopesIsReadAtFullSpeedWithinSeconds() {
+    writeMillis = _ -> 2;
+    assertThat(copy(2).skip(10).max().orElseThrow()).isLessThanOrEqualTo(40);
+    assertThat(copy(15).max()).hasValue(FULL);
+    assertThat(mean(copy(300))).isGreaterThan(0.9 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void theRateSettlesWhereWritesBeginToSlow() {
+    writeMillis = rate -> 2 + rate / 1000;
+    rest(30);
+    assertThat(mean(copy(300))).isBetween(50.0, 200.0);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aTailOfItsOwnLeavesTheSourceMoreRoom() {
+    writeMillis = rate -> 2 + rate / 1500;
+    commitMillis = _ -> nowMillis % 1000 == 0 ? 9 : 1;
+    rest(30);
+    assertThat(mean(copy(300))).isGreaterThan(0.85 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aHugeTailDoesNotFreeTheCopy() {
+    writeMillis = rate -> 2 + rate / 200;
+    commitMillis = _ -> nowMillis % 1000 == 0 ? 100 : 1;
+    rest(30);
+    assertThat(mean(copy(300))).isLessThan(200);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aTailThatTheCopyCausesDoesNot() {
+    writeMillis = rate -> 2 + rate / 1000;
+    commitMillis = rate -> nowMillis % 1000 == 0 && rate > 10 ? 9 : 1;
+    rest(30);
+    assertThat(mean(copy(300))).isLessThan(200);
+  }
+
+  @RepeatedTest(SEEDS)
+  void theCopyMakesRoomForTablesToStartOnlyBesideWriters() {
+    brake.makeRoom(nowMillis);
+    assertThat(copy(5).min()).hasValue(FULL);
+    writeMillis = _ -> 2;
+    copy(20);
+    brake.makeRoom(nowMillis);
+    assertThat(copy(1).min().orElseThrow()).isLessThanOrEqualTo(20);
+    assertThat(copy(20).max()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aLongCopyUsesMostOfTheRoomAndSeldomMore() {
+    writeMillis = rate -> rate > 200 ? 6 : 2;
+    copy(60);
+    assertThat(mean(copy(600))).isGreaterThan(130);
+    assertThat(share(copy(600), rate -> rate > 200)).isLessThan(0.1);
+  }
+
+  @RepeatedTest(SEEDS)
+  void checkpointsCostTheCopyLittle() {
+    writeMillis = _ -> nowMillis % 100_000 > 70_000 ? 5 : nowMillis % 7_000 < 400 ? 8 : 2;
+    copy(30);
+    assertThat(mean(copy(600))).isGreaterThan(0.8 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void strainThatTheCopyDoesNotCauseDoesNotStarveIt() {
+    writeMillis = _ -> 2;
+    rest(30);
+    writeMillis = _ -> 10;
+    commitMillis = _ -> 80;
+    working = _ -> 50;
+    assertThat(mean(copy(120))).isGreaterThan(0.8 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aBadMomentBeforeTheCopyDoesNotExcuseItForGood() {
+    writeMillis = _ -> 20;
+    rest(30);
+    writeMillis = rate -> 2 + rate / 100;
+    copy(120);
+    assertThat(mean(copy(60))).isLessThan(100);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aMarginOfZeroLeavesOnlyTheCoarseSigns() {
+    strain = new Strain(0);
+    brake = new Brake(strain);
+    writeMillis = rate -> 2 + rate;
+    rest(5);
+    assertThat(copy(120).min()).hasValue(FULL);
+    working = rate -> rate > 200 ? 60 : 4;
+    copy(20);
+    assertThat(share(copy(300), rate -> rate > 200)).isLessThan(0.1);
+  }
+
+  @RepeatedTest(SEEDS)
+  void slowCommitsCutTheRateUntilTheSourceRecovers() {
+    rest(5);
+    commitMillis = rate -> rate > 200 ? 50 : 1;
+    copy(20);
+    assertThat(share(copy(300), rate -> rate > 200)).isLessThan(0.1);
+    assertThat(mean(copy(300))).isGreaterThan(130);
+    commitMillis = _ -> 1;
+    copy(60);
+    assertThat(copy(60).min()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void writersThatComeInBurstsAreNoStrain() {
+    rest(5);
+    working = _ -> nowMillis % 600 == 0 ? 4 : 80;
+    assertThat(copy(30).min()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aSourceThatWandersByItselfLeavesTheCopyMostOfItsRate() {
+    rest(5);
+    double[] eachFourSeconds = random.doubles(200, 1, 40).toArray();
+    commitMillis = _ -> eachFourSeconds[(int) (nowMillis / 4000)];
+    assertThat(mean(copy(600))).isGreaterThan(0.85 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void slowCommitsOnceDoNotExcuseTheCopyForGood() {
+    rest(5);
+    commitMillis = _ -> 80;
+    copy(10);
+    commitMillis = rate -> rate > 200 ? 50 : 1;
+    copy(80);
+    assertThat(share(copy(300), rate -> rate > 200)).isLessThan(0.1);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aSourceThatBearsNothingIsReadSlowlyButNotNever() {
+    rest(5);
+    commitMillis = rate -> rate > 10 ? 50 : 1;
+    copy(40);
+    assertThat(mean(copy(120))).isBetween(4.0, 16.0);
+  }
+
+  private void rest(int seconds) {
+    run(seconds, 0);
+  }
+
+  private DoubleStream copy(int seconds) {
+    return run(seconds, FULL);
+  }
+
+  /** Returns the rate at each step. */
+  private DoubleStream run(int seconds, double demand) {
+    double[] rates = new double[seconds * 1000 / STEP_MILLIS];
+    for (int step = 0; step < rates.length; step++, nowMillis += STEP_MILLIS) {
+      long cap = caps.remove() >> 20;
+      double rate = cap == 0 ? demand : Math.min(demand, (double) cap);
+      double writers = 2 * writeMillis.applyAsDouble(rate);
+      double sampled = Math.max(0, writers + random.nextGaussian() * Math.sqrt(writers));
+      strain.addWriting(new Writing(0.05, 1, 0.05 * sampled, 100));
+      if (nowMillis % 100 == 0) {
+        strain.addCommit((long) (1000 * commitMillis.applyAsDouble(rate)));
+      }
+      if (nowMillis % 200 == 0) {
+        strain.addWorking((int) working.applyAsDouble(rate));
+      }
+      caps.add(brake.step((long) rate << 20, nowMillis));
+      rates[step] = rate;
+    }
+    return DoubleStream.of(rates);
+  }
+
+  private static double mean(DoubleStream rates) {
+    return rates.average().orElseThrow();
+  }
+
+  private static double share(DoubleStream rates, DoublePredicate test) {
+    return mean(rates.map(rate -> test.test(rate) ? 1 : 0));
+  }
+}

@@ -1,0 +1,267 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Session.Listing;
+import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.Snapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A source, catalog and mergers that do just enough for a table keeper. */
+final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
+  final Map<TableName, Listing> tables = new TreeMap<>();
+  final Map<TableName, String> refusals = new HashMap<>();
+  final List<TableName> released = new ArrayList<>();
+  final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
+  final Set<String> forbiddenTopics = new HashSet<>();
+  int layout = 1;
+
+  private final List<Route> routes = new ArrayList<>();
+  private final Set<String> topics = new HashSet<>();
+  private final List<Mark.ForTable> unmerged = new ArrayList<>();
+  private long logPos;
+  private long mergedPos;
+
+  TableName create(String table, long bytes) {
+    TableName name = new TableName("public", table);
+    tables.put(name, new Listing(name, ++logPos, bytes, bytes / 100, 0));
+    return name;
+  }
+
+  /** Lets the shards catch up, and returns the marks for tables that they met. */
+  List<Mark.ForTable> merge() {
+    List<Mark.ForTable> marks = List.copyOf(unmerged);
+    unmerged.clear();
+    mergedPos = logPos;
+    for (Mark.ForTable mark : marks) {
+      List<LaneProgress> states = new ArrayList<>();
+      for (int lane = 0; lane < mark.placement().lanes(); lane++) {
+        states.add(
+            switch (mark) {
+              case Mark.Start start -> lane(start.capture(), lane, TableState.LIVE, logPos);
+              case Mark.Refuse refuse ->
+                  lane(mark.placement(), null, lane, TableState.FAILED, logPos, refuse.reason());
+              default -> lane(mark.placement(), null, lane, TableState.RETIRED, logPos, null);
+            });
+      }
+      lanes.put(mark.placement().table(), states);
+    }
+    return marks;
+  }
+
+  static LaneProgress lane(Capture capture, int lane, TableState state, long generation) {
+    return lane(capture.placement(), capture, lane, state, generation, null);
+  }
+
+  private static LaneProgress lane(
+      Placement placement,
+      @Nullable Capture capture,
+      int lane,
+      TableState state,
+      long generation,
+      @Nullable String refusal) {
+    return new LaneProgress(
+        placement,
+        lane,
+        state,
+        capture == null ? 0 : capture.shape().relation(),
+        capture == null ? 0 : capture.shape().layout(),
+        capture == null ? null : capture.settings(),
+        generation,
+        0,
+        0,
+        1,
+        Digest.EMPTY,
+        null,
+        0,
+        0,
+        0,
+        false,
+        false,
+        refusal,
+        refusal != null,
+        null,
+        null,
+        "",
+        0);
+  }
+
+  @Override
+  public List<Listing> list() {
+    return List.copyOf(tables.values());
+  }
+
+  @Override
+  public List<Description> capture(List<TableName> names) {
+    List<Description> descriptions = new ArrayList<>();
+    Column id = new Column("id", "int", Column.Kind.INTEGER, Column.Order.NUMBER, false, List.of());
+    for (TableName name : names) {
+      long relation = requireNonNull(tables.get(name)).relation();
+      String refusal = refusals.get(name);
+      descriptions.add(
+          refusal != null
+              ? new Description.Refused(name, refusal)
+              : new Description.Usable(
+                  new Shape(name, relation, layout, List.of(id), List.of(0), List.of())));
+    }
+    return descriptions;
+  }
+
+  @Override
+  public void release(List<TableName> names) {
+    released.addAll(names);
+  }
+
+  @Override
+  public Token token() {
+    return new Token(1, List.of());
+  }
+
+  @Override
+  public long mark(List<byte[]> marks) {
+    for (byte[] bytes : marks) {
+      if (Mark.decode(Slice.of(bytes)) instanceof Mark.ForTable mark
+          && !(mark instanceof Mark.Watch)) {
+        unmerged.add(mark);
+        if (mark instanceof Mark.Start start) {
+          assertThat(topics).contains(start.placement().topic());
+          assertThat(routes)
+              .contains(new Route(start.capture().shape().relation(), start.placement()));
+        }
+      }
+    }
+    return ++logPos;
+  }
+
+  @Override
+  public List<Route> routes() {
+    return List.copyOf(routes);
+  }
+
+  @Override
+  public List<Route> add(List<Route> added) {
+    routes.addAll(added);
+    return added;
+  }
+
+  @Override
+  public void bury(List<Tombstone> dead) {
+    throw new AssertionError("no shard reports here");
+  }
+
+  @Override
+  public Map<TableName, Tombstone> tombstones() {
+    return Map.of();
+  }
+
+  @Override
+  public long pos(int shard) {
+    return mergedPos;
+  }
+
+  @Override
+  public List<LaneProgress> lanes(Placement placement) {
+    return lanes.getOrDefault(placement.table(), List.of());
+  }
+
+  @Override
+  public String topicFor(TableName table) {
+    return table.toString();
+  }
+
+  @Override
+  public boolean shared() {
+    return false;
+  }
+
+  @Override
+  public Optional<String> refusal(Placement table) {
+    return forbiddenTopics.contains(table.topic()) ? Optional.of("not allowed") : Optional.empty();
+  }
+
+  @Override
+  public CompletableFuture<Void> create(List<Placement> placements) {
+    placements.stream()
+        .filter(one -> refusal(one).isEmpty())
+        .forEach(one -> topics.add(one.topic()));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public String identity() {
+    return "fake";
+  }
+
+  @Override
+  public Optional<ShardProgress> shard(int shard) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<Binding> binding() {
+    return Optional.of(new Binding("source", "identity", 1));
+  }
+
+  @Override
+  public Binding bind(Binding binding) {
+    return binding;
+  }
+
+  @Override
+  public Snapshot snapshot(Shape shape) {
+    throw new ShapeChangedException(shape.name());
+  }
+
+  @Override
+  public Optional<Snapshot> join(Shape shape, String shared) {
+    return Optional.empty();
+  }
+
+  @Override
+  public OptionalLong headroomBytes() {
+    return OptionalLong.empty();
+  }
+
+  @Override
+  public int yieldToWriters() {
+    return 0;
+  }
+
+  @Override
+  public void setUp() {}
+
+  @Override
+  public void disconnect(String owner) {}
+
+  @Override
+  public void close() {}
+}

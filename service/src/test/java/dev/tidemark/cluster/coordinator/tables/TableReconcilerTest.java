@@ -1,0 +1,224 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TableReconcilerTest {
+  private static final int SHARDS = 4;
+
+  private final FakeWorld world = new FakeWorld();
+  private TableReconciler keeper = keeper("");
+  private long nowMillis;
+
+  /** A new coordinator. The text goes at the end of the config's source section. */
+  private TableReconciler keeper(String more) {
+    Config config =
+        Config.parse("name = 'n'\nkafka.bootstrap = 'k:1'\n[source]\nurl = 'store://s:1'\n" + more);
+    return new TableReconciler(world, config, SHARDS, world, world, world);
+  }
+
+  private void step() {
+    keeper.step(nowMillis += 1000);
+  }
+
+  /** The marks of ten seconds in which the shards keep up. */
+  private List<Mark.ForTable> settle() {
+    List<Mark.ForTable> marks = new ArrayList<>();
+    for (int second = 0; second < 10; second++) {
+      step();
+      marks.addAll(world.merge());
+    }
+    return marks;
+  }
+
+  private <T> T only(Class<T> type) {
+    List<Mark.ForTable> marks = settle();
+    assertThat(marks).singleElement().isInstanceOf(type);
+    return type.cast(marks.getFirst());
+  }
+
+  @Test
+  void theLargestTablesStartFirstOnShardsOfTheirOwn() {
+    for (int table = 1; table <= 500; table++) {
+      world.create("t" + table, table > 498 ? 1_000_000_000L + table : table);
+    }
+    List<Placement> started = settle().stream().map(Mark.ForTable::placement).toList();
+    assertThat(started).hasSize(500);
+    assertThat(started.subList(0, 6))
+        .extracting(placement -> placement.table().table())
+        .containsExactly("t500", "t499", "t498", "t497", "t496", "t495");
+    assertThat(started.get(1).shards()).isNotEqualTo(started.get(0).shards());
+    assertThat(started)
+        .filteredOn(placement -> placement.shards().equals(started.get(0).shards()))
+        .hasSizeLessThan(10);
+  }
+
+  @Test
+  void aMarkIsNotRepeatedWhileItsShardIsBehindAndASuccessorHasNothingToSay() {
+    world.create("t", 1);
+    for (int second = 0; second < 10; second++) {
+      step();
+    }
+    assertThat(world.merge()).hasSize(1);
+    keeper = keeper("");
+    assertThat(settle()).isEmpty();
+  }
+
+  @Test
+  void aPendingOrReplacedTableStartsAgainInItsOldPlace() {
+    TableName name = world.create("t", 1);
+    Capture capture = only(Mark.Start.class).capture();
+    world.lanes.put(name, List.of(FakeWorld.lane(capture, 0, TableState.PENDING, 77)));
+    assertThat(only(Mark.Start.class).basis()).isEqualTo(77);
+
+    world.create("t", 1);
+    Capture replaced = only(Mark.Start.class).capture();
+    assertThat(replaced.shape().relation()).isNotEqualTo(capture.shape().relation());
+    assertThat(replaced.placement()).isEqualTo(capture.placement());
+  }
+
+  @Test
+  void aFailureThatWaitsForTheOperatorIsLeftAlone() {
+    TableName name = world.create("t", 1);
+    Capture capture = only(Mark.Start.class).capture();
+    world.lanes.put(name, List.of(FakeWorld.lane(capture, 0, TableState.FAILED, 77)));
+    assertThat(settle()).isEmpty();
+  }
+
+  @Test
+  void aRefusalIsSaidOnceAndEndsWhenTheSourceAcceptsTheTable() {
+    TableName name = world.create("t", 1);
+    world.refusals.put(name, "no full images");
+    assertThat(only(Mark.Refuse.class).reason()).isEqualTo("no full images");
+    world.refusals.clear();
+    only(Mark.Start.class);
+  }
+
+  @Test
+  void droppedAndExcludedTablesAreRetired() {
+    TableName dropped = world.create("dropped", 1);
+    TableName excluded = world.create("excluded", 1);
+    settle();
+    world.tables.remove(dropped);
+    assertThat(only(Mark.Retire.class).dropped()).isTrue();
+    keeper = keeper("exclude = ['public.excluded']");
+    assertThat(only(Mark.Retire.class).dropped()).isFalse();
+    assertThat(world.released).containsExactly(excluded);
+    keeper = keeper("");
+    assertThat(only(Mark.Start.class).placement().table()).isEqualTo(excluded);
+  }
+
+  @Test
+  void anotherFormatOrOtherColumnsStartTheTableAgain() {
+    world.create("t", 1);
+    settle();
+    String arrow = "[output]\nformat = 'arrow'";
+    keeper = keeper(arrow);
+    assertThat(only(Mark.Start.class).capture().settings().format()).isEqualTo(Format.ARROW);
+    world.layout = 2;
+    keeper = keeper(arrow);
+    assertThat(only(Mark.Start.class).capture().shape().layout()).isEqualTo(2);
+  }
+
+  @Test
+  void aNewColumnThatTheMergerHasYetToReachCostsNoCopy() {
+    TableName name = world.create("t", 1);
+    Capture capture = only(Mark.Start.class).capture();
+    world.layout = 2;
+    keeper = keeper("");
+    step();
+    step();
+    Shape wider = ((Description.Usable) world.capture(List.of(name)).getFirst()).shape();
+    Capture widened =
+        new Capture(wider, capture.placement(), capture.settings(), capture.chunkColumns());
+    world.lanes.put(name, List.of(FakeWorld.lane(widened, 0, TableState.LIVE, 3)));
+    assertThat(settle()).isEmpty();
+  }
+
+  @Test
+  void lanesHaveDistinctShardsAndRestartOnlyIfTheyStillDisagreeAfterCatchingUp() {
+    TableName name = world.create("t", 1);
+    keeper = keeper("[tables.'public.t']\npartitions = 2");
+    Capture capture = only(Mark.Start.class).capture();
+    assertThat(capture.placement().shards()).hasSize(2).doesNotHaveDuplicates();
+
+    LaneProgress ahead = FakeWorld.lane(capture, 0, TableState.LIVE, 9);
+    world.lanes.put(name, List.of(ahead, FakeWorld.lane(capture, 1, TableState.LIVE, 3)));
+    step();
+    world.lanes.put(name, List.of(ahead, FakeWorld.lane(capture, 1, TableState.LIVE, 9)));
+    assertThat(settle()).isEmpty();
+
+    world.lanes.put(name, List.of(ahead, FakeWorld.lane(capture, 1, TableState.LIVE, 12)));
+    assertThat(only(Mark.Start.class).basis()).isEqualTo(12);
+  }
+
+  @Test
+  void aTopicThatKafkaRefusesFailsOnlyItsTable() {
+    world.create("good", 3);
+    world.forbiddenTopics.add(world.topicFor(world.create("bad", 2)));
+    step();
+    assertThat(world.merge()).hasExactlyElementsOfTypes(Mark.Start.class, Mark.Refuse.class);
+    world.forbiddenTopics.clear();
+    assertThat(only(Mark.Start.class).placement().table().table()).isEqualTo("bad");
+  }
+
+  @Test
+  void aMisspeltSectionHoldsBackNewTablesThatHaveItsExcludedColumns() {
+    world.create("old", 1);
+    settle();
+    TableName meant = world.create("people", 1);
+    keeper = keeper("[tables.'public.peple']\nexclude_columns = ['id']");
+    assertThat(only(Mark.Refuse.class).reason()).contains("public.people", "id", "public.peple");
+    assertThat(world.routes())
+        .as("its rows stay out of the journal")
+        .noneMatch(route -> route.relation() == world.tables.get(meant).relation());
+
+    keeper = keeper("[tables.'public.peple']\nexclude_columns = ['id']\n[tables.'public.people']");
+    assertThat(only(Mark.Start.class).placement().table()).isEqualTo(meant);
+  }
+
+  @Test
+  void aLaterTableWithAnExcludedColumnWaitsForASection() {
+    String section = "[tables.'public.people']\nexclude_columns = ['id']\n";
+    world.create("people", 1);
+    world.create("unrelated", 1);
+    keeper = keeper(section);
+    assertThat(settle()).hasSize(2).allMatch(Mark.Start.class::isInstance);
+
+    TableName copy = world.create("people_2027", 1);
+    assertThat(only(Mark.Refuse.class).reason()).contains("public.people_2027 has the column id");
+    keeper = keeper(section);
+    assertThat(settle()).isEmpty();
+    keeper = keeper(section + "[tables.'public.people_*']\nformat = 'arrow'");
+    assertThat(settle()).as("a pattern that is about something else").isEmpty();
+    assertThat(world.routes())
+        .noneMatch(route -> route.relation() == world.tables.get(copy).relation());
+
+    keeper =
+        keeper(
+            section
+                + "[tables.'public.*']\nformat = 'debezium'\n[tables.'public.unrelated']\n[tables.'public.people_*']\nexclude_columns = []\nformat = 'arrow'");
+    assertThat(only(Mark.Start.class).capture().settings().format()).isEqualTo(Format.ARROW);
+  }
+
+  @Test
+  void partitionsCannotChange() {
+    world.create("t", 1);
+    settle();
+    keeper = keeper("[tables.'public.t']\npartitions = 3");
+    assertThat(only(Mark.Refuse.class).reason()).contains("partitions = 1", "says 3");
+  }
+}

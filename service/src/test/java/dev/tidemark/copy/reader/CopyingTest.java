@@ -1,0 +1,312 @@
+package dev.tidemark.copy.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.task.Message;
+import dev.tidemark.copy.task.Task;
+import dev.tidemark.copy.task.Work;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The planner and the readers together. Times are the crew's, not the machine's. */
+class CopyingTest {
+  private static final int ROWS = 6_000;
+  private static final long BYTES = ROWS * 50L;
+  private static final List<Integer> BY_ID = List.of(0);
+  private static final List<Integer> NO_INDEX = List.of();
+
+  @TempDir Path spills;
+
+  @Test
+  void everyNodeReadsPartOfASkewedTableOnce() {
+    Crew crew = crew(BY_ID, BYTES, row -> row % 50 == 0 ? null : (long) row * row * row);
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+    assertThat(crew.nodes.values()).allMatch(node -> node.taskQueue.rowsRead() > ROWS / 6);
+  }
+
+  @Test
+  void aSlotReadsOnWhileItsLastChunkIsStaged() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.copy.windows().size() > crew.nodes.size() * Crew.SLOTS);
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aChunkThatWaitsForItsMarkIsLostWithItsConnection() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    crew.failEvery = 20;
+    finish(crew);
+    assertThat(crew.table.rowsRead).isGreaterThan(ROWS);
+  }
+
+  @Test
+  void aBugInAReadIsNotRetried() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    crew.failEvery = 20;
+    crew.failure = new IndexOutOfBoundsException();
+    assertThatThrownBy(() -> finish(crew)).isSameAs(crew.failure);
+  }
+
+  @Test
+  void aChunkThatCannotBeStagedIsRacedAndItsSlotTakesNoMore() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    Crew.Node cutOff = crew.nodes.get("a");
+    cutOff.aside = _ -> {};
+    finish(crew);
+    assertThat(cutOff.taskQueue.bytesRead()).isBetween(1L, 2 * Crew.SLOTS * Crew.CHUNK_BYTES);
+  }
+
+  /** As happens when the next read is of a large tie, and takes seconds. */
+  @Test
+  void aChunkThatIsTakenBackLeavesTheNextReadAlone() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    Crew.Node node = crew.nodes.get("a");
+    TaskRunner slot = node.slots.getFirst();
+    order(crew, node, 1);
+    order(crew, node, 2);
+    while (crew.copy.windows().size() < 2) {
+      slot.step(0);
+    }
+    node.taskQueue.accept(0, new Message.Release(List.of(1L)), 0);
+    while (slot.stake() > 0) {
+      slot.step(0);
+    }
+    assertThat(crew.copy.output.keySet())
+        .containsExactlyInAnyOrderElementsOf(
+            crew.table.rows.subList(20, 29).stream().map(FakeTable.Row::image).toList());
+  }
+
+  @Test
+  void aSlotThatIsTakenAwayClosesItsConnectionWhileItsChunkCannotBeStaged() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    Crew.Node node = crew.nodes.get("a");
+    TaskRunner slot = node.slots.getFirst();
+    node.aside = _ -> node.aside = Runnable::run;
+    order(crew, node, 1);
+    while (slot.step(0) == TaskRunner.Step.BUSY) {
+      assertThat(crew.closed).isEmpty();
+    }
+    slot.abort();
+    assertThat(crew.closed).hasSize(1);
+  }
+
+  @Test
+  void chunksFindTheirSizeWhateverTheStatisticsSay() {
+    for (long estimate : new long[] {0, 1000 * BYTES}) {
+      Crew crew = crew(BY_ID, estimate, row -> (long) row);
+      finish(crew);
+      assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+      assertThat(crew.copy.chunkSizes).hasSizeLessThan(estimate == 0 ? 200 : 300);
+      assertThat(crew.copy.regions()).isPresent();
+    }
+  }
+
+  @Test
+  void aTableThatNoValueDividesIsScannedOnceByEveryNode() {
+    List<Crew> crews =
+        List.of(
+            crew(NO_INDEX, BYTES, row -> (long) row),
+            crew(BY_ID, BYTES, _ -> 7L),
+            crew(BY_ID, BYTES, _ -> null),
+            crew(BY_ID, BYTES, row -> row % 10 == 0 ? row : 7L));
+    for (Crew crew : crews) {
+      finish(crew);
+      assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+      assertThat(crew.nodes.values()).allMatch(node -> node.taskQueue.rowsRead() > 0);
+      assertThat(crew.blocks).isEmpty();
+    }
+  }
+
+  @Test
+  void aTieThatNobodyExpectedGoesOutInBuckets() {
+    Crew crew = crew(BY_ID, 0, _ -> 7L);
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+    assertThat(crew.table.snapshots).isEqualTo(1);
+  }
+
+  @Test
+  void onlyTheRestOfATieIsOfferedAfterItsReaderDies() {
+    Crew crew = crew(BY_ID, 0, _ -> 7L);
+    crew.runUntil(() -> crew.copy.chunkSizes.size() > 20);
+    crew.kill(busiest(crew));
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(2 * ROWS);
+    assertThat(crew.copy.marks)
+        .filteredOn(Mark.High.class::isInstance)
+        .hasSameSizeAs(crew.copy.chunkSizes);
+  }
+
+  @Test
+  void aScanKeepsItsPiecesWhenAReaderAndThePlannerDieTogether() {
+    for (String victim : List.of("a", "b", "c")) {
+      Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+      crew.runUntil(() -> crew.table.rowsRead > ROWS * 2 / 3);
+      crew.kill(victim);
+      crew.replacePlanner();
+      finish(crew);
+      assertThat(crew.table.snapshots).isEqualTo(1);
+      assertThat(crew.table.rowsRead).isLessThan(ROWS * 115 / 100);
+    }
+  }
+
+  @Test
+  void aScanThatNobodyCanJoinGoesOnAfterItsReaderHasStalled() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    crew.table.sharing = false;
+    crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+    Crew.Node reader = crew.nodes.get(busiest(crew));
+    reader.stuck = true;
+    crew.runFor(60_000);
+    reader.stuck = false;
+    finish(crew);
+    assertThat(crew.table.snapshots).isEqualTo(1);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+  }
+
+  @Test
+  void foldsGoOnWithoutTheSourceAfterEveryNodeIsReplaced() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.copy.chunkSizes.size() > 10);
+    assertThat(crew.table.openSnapshots).isZero();
+    List.of("a", "b", "c").forEach(crew::kill);
+    crew.nodes.put("d", crew.new Node("d"));
+    crew.replacePlanner();
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+  }
+
+  @Test
+  void lostRunsCostOneMoreScan() {
+    Crew crew = crew(NO_INDEX, BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.copy.chunkSizes.size() > 10);
+    crew.blocks.clear();
+    finish(crew);
+    assertThat(crew.table.rowsRead).isEqualTo(2 * ROWS);
+  }
+
+  @Test
+  void aStuckReaderIsRaced() {
+    for (List<Integer> columns : List.of(BY_ID, NO_INDEX)) {
+      for (String victim : List.of("a", "b", "c")) {
+        Crew crew = crew(columns, BYTES, row -> (long) row);
+        crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+        crew.nodes.get(victim).stuck = true;
+        crew.runUntil(crew.copy::complete);
+        assertThat(crew.nowMillis).isLessThan(30_000);
+        crew.nodes.get(victim).stuck = false;
+        finish(crew);
+        assertThat(crew.table.rowsRead).isLessThan(ROWS * 3 / 2);
+      }
+    }
+  }
+
+  @Test
+  void aCopyEndsThoughTheTableGrowsFasterThanItIsRead() {
+    Crew crew = crew(BY_ID, BYTES, row -> row * 1_000_000L);
+    Map<Slice, Long> first = crew.table.counts();
+    long[] added = {0};
+    crew.eachTick =
+        () -> {
+          for (int row = 0; row < 60; row++) {
+            crew.table.add(3_000_000_000L + ++added[0], "inside");
+          }
+          crew.table.add(ROWS * 1_000_000L + added[0], "above");
+        };
+    crew.runUntil(crew.copy::complete);
+    assertThat(crew.nowMillis).as("the chase is given up in good time").isLessThan(40_000);
+    assertThat(crew.copy.output.entrySet().containsAll(first.entrySet())).isTrue();
+    assertThat(crew.table.rowsRead).isEqualTo(crew.copy.output.size());
+  }
+
+  @Test
+  void aPausedTableHoldsNoSnapshotAndNoWindow() {
+    for (List<Integer> columns : List.of(BY_ID, NO_INDEX)) {
+      Crew crew = crew(columns, BYTES, row -> (long) row);
+      crew.runUntil(() -> crew.table.rowsRead > ROWS / 3);
+      crew.copy.paused = true;
+      crew.runFor(100);
+      long read = crew.table.rowsRead;
+      crew.runFor(5_000);
+      assertThat(crew.table.rowsRead).isEqualTo(read);
+      assertThat(crew.table.openSnapshots).isZero();
+      assertThat(crew.copy.windows()).isEmpty();
+      crew.copy.paused = false;
+      finish(crew);
+    }
+  }
+
+  @Test
+  void aRepairStagesOnlyTheDifference() {
+    for (long estimate : new long[] {0, BYTES}) {
+      Crew crew = repair(estimate);
+      Slice gone = crew.table.rows.removeFirst().image();
+      crew.table.add(-1L, "new");
+      crew.runUntil(crew.copy::complete);
+      assertThat(crew.copy.output)
+          .isEqualTo(Map.of(gone, -1L, crew.table.rows.getLast().image(), 1L));
+    }
+  }
+
+  @Test
+  void aRepairSaysSoIfTheEarlierOutputIsGone() {
+    for (long estimate : new long[] {0, BYTES}) {
+      Crew crew = repair(estimate);
+      crew.copy.earlierLost = 1;
+      crew.runUntil(() -> crew.copy.marks.stream().anyMatch(Mark.OutputLost.class::isInstance));
+      assertThat(crew.copy.chunkSizes).isEmpty();
+    }
+  }
+
+  private Crew repair(long estimatedBytes) {
+    Crew crew = crew(BY_ID, estimatedBytes, row -> (long) row);
+    crew.copy.repair = true;
+    crew.table.rows.forEach(row -> crew.copy.earlier.add(row.image()));
+    return crew;
+  }
+
+  private Crew crew(List<Integer> chunkColumns, long estimatedBytes, IntFunction<Long> ids) {
+    Crew crew = new Crew(chunkColumns, spills);
+    crew.copy.estimatedBytes = estimatedBytes;
+    for (int row = 0; row < ROWS; row++) {
+      crew.table.add(ids.apply(row), "%040d".formatted(row / 2));
+    }
+    return crew;
+  }
+
+  private static String busiest(Crew crew) {
+    return Collections.max(
+        crew.nodes.keySet(),
+        Comparator.comparingLong(node -> crew.nodes.get(node).taskQueue.rowsRead()));
+  }
+
+  private static void finish(Crew crew) {
+    crew.runUntil(crew.copy::complete);
+    crew.runFor(6_000);
+    assertThat(crew.copy.output.equals(crew.table.counts()))
+        .as("the output equals the table")
+        .isTrue();
+    assertThat(crew.copy.chunkSizes).allMatch(bytes -> bytes < 2 * Crew.CHUNK_BYTES);
+    assertThat(crew.table.openSnapshots).isZero();
+  }
+
+  private static void order(Crew crew, Crew.Node node, int id) {
+    Range range = new Range(List.of(id + "0"), List.of(id + "9"));
+    Work work = new Work.Read(List.of(Chunk.of(range)), false, 50, null);
+    Task task = new Task(id, crew.copy.capture(), FakeCopy.GENERATION, Task.Urgency.BULK, work, 0);
+    node.taskQueue.accept(0, new Message.Order(task), 0);
+  }
+}

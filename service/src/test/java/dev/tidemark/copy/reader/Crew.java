@@ -1,0 +1,204 @@
+package dev.tidemark.copy.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.copy.planner.Planner;
+import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.task.Message;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.RunAddress;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/** A planner and three reader nodes on one thread and one clock, copying one table. */
+final class Crew implements Runs {
+  static final long CHUNK_BYTES = 4096;
+  static final int SLOTS = 2;
+  private static final int TICK_MILLIS = 10;
+
+  final FakeTable table = new FakeTable();
+  final FakeCopy copy;
+  final Map<String, Node> nodes = new TreeMap<>();
+  final Map<Long, byte[]> blocks = new HashMap<>();
+  final Set<Object> closed = Collections.newSetFromMap(new IdentityHashMap<>());
+  long nowMillis;
+
+  /** If above zero, about one in this many snapshots fails. */
+  int failEvery;
+
+  RuntimeException failure = new SourceException("the connection broke");
+
+  Runnable eachTick = () -> {};
+
+  private final Random random = new Random(7);
+  private final Path spills;
+  private final Deque<Runnable> mail = new ArrayDeque<>();
+  private final Map<Token, Object> takers = new HashMap<>();
+  private Planner planner;
+  private long nextOffset;
+
+  Crew(List<Integer> chunkColumns, Path spills) {
+    this.spills = spills;
+    copy = new FakeCopy(chunkColumns);
+    List.of("a", "b", "c").forEach(name -> nodes.put(name, new Node(name)));
+    replacePlanner();
+  }
+
+  void replacePlanner() {
+    planner = new Planner(0, new Node("planner"), copy, this, random, CHUNK_BYTES, 400);
+  }
+
+  void kill(String node) {
+    nodes.remove(node).slots.forEach(TaskRunner::close);
+  }
+
+  void runUntil(BooleanSupplier done) {
+    for (long deadline = nowMillis + 600_000; !done.getAsBoolean(); nowMillis += TICK_MILLIS) {
+      assertThat(nowMillis).as("the copy makes progress").isLessThan(deadline);
+      eachTick.run();
+      planner.plan(copy.complete() ? List.of() : List.of(copy), copy.pos, nowMillis);
+      while (!mail.isEmpty()) {
+        mail.remove().run();
+      }
+      for (Node node : nodes.values()) {
+        node.taskQueue.tick(nowMillis);
+        if (!node.stuck) {
+          node.slots.forEach(slot -> slot.step(nowMillis));
+        }
+      }
+    }
+  }
+
+  void runFor(long millis) {
+    long end = nowMillis + millis;
+    runUntil(() -> nowMillis >= end);
+  }
+
+  @Override
+  public List<RunAddress> put(int shard, int spread, List<byte[]> more) {
+    List<RunAddress> addresses = new ArrayList<>();
+    for (byte[] block : more) {
+      blocks.put(nextOffset, block);
+      addresses.add(new RunAddress(0, nextOffset++, 0));
+    }
+    return addresses;
+  }
+
+  @Override
+  public Optional<byte[]> get(RunAddress address) {
+    return Optional.ofNullable(blocks.get(address.offset()));
+  }
+
+  @Override
+  public CompletableFuture<Void> clear(int shard) {
+    blocks.clear();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Readers use only a few of a source's methods; any other call fails the test. */
+  private <T> T only(Class<T> type) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (session, method, arguments) ->
+                switch (method.getName()) {
+                  case "connect" -> only(Session.class);
+                  case "snapshot" -> snapshot(session);
+                  case "join" -> table.join((String) arguments[1]);
+                  case "mark" ->
+                      mark(
+                          session,
+                          Mark.decode(Slice.of((byte[]) ((List<?>) arguments[0]).getFirst())));
+                  case "close" -> closed.add(session);
+                  case "toString" -> type.getSimpleName();
+                  default -> throw new AssertionError(method);
+                }));
+  }
+
+  private Snapshot snapshot(Object session) {
+    if (failEvery > 0 && random.nextInt(failEvery) == 0) {
+      throw failure;
+    }
+    Snapshot snapshot = table.snapshot();
+    takers.put(snapshot.token(), session);
+    return snapshot;
+  }
+
+  private long mark(Object session, Mark mark) {
+    if (closed.contains(session)) {
+      throw new SourceException("the connection is closed");
+    }
+    if (failEvery > 0 && mark instanceof Mark.High high) {
+      assertThat(takers.get(high.token())).as("the token's own session").isSameAs(session);
+    }
+    return copy.apply(mark);
+  }
+
+  /** A stuck node still reports, but its slots stand still. */
+  final class Node implements Mailbox {
+    final TaskQueue taskQueue = new TaskQueue(this);
+    boolean stuck;
+    Executor aside = Runnable::run;
+    final List<TaskRunner> slots = new ArrayList<>();
+    private final String name;
+
+    Node(String name) {
+      this.name = name;
+      ReadingPorts ports =
+          new ReadingPorts(only(Source.class), this, copy, Crew.this, copy, copy, random);
+      Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
+      while (slots.size() < SLOTS) {
+        slots.add(
+            new TaskRunner(ports, taskQueue, () -> limits, _ -> {}, work -> aside.execute(work)));
+      }
+    }
+
+    @Override
+    public String self() {
+      return name;
+    }
+
+    @Override
+    public void send(String node, int shard, byte[] bytes) {
+      Message message = Message.decode(bytes);
+      mail.add(() -> {
+        if (message instanceof Message.Report report && nodes.containsKey(name)) {
+          planner.deliver(name, report);
+        } else if (nodes.containsKey(node)) {
+          nodes.get(node).taskQueue.accept(shard, message, nowMillis);
+        }
+      });
+    }
+
+    @Override
+    public Optional<Assignment> assignment() {
+      Map<String, Integer> readers = new TreeMap<>();
+      nodes.keySet().forEach(node -> readers.put(node, SLOTS));
+      return Optional.of(new Assignment("planner", "planner", List.of("planner"), readers, 0));
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.tidemark.follow.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchBuilder;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Timeline;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What a relay may vouch for after the source has restarted. Each case once gave a wrong row. */
+class HistoryTest implements Catalog, JournalWriter {
+  private static final long HEAD_POS = 200;
+  private static final long HEAD_TXID = 7;
+
+  private Binding binding = new Binding("address", "identity", 1);
+  private Batch.Lineage last = new Batch.Lineage(1, 1, 0, 0, 0);
+
+  /** The second run of a source, whose log has one transaction, at the journal's head. */
+  private record Tail(long start, long txid, String identity, long end, long boot)
+      implements LogTail {
+    Tail(long start, long txid) {
+      this(start, txid, "identity", 300, 2);
+    }
+
+    @Override
+    public void poll(LogListener listener, int waitMillis) {
+      listener.begin(HEAD_POS, txid, 0);
+      listener.commit();
+    }
+
+    @Override
+    public void confirm(long pos) {
+      throw new AssertionError("nothing may be confirmed while histories are compared");
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  /** A standby that was promoted at 150, with a commit at each of these positions, 20 s apart. */
+  private record Promoted(Deque<Long> commits, long start, String identity, long end, long boot)
+      implements LogTail {
+    Promoted(long start, Long... commits) {
+      this(new ArrayDeque<>(List.of(commits).reversed()), start, "identity", 160, 2);
+    }
+
+    @Override
+    public Timeline timeline() {
+      return new Timeline(2, Map.of(1, 150L));
+    }
+
+    @Override
+    public void poll(LogListener listener, int waitMillis) {
+      listener.begin(commits.removeLast(), 1, -20_000_000L * commits.size());
+      listener.commit();
+    }
+
+    @Override
+    public void confirm(long pos) {
+      throw new AssertionError("nothing may be confirmed before the gap is in the journal");
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void afterAFailoverThatLostTheHeadTheRelayBeginsAboveItAndNamesTheFork() {
+    last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
+    History history = new History(this, this);
+    Promoted tail = new Promoted(100, 120L, 160L, HEAD_POS, 210L, 220L);
+    Binding bound = history.open("address", tail);
+
+    assertThat(history.compare(bound, tail)).isFalse();
+    assertThat(history.start(bound, tail)).isEqualTo(210);
+    assertThat(history.lineages(bound, tail))
+        .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos, Batch.Lineage::comparedPos)
+        .containsExactly(tuple(1, 150L, 0L));
+  }
+
+  @Test
+  void aNewPrimaryThatStaysBehindTheHeadBeginsAnEpoch() {
+    last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
+    History history = new History(this, this);
+    Promoted tail = new Promoted(100, 160L, 170L, 180L, 210L);
+    Binding bound = history.open("address", tail);
+
+    assertThatThrownBy(() -> history.start(bound, tail)).hasMessageContaining("restored");
+    assertThat(binding.epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void aHeadThatIsSentAgainIsVouchedFor() {
+    assertThat(comparedPos(new Tail(100, HEAD_TXID))).isEqualTo(HEAD_POS);
+  }
+
+  @Test
+  void aHeadAtWhichANewSlotBeginsIsNot() {
+    assertThat(comparedPos(new Tail(HEAD_POS, HEAD_TXID))).isZero();
+  }
+
+  @Test
+  void aSecondRelayOfTheSameRunVouchesForNoMoreThanTheFirst() {
+    last = new Batch.Lineage(1, 2, 150, 150, 0);
+
+    assertThat(comparedPos(new Tail(100, HEAD_TXID))).isEqualTo(150);
+  }
+
+  @Test
+  void anotherTransactionAtTheHeadBeginsAnEpochBeforeAnythingIsSent() {
+    assertThatThrownBy(() -> comparedPos(new Tail(100, HEAD_TXID + 1)))
+        .hasMessageContaining("restored");
+    assertThat(binding.epoch()).isEqualTo(2);
+  }
+
+  private long comparedPos(Tail tail) {
+    History history = new History(this, this);
+    Binding bound = history.open("address", tail);
+    history.compare(bound, tail);
+    return history.lineages(bound, tail).getFirst().comparedPos();
+  }
+
+  @Override
+  public Optional<Slice> last(int shard) {
+    Cursor head = Cursor.after(HEAD_POS);
+    return Optional.of(
+        Slice.of(
+            new BatchBuilder()
+                .finish(last, 0, Cursor.after(0), head, History.stamp(HEAD_TXID, 0))));
+  }
+
+  @Override
+  public Optional<Binding> binding() {
+    return Optional.of(binding);
+  }
+
+  @Override
+  public Binding bind(Binding wanted) {
+    binding = wanted;
+    return binding;
+  }
+
+  @Override
+  public List<Route> routes() {
+    return List.of();
+  }
+
+  @Override
+  public List<Route> add(List<Route> routes) {
+    return routes;
+  }
+
+  @Override
+  public void bury(List<Tombstone> tombstones) {}
+
+  @Override
+  public Map<TableName, Tombstone> tombstones() {
+    return Map.of();
+  }
+
+  @Override
+  public int shards() {
+    return 1;
+  }
+
+  @Override
+  public void append(int shard, byte[] batch) {
+    throw new AssertionError("nothing may be sent while histories are compared");
+  }
+
+  @Override
+  public long durable() {
+    return 0;
+  }
+
+  @Override
+  public void close() {}
+}

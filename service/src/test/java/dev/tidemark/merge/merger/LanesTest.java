@@ -1,0 +1,36 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Samples;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A retraction's marks name only their own shard, which would make any lane the first. */
+class LanesTest {
+  private static final Placement TABLE = Samples.placement("p", "t", 5, 3, 4);
+
+  private final Lanes lanes = new Lanes(new Shard(4, null, null, null, () -> 0), List.of());
+
+  @Test
+  void aRetractionGoesToThePartitionThatHasTheRows() {
+    lanes.of(TABLE).setCapture(Samples.capture(TABLE, Format.DEBEZIUM));
+
+    assertThat(partition(lanes.of(TABLE.only(4)).lane())).isEqualTo(2);
+  }
+
+  @Test
+  void alsoIfAnEarlierOneCameBeforeTheTablesStart() {
+    lanes.of(TABLE.only(4));
+    lanes.of(TABLE).setCapture(Samples.capture(TABLE, Format.DEBEZIUM));
+
+    assertThat(partition(lanes.of(TABLE.only(4)).lane())).isEqualTo(2);
+  }
+
+  private static int partition(Lane lane) {
+    return lane.capture().placement().partition(lane.index());
+  }
+}

@@ -1,0 +1,330 @@
+package dev.tidemark.merge.merger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.RowCursor;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.row.Tally;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Output;
+import dev.tidemark.source.Description;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The three hard cases, at the merger. The simulator covers how they combine with faults. */
+class MergerTest {
+  private static final long RELATION = 7;
+  private static final int LAYOUT = 1;
+  private static final int BUDGET_BYTES = 256 << 10;
+  private static final Placement PLACEMENT =
+      new Placement(new TableName("public", "scans"), "topic", false, List.of(0));
+
+  private final RowHasher hasher = new RowHasher(List.of());
+  private final List<List<Segment>> staging = new ArrayList<>();
+  private final Mirror mirror = new Mirror();
+  private Merger merger;
+  private long txid = 100;
+  private long generation;
+
+  @TempDir Path spills;
+
+  private static final class Mirror implements Output {
+    final Map<Slice, Long> counts = new HashMap<>();
+    final List<Segment> segments = new ArrayList<>();
+    final List<Change> changes = new ArrayList<>();
+    Ending ending;
+    int early;
+
+    @Override
+    public void change(Lane lane, Change change, Ending end) {
+      changes.add(change);
+      ending = end;
+    }
+
+    @Override
+    public void rows(Lane lane, long seq, long pos, Segment rows, boolean repair, Ending end) {
+      rows.forEach((image, count) -> counts.merge(image, count, Long::sum));
+      segments.add(rows);
+      ending = end;
+    }
+
+    @Override
+    public void early(Lane lane, Change change) {
+      early++;
+    }
+
+    @Override
+    public void schema(Lane lane, long seq, long pos) {}
+  }
+
+  @BeforeEach
+  void startACopy() {
+    StagingReader reader = staged -> Optional.of(staging.get((int) staged.offset()));
+    merger = new Merger(0, MergerState.EMPTY, reader, mirror, BUDGET_BYTES, spills, () -> 0);
+    Column column =
+        new Column("c", "int", Column.Kind.INTEGER, Column.Order.NUMBER, true, List.of());
+    Shape shape =
+        new Shape(
+            PLACEMENT.table(), RELATION, LAYOUT, List.of(column, column), List.of(), List.of());
+    Settings settings = new Settings(Format.JSON, false, false, false, false);
+    mark(new Mark.Start(new Capture(shape, PLACEMENT, settings, List.of(0)), 0, 0, false, 0, 0));
+    generation = txid;
+    mark(new Mark.Heartbeat(seeingAll(), generation));
+    mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
+  }
+
+  @Test
+  void theTokenSettlesEachDeleteOfADuplicate() {
+    change(row(7, 0), null);
+    Token token = seeingAll();
+    change(row(7, 0), null);
+    high(token, Chunk.of(Range.ALL), Map.of(row(7, 0), 199_999L));
+
+    assertThat(mirror.counts).isEqualTo(Map.of(row(7, 0), 199_998L));
+    assertThat(mirror.ending).isEqualTo(Ending.EXACT);
+    assertThat(mirror.early).isEqualTo(2);
+  }
+
+  @Test
+  void anUpdateAcrossTheEdgeIsEmittedAsItsCoveredHalf() {
+    high(seeingAll(), Chunk.of(new Range(List.of(), List.of("5"))), Map.of(row(1, 0), 1L));
+    change(row(1, 0), row(9, 0));
+
+    assertThat(mirror.changes)
+        .containsExactly(new Change(2, txid, row(1, 0), null, txid, 1, Change.Origin.BOUNDARY));
+    assertThat(mirror.ending).isEqualTo(Ending.LAST);
+  }
+
+  @Test
+  void aWindowOfManyTimesTheBudgetIsSpilledAndBucketed() {
+    Token token = seeingAll();
+    Map<Slice, Long> read = new HashMap<>();
+    Map<Slice, Long> expected = new HashMap<>();
+    for (int index = 0; index < 200_000; index++) {
+      read.put(row(7, index), 2L);
+      change(row(7, index), row(7, -index - 1));
+      expected.put(row(7, index), 1L);
+      expected.put(row(7, -index - 1), 1L);
+    }
+    long bucket = RowHasher.LIMIT / 4;
+    IntStream.of(2, 0, 3, 1)
+        .forEach(n -> high(token, new Chunk(Range.ALL, n * bucket, (n + 1) * bucket), read));
+
+    assertThat(merger.spilledBytes()).isGreaterThan(10L * BUDGET_BYTES);
+    assertThat(mirror.counts.equals(expected)).isTrue();
+    assertThat(mirror.ending).isEqualTo(Ending.EXACT);
+  }
+
+  @Test
+  void aChangeThatKafkaCouldRefuseFailsItsTableAndIsNotEmitted() {
+    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
+    Slice plain = Image.of(List.of("1", "x".repeat(Image.MAX_BYTES - 16)));
+    change(null, plain);
+    change(plain, plain);
+    change(plain, Image.of(List.of("1", "\1".repeat(12 << 20))));
+
+    assertThat(mirror.changes).hasSize(2);
+    assertThat(merger.report(txid, true).lanes().getFirst().error()).contains("94 MiB");
+  }
+
+  @Test
+  void aCopiedRowThatKafkaCouldRefuseFailsItsTableAndIsNotEmitted() {
+    high(
+        seeingAll(),
+        Chunk.of(Range.ALL),
+        Map.of(Image.of(List.of("1", "\1".repeat(16 << 20))), 1L));
+
+    assertThat(mirror.segments).isEmpty();
+    assertThat(merger.report(txid, true).lanes().getFirst().error()).contains("94 MiB");
+  }
+
+  @Test
+  void aReportCoversEveryGapSinceTheOneBefore() {
+    merger.gap(200, 300);
+    merger.gap(400, 500);
+    assertThat(merger.report(500, false).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(200, 500));
+
+    merger.gap(600, 700);
+    assertThat(merger.report(700, false).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(600, 700));
+  }
+
+  @Test
+  void aChangeOfAnotherLayoutIsAnnouncedAsAGap() {
+    Capture capture = merger.copies().getFirst().capture();
+    commit(new Entry.Row(1, RELATION, LAYOUT + 1, null, row(1, 0)));
+    long missed = txid;
+    mark(new Mark.Start(capture, 0, missed, false, 0, 0));
+
+    assertThat(merger.report(txid, true).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(missed - 1, txid));
+  }
+
+  @Test
+  void aChangeWhoseChunkValueHasNoOrderIsStillAnEvent() {
+    high(seeingAll(), Chunk.of(new Range(List.of(), List.of("5"))), Map.of(row(1, 0), 1L));
+    change(null, Image.of(List.of("unknown", "0")));
+
+    assertThat(mirror.early).isOne();
+    assertThat(merger.report(txid, true).lanes().getFirst().state()).isEqualTo(TableState.PENDING);
+  }
+
+  @Test
+  void aStartIsVoidIfItsTableWasAlteredSinceItWasDescribed() {
+    Capture capture = merger.copies().getFirst().capture();
+    merger.gap(txid, ++txid);
+    Mark.Start start = new Mark.Start(capture, 0, txid, false, 0, 0);
+    mark(new Mark.Watch(PLACEMENT, RELATION));
+    long described = txid;
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), true));
+    mark(new Mark.Watch(PLACEMENT, RELATION));
+    mark(start.confirmed(described, false));
+    assertThat(merger.copies()).isEmpty();
+
+    mark(start.confirmed(txid, false));
+    assertThat(merger.copies()).hasSize(1);
+  }
+
+  /** A takeover writes to the topics of started tables, and this one's may be someone else's. */
+  @Test
+  void aNewTableDoesNotCountAsStartedBeforeItsTopicHasBeenChecked() {
+    Capture known = merger.copies().getFirst().capture();
+    TableName name = new TableName("public", "fresh");
+    Placement placement = new Placement(name, "fresh", false, List.of(0));
+    Shape shape =
+        new Shape(name, RELATION + 1, LAYOUT, known.shape().columns(), List.of(), List.of());
+    Capture capture = new Capture(shape, placement, known.settings(), List.of());
+
+    mark(new Mark.Created(capture, false, null));
+    assertThat(merger.save().started()).containsExactly(PLACEMENT);
+
+    mark(new Mark.Start(capture, 0, txid, false, 0, 0));
+    assertThat(merger.mustSave()).isTrue();
+    assertThat(merger.save().started()).containsExactlyInAnyOrder(PLACEMENT, placement);
+  }
+
+  @Test
+  void aTruncateIsAnEventWhileTheTableWaitsForItsStart() {
+    mark(new Mark.Resnapshot(PLACEMENT));
+    commit(new Entry.Truncate(1, RELATION));
+
+    assertThat(mirror.changes).containsExactly(new Change(1, txid, null, null, txid, 1, null));
+  }
+
+  @Test
+  void aMoveThatIsNotListedThrows() {
+    assertThatIllegalStateException()
+        .isThrownBy(() -> Transition.COMPLETE.from(TableState.PENDING));
+  }
+
+  @Test
+  void changesInANewShapeReachEarlyWhileRowsOfTheOldOneAreDeleted() {
+    Shape old = merger.copies().getFirst().capture().shape();
+    Shape renamed =
+        new Shape(
+            old.name(), RELATION, LAYOUT + 1, old.columns().subList(0, 1), List.of(), List.of());
+    Settings debezium = new Settings(Format.DEBEZIUM, false, false, false, false);
+    mark(new Mark.Start(new Capture(old, PLACEMENT, debezium, List.of(0)), 0, txid, false, 0, 0));
+    generation = txid;
+    mark(new Mark.Heartbeat(seeingAll(), generation));
+    mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
+    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
+    Entry insert = new Entry.Row(1, RELATION, LAYOUT + 1, null, Image.of(List.of("2")));
+
+    commit(new Entry.Altered(1, RELATION, new Description.Usable(renamed), true));
+    commit(insert);
+    mark(
+        new Mark.Start(new Capture(renamed, PLACEMENT, debezium, List.of(0)), 0, txid, true, 0, 0));
+    commit(insert);
+
+    assertThat(merger.copies().getFirst().retracting()).isTrue();
+    assertThat(mirror.early).isEqualTo(2);
+    assertThat(mirror.changes).isEmpty();
+  }
+
+  @Test
+  void untouchedSegmentsPassThroughUnread() {
+    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
+
+    assertThat(mirror.segments.getFirst()).isSameAs(staging.getFirst().getFirst());
+  }
+
+  @Test
+  void aNegativeCountStopsTheTableAndIsNotEmitted() {
+    Token token = seeingAll();
+    change(row(1, 0), null);
+    high(token, Chunk.of(Range.ALL), Map.of(row(2, 0), 1L));
+
+    assertThat(mirror.counts).isEmpty();
+    assertThat(merger.report(txid, true).lanes().getFirst().state()).isEqualTo(TableState.FAILED);
+  }
+
+  private void high(Token token, Chunk chunk, Map<Slice, Long> rows) {
+    List<Segment> segments = new ArrayList<>();
+    Segment.Builder builder = new Segment.Builder(segments::add);
+    try (Tally tally = new Tally(hasher, 64 << 20, spills)) {
+      rows.forEach(tally::add);
+      for (RowCursor cursor = tally.sorted(); cursor.next(); ) {
+        if (chunk.hasHash(cursor.hash())) {
+          builder.add(cursor.hash(), cursor.image(), cursor.count());
+        }
+      }
+    }
+    builder.flush();
+    staging.add(segments);
+    List<Staged> staged = List.of(new Staged(staging.size() - 1, 1));
+    mark(new Mark.High(PLACEMENT, generation, 1, token, chunk, staged, false, false));
+  }
+
+  private Token seeingAll() {
+    return new Token(txid + 1, List.of());
+  }
+
+  private void change(Slice before, Slice after) {
+    commit(new Entry.Row(1, RELATION, LAYOUT, before, after));
+  }
+
+  private void mark(Mark mark) {
+    commit(new Entry.Marked(1, mark));
+  }
+
+  private void commit(Entry entry) {
+    txid++;
+    List.of(new Entry.Begin(txid, txid, 1), entry, new Entry.Commit()).forEach(merger::accept);
+  }
+
+  private static Slice row(int value, int payload) {
+    return Image.of(List.of("" + value, "" + payload));
+  }
+}

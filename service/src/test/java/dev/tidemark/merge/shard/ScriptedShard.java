@@ -1,0 +1,268 @@
+package dev.tidemark.merge.shard;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchBuilder;
+import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.LatestProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Ending;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.Output;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Shard 0 with a journal that a test writes, and owners that it starts. Ids equal positions. */
+final class ScriptedShard implements ShardLog, Output {
+  /** {@code what} is the value of the row, or "truncate". */
+  record Sent(long seq, long pos, String what, Ending ending) {}
+
+  final List<Sent> sent = new ArrayList<>();
+  final List<Sent> committed = new ArrayList<>();
+  final List<LaneProgress.Gap> gaps = new ArrayList<>();
+  Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
+  Cursor cursor = Cursor.after(100);
+  int patienceMillis = Integer.MAX_VALUE;
+
+  private final Path spills;
+  private final List<byte[]> journal = new ArrayList<>();
+  private final List<Sent> open = new ArrayList<>();
+  private final LatestProgress progress = new LatestProgress();
+  private long nowMillis = 1_800_000_000_000L;
+  private long start;
+  private long offset;
+  private byte[] place;
+  private byte[] state;
+  private ShardRunner owner;
+
+  ScriptedShard(Path spills) {
+    this.spills = spills;
+  }
+
+  /** Returns its position. */
+  long mark(Mark mark) {
+    return append(nextTransaction(), batch -> batch.mark(1, Slice.of(mark.encode())));
+  }
+
+  void insert(String value) {
+    append(nextTransaction(), row(1, value));
+  }
+
+  /** Adds a row to the open transaction, or opens one. */
+  void insertWithoutCommit(String value) {
+    long number = cursor.betweenTransactions() ? 1 : cursor.entries() + 1;
+    append(new Cursor(cursor.pos() + (number == 1 ? 1 : 0), number), row(number, value));
+  }
+
+  /** One batch with a whole transaction and the first row of another. */
+  void insertAndOpenAnother(String value) {
+    BatchBuilder batch = new BatchBuilder();
+    long pos = cursor.pos();
+    batch.begin(pos + 1, pos + 1, 1);
+    row(1, value).accept(batch);
+    batch.commit();
+    batch.begin(pos + 2, pos + 2, 1);
+    row(1, value).accept(batch);
+    Cursor to = new Cursor(pos + 2, 1);
+    journal.add(batch.finish(lineage, pos, cursor, to, 0));
+    cursor = to;
+  }
+
+  void commitTransaction() {
+    append(Cursor.after(cursor.pos()), _ -> {});
+  }
+
+  private Cursor nextTransaction() {
+    return Cursor.after(cursor.pos() + 1);
+  }
+
+  private static Consumer<BatchBuilder> row(long number, String value) {
+    return batch -> batch.row(number, 1, 1, null, Image.of(List.of(value)));
+  }
+
+  private long append(Cursor to, Consumer<BatchBuilder> entries) {
+    BatchBuilder batch = new BatchBuilder();
+    batch.begin(to.pos(), to.pos(), 1);
+    entries.accept(batch);
+    if (to.betweenTransactions()) {
+      batch.commit();
+    }
+    journal.add(batch.finish(lineage, cursor.pos(), cursor, to, 0));
+    cursor = to;
+    return to.pos();
+  }
+
+  void loseJournal() {
+    start = journal.size();
+  }
+
+  void loseOldestBatches(int count) {
+    start += count;
+  }
+
+  void loseCheckpoints() {
+    state = null;
+  }
+
+  /** As a successor sees it if a chunk that it should replay is gone. */
+  void miscountTheLastCommit() {
+    Checkpoint.Place last = Checkpoint.Place.decode(Slice.of(place));
+    place = new Checkpoint.Place(last.at(), last.emitted() + 1).encode();
+  }
+
+  void takeOver() {
+    open.clear();
+    nowMillis += 1000;
+    owner = new ShardRunner(0, this, (_, _, _) -> {}, 1 << 20, spills, () -> nowMillis);
+  }
+
+  /** Merges what waits. The commit comes with the next step. */
+  void step() {
+    owner.step(nowMillis += 3000);
+  }
+
+  /** Merges and commits what waits, too soon after the last report for another. */
+  void hurry() {
+    owner.step(nowMillis += 50);
+    owner.step(nowMillis += 50);
+  }
+
+  void settle() {
+    for (int step = 0; step < 10; step++) {
+      step();
+    }
+  }
+
+  LaneProgress lane() {
+    return progress.shard(0).orElseThrow().lanes().getFirst();
+  }
+
+  @Override
+  public Optional<Saved> recover() {
+    return Optional.ofNullable(state).map(saved -> new Saved(Slice.of(saved), Slice.of(place)));
+  }
+
+  @Override
+  public Optional<ShardProgress> lastReport() {
+    return progress.shard(0);
+  }
+
+  @Override
+  public void scanJournal(Consumer<Slice> batches) {
+    journal.stream().skip(start).map(Slice::of).forEach(batches);
+  }
+
+  @Override
+  public List<LastRecord> lastRecords(List<Placement> tables) {
+    if (tables.isEmpty()) {
+      return List.of();
+    }
+    String table = tables.getFirst().table().toString();
+    return committed.reversed().stream()
+        .limit(1)
+        .map(last -> new LastRecord(table, false, last.seq(), last.pos()))
+        .toList();
+  }
+
+  @Override
+  public void seek(long target) {
+    offset = target;
+  }
+
+  @Override
+  public List<Stored> poll(int waitMillis) {
+    offset = offset < 0 ? start : offset;
+    if (offset < start) {
+      throw new JournalLostException("it is gone");
+    }
+    List<Stored> batches = new ArrayList<>();
+    for (; offset < journal.size(); offset++) {
+      batches.add(new Stored(offset, Slice.of(journal.get((int) offset))));
+    }
+    return batches;
+  }
+
+  @Override
+  public void checkOwner() {}
+
+  @Override
+  public StagingReader staging() {
+    return _ -> Optional.empty();
+  }
+
+  @Override
+  public Output output() {
+    return this;
+  }
+
+  @Override
+  public void commit(byte[] newPlace, byte[] newState, ShardProgress report) {
+    commitPart(newPlace, newState);
+    if (report != null) {
+      progress.add(report);
+      report.lanes().stream().map(LaneProgress::gap).filter(Objects::nonNull).forEach(gaps::add);
+    }
+  }
+
+  @Override
+  public void commitPart(byte[] newPlace, byte[] newState) {
+    state = newState == null ? state : newState;
+    place = newPlace;
+    committed.addAll(open);
+    open.clear();
+  }
+
+  @Override
+  public int commitGapMillis() {
+    return 0;
+  }
+
+  @Override
+  public int patienceMillis() {
+    return patienceMillis;
+  }
+
+  @Override
+  public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {}
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void change(Lane lane, Change change, Ending ending) {
+    String what = change.after() == null ? "truncate" : value(change.after());
+    send(new Sent(change.seq(), change.pos(), what, ending));
+  }
+
+  @Override
+  public void rows(Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending end) {
+    rows.forEach((image, _) -> send(new Sent(firstSeq, pos, value(image), end)));
+  }
+
+  @Override
+  public void early(Lane lane, Change change) {}
+
+  @Override
+  public void schema(Lane lane, long seq, long pos) {}
+
+  private void send(Sent record) {
+    sent.add(record);
+    open.add(record);
+  }
+
+  private static String value(Slice image) {
+    return Image.values(image, 1).getFirst();
+  }
+}
