@@ -35,6 +35,19 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <scope>runtime</scope>
+      <excludes>
+        <exclude>dev.tidemark:tidemark-lab</exclude>
+        <exclude>org.rocksdb:rocksdbjni</exclude>
+      </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lab</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <scope>runtime</scope>
+      <includes>
+        <include>dev.tidemark:tidemark-lab</include>
+        <include>org.rocksdb:rocksdbjni</include>
+      </includes>
     </dependencySet>
     <dependencySet>
       <outputDirectory>client</outputDirectory>

@@ -98,7 +98,7 @@ class DoorkeeperIT {
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
     List<String> entries = new ArrayList<>(List.of(directory.toString()));
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      if (entry.matches(".*/((kafka-clients|slf4j-api|jackson)-[^/]*|tidemark[.])jar")) {
+      if (entry.matches(".*/(kafka-clients|slf4j-api|jackson|lz4-java|tidemark)[^/]*jar")) {
         Path jar = Path.of(entry);
         entries.add(Files.copy(jar, directory.resolve(jar.getFileName())).toString());
       }
