@@ -27,7 +27,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <kafka.version>4.4.0</kafka.version>
     <jackson.version>3.3.0</jackson.version>
-    <!-- The server that tests run. Others are linux-arm64v8, darwin-amd64 and darwin-arm64v8. -->
+    <!-- The server that tests run. The profiles below choose it on other machines. -->
     <postgres.platform>linux-amd64</postgres.platform>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- Test classes run side by side in this many JVMs per core, and in at least one. -->
@@ -35,6 +35,8 @@
     <!-- A rig's nodes live for seconds, too few to earn back what the optimizing compiler costs. -->
     <compiler.tier>1</compiler.tier>
     <excluded.tags>long</excluded.tags>
+    <!-- The tests on real processes that a plain build runs. -->
+    <integration.tests>**/DemoIT.java,**/PostgresConformanceIT.java</integration.tests>
   </properties>
 
   <dependencies>
@@ -137,6 +139,9 @@
             </systemPropertyVariables>
             <!-- The same on every machine, and with the slowest classes early. -->
             <runOrder>alphabetical</runOrder>
+            <includes>
+              <include>${integration.tests}</include>
+            </includes>
             <forkCount>${test.forks}</forkCount>
             <excludedGroups>${excluded.tags}</excludedGroups>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
@@ -159,10 +164,54 @@
   </build>
 
   <profiles>
-    <!-- Adds the tests tagged "long". -->
+    <profile>
+      <id>linux-arm</id>
+      <activation>
+        <os>
+          <name>Linux</name>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <postgres.platform>linux-arm64v8</postgres.platform>
+      </properties>
+    </profile>
+    <profile>
+      <id>mac-arm</id>
+      <activation>
+        <os>
+          <name>Mac OS X</name>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <postgres.platform>darwin-arm64v8</postgres.platform>
+      </properties>
+    </profile>
+    <profile>
+      <id>mac-intel</id>
+      <activation>
+        <os>
+          <name>Mac OS X</name>
+          <arch>x86_64</arch>
+        </os>
+      </activation>
+      <properties>
+        <postgres.platform>darwin-amd64</postgres.platform>
+      </properties>
+    </profile>
+    <!-- What CI runs: every test on real processes, except those tagged "long". -->
+    <profile>
+      <id>full</id>
+      <properties>
+        <integration.tests>**/*IT.java</integration.tests>
+      </properties>
+    </profile>
+    <!-- Every test. -->
     <profile>
       <id>long</id>
       <properties>
+        <integration.tests>**/*IT.java</integration.tests>
         <excluded.tags>nothing</excluded.tags>
         <compiler.tier>4</compiler.tier>
       </properties>
