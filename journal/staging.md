@@ -1,4 +1,4 @@
-# Staging, against references and direct writes
+# Staging: whether it can go, and how it is stored
 
 ## The problem
 A copied row crosses Kafka three times: into staging, out of it, and into the table's topic. Two
@@ -34,3 +34,35 @@ with its reader could not be sent again with the same bytes, which breaks the pr
 the cost moves to every consumer, and a stock consumer would no longer see rows. Staging could never be
 trimmed. `arrow` gets part of that gain within the contract: the broker sees one record for each 1,200
 rows.
+
+## On separate machines
+There the cost of staging is not CPU. A stock broker fetches from each other broker over one connection with a
+64 KB buffer, so three brokers replicate 45 to 80 MB/s in all, and that bounds a copy. After
+[compression](bytes-and-cpu.md), a row is 72 bytes as a staged chunk and 103 as output. So staging took two fifths of that bound.
+
+| option | bytes replicated, and received in all, for a row of 215 | |
+|---|---|---|
+| A replicated topic | 175, and about 800 | Kept, as `copy.always_replicate`, and for whenever the next is not possible. |
+| The reader writes to two partitions of one replica (dd1a041) | 103, and about 730 | **Chosen.** |
+| The same with one copy | 103, and about 660 | Not built. A broker's restart would stop the live changes of every shard that waits for a chunk. |
+| No staging: chunks go from reader to merger in memory | 103, and about 580 | Not built. |
+
+The bytes are computed. **Staging stays.** Without it nothing more would leave replication, so the copy would be no
+faster, and it would save a fifth of the bytes. But output is no longer hidden by a transaction until its commit, so a
+successor must make the very records that its predecessor may have sent, and only a stored chunk lets it.
+
+The main trial, idle, at a4eb618 with plain batches. The runs alternated, on seven machines of 8 cores whose hosts had
+other tenants. They were stopped before their checks; an earlier run with two copies, at cf031ee, was checked exact.
+
+| | all live, s | 30 million rows out, s | bytes for a row | node CPU, s per million rows |
+|---|---|---|---|---|
+| Replicated | 118; stopped unfinished at 150 | 80, 143 | 673 | 9.3 |
+| Two copies | 113, 120 | 53, 60 | 600, 597 | 8.6, 9.0 |
+
+The two copies speed up the part of a copy in which many tables share the brokers. They do nothing for a table that
+finishes alone, which was the last 40 s of these runs: one table of 8.7 million rows took 61 s with them and 51 s without,
+one run each. Its own partition is the limit, and staging is in the way only if the same broker leads both.
+
+Their price is a topic whose partitions go offline with their broker, which many operators' alarms watch for. So a small pipeline never
+makes it. Turn `copy.always_replicate` on where such partitions are not allowed. Having the coordinator delete the topic when all
+tables are live was not built: a deposed coordinator could delete it under its successor's copy.
