@@ -36,3 +36,51 @@ None of these was built.
 - **Fence with the first batch, and check its offset.** That finds a repeat only after it has been written.
 - **Abort the fencing transaction.** A commit fences as well, and can carry the note that makes older
   releases refuse the shard and tells the next successor the producer id.
+
+## Measurements
+The setting is that of [the benchmarks](../docs/benchmarks.md#lag), which have the final figures. Each number is one run's p99 in ms.
+Other trials shared the network, which changed from minute to minute, so only runs in one row compare.
+
+| brokers' socket buffers | what was compared | |
+|---|---|---|
+| Kafka's own | 0.3.0 | 11,370, 5,698, 6,431 |
+| Kafka's own | Plain batches, LZ4 and then Zstandard | 1,263 and 1,373 |
+| Kafka's own, later | Plain batches, with various gaps and codecs | 7,508, 7,463, 1,162, 5,616, 10,723, 10,617, 6,787 |
+| The system's | 0.3.0, while the network was at its busiest | over 19,000, twice |
+| The system's | Gathering for up to 250 ms and 400 ms | 646 and 822 |
+| The system's | Compressing batches from 512 bytes and from 4 KB | 646 and 1,078 |
+| The system's | Batches of up to 1.8 MB and 8 MB | 646 and 666 |
+| The system's | Plain batches and transactions, the same build | 722 and 2,640 |
+| The system's | `shared`: 0.3.0, plain batches, and this release's transactions | 198, 82 and 268 |
+
+One broker that syncs gave 0.3.0 over 36 s, and had not caught up when the run ended.
+
+**The slow runs are not fully explained.** In them each replicated write took about 400 ms instead of 90, the brokers were mostly idle,
+and the journal went in turns of 3 to 4 s. Kafka's fixed buffer holds two of this network's packets, and the followers' sockets counted
+thousands of drops. The clean runs with Kafka's own buffers were not repeated on the final code.
+
+Our guess was that a journal that has fallen behind stays there, as a fetch carries only one batch of over 1 MB. It was wrong: after a
+kill the journal caught up either way, and the worst lag was 3.0 and 3.2 s with large batches, and 3.5 and 3.4 s with batches of 1.5 MB.
+
+The journal now has the output's compression, since replicated bytes are the limit. That was not measured by itself, nor was its cost
+when a backlog is drained. Each broker uses 2.7 to 3.1 cores at this load. Of a change's 440 ms, about 90 go to the journal,
+125 to gathering and 120 to storing the output.
+
+## What the simulator found
+The first thousands of seeds passed. A run of 50,000 then failed 9, all after a tail had been deleted, and a run with only
+such faults found a third cause.
+
+- After a loss, the merger went on above the tails that it could read. Deleted records may have gone further, so it now goes on above the journal.
+- A lane that was given up inside a transaction had its held record written as the last at its position.
+- A commit inside a transaction let the next successor take the dropped records for sent.
+
+With those mended, 25,000 seeds passed. Two planted shortcuts were never caught. One showed that a loss may be answered while catching up, so
+that rule is gone. The other writes the `truncate` after a loss as a plain batch. A successor copes with that unless its clock is behind,
+which the simulator does not model, so the rule stays without a test. Withholding the `truncate` after a restore has no planted shortcut either.
+
+A review found that fencing every routed table put markers into other programs' topics, as a route exists before its topic is checked.
+
+## What is left
+- A deposed owner still gets one request through if it freezes between its check of the lease and the send, and the partition forgets
+  the epoch meanwhile. The same holds if the producer id changes while the checkpoints are lost, or if the partition forgets within the lease.
+- A new table's first records come again if its topic is made anew before any commit has named it.
