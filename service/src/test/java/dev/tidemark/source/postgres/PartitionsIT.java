@@ -152,6 +152,24 @@ class PartitionsIT {
   }
 
   @Test
+  void leavesAloneAnAttachedTableThatCouldHideRows() {
+    String role = database.name + "_capture";
+    database.execute("CREATE ROLE " + role + " LOGIN REPLICATION", WHOLE, partition("one", 1));
+    database.execute(
+        database
+            .source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name)
+            .setUpScript());
+
+    database.execute(
+        "CREATE TABLE guarded (LIKE whole); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY",
+        "ALTER TABLE whole ATTACH PARTITION guarded FOR VALUES IN (2)",
+        partition("plain", 3));
+
+    assertThat(identityAndGrants("guarded")).isEqualTo("d");
+    assertThat(identityAndGrants("plain")).startsWith("f").contains(role);
+  }
+
+  @Test
   void leavesAloneAPartitionThatCannotBeCaptured() {
     database.session();
     database.execute(WHOLE, "CREATE UNLOGGED TABLE scratch PARTITION OF whole FOR VALUES IN (1)");

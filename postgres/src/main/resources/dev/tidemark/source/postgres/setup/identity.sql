@@ -23,6 +23,18 @@ BEGIN
          FROM pg_class WHERE oid = relation);
 END $$;
 
+-- False if row-level security could hide rows from Tidemark's role.
+CREATE OR REPLACE FUNCTION @name@.shows_every_row(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  reader CONSTANT regrole := @name@.capture_role();
+BEGIN
+  RETURN (SELECT NOT relrowsecurity
+            OR NOT relforcerowsecurity AND pg_has_role(reader, relowner, 'USAGE')
+            OR (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE oid = reader)
+          FROM pg_class WHERE oid = relation);
+END $$;
+
 -- Lets Tidemark read a table and makes the log carry its old rows, unless it cannot be captured.
 -- Time has passed since the script was printed, so that is asked again, at last under the lock.
 -- "tolerated" are the columns that may print other objects' names.
@@ -39,9 +51,7 @@ BEGIN
     SELECT c.* INTO target FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE nspname = schema_name AND relname = table_name
       AND (@name@.capturable(c.oid) OR relkind = 'p' AND pg_has_role(relowner, 'USAGE'))
-      AND (NOT relrowsecurity OR NOT relforcerowsecurity AND pg_has_role(reader, relowner, 'USAGE')
-           OR (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE oid = reader))
-      AND @naming_columns@ <@ tolerated::text[];
+      AND @name@.shows_every_row(c.oid) AND @naming_columns@ <@ tolerated::text[];
     IF NOT FOUND THEN
       RAISE WARNING '% cannot be captured, and is left as it is', qualified
       USING HINT = 'tidemark check says why, and what to do.';

@@ -103,7 +103,7 @@ LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
 DECLARE
   precedent oid;
 BEGIN
-  IF @name@.selected(relation) AND @name@.capturable(relation) THEN
+  IF @name@.selected(relation) AND @name@.capturable(relation) AND @name@.shows_every_row(relation) THEN
     precedent := @name@.precedent(relation);
   END IF;
   IF precedent IS NOT NULL THEN
