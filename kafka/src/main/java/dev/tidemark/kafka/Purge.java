@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.kafka.readback.CommittedReads;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -38,6 +40,8 @@ public final class Purge {
   private final Map<TopicPartition, Long> cuts =
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
+
+  private boolean leavesStaged;
 
   Purge(Clients clients, Topics topics, TableTopicSet tables, CommittedReads reads) {
     this.tables = tables;
@@ -118,6 +122,39 @@ public final class Purge {
           }
           return true;
         });
+  }
+
+  /**
+   * Adds what is left in the shard's staging. A merger trims only behind a chunk that it has seen,
+   * so a stop in mid-copy can leave rows there for good. They are needed while the shard {@code
+   * isCopying}, which is asked last, so that the cuts lie below the chunks of any later copy.
+   */
+  public void includeStaged(int shard, BooleanSupplier isCopying) {
+    TopicNames names = topics.names();
+    Map<TopicPartition, Long> ends = new HashMap<>();
+    topics
+        .maker()
+        .describe(List.of(names.of(Topic.STAGING), names.chunks(), names.internal("runs")))
+        .forEach((topic, description) -> {
+          int each = description.partitions().size() / topics.shards();
+          for (int index = 0; index < each; index++) {
+            TopicPartition partition = new TopicPartition(topic, shard * each + index);
+            Topics.Extent extent = topics.extent(partition);
+            if (extent.start() < extent.end()) {
+              ends.put(partition, extent.end());
+            }
+          }
+        });
+    if (isCopying.getAsBoolean()) {
+      leavesStaged |= !ends.isEmpty();
+    } else {
+      cuts.putAll(ends);
+    }
+  }
+
+  /** Whether staged rows must stay for now, as a copy is under way. */
+  public boolean leavesStaged() {
+    return leavesStaged;
   }
 
   /** What will be deleted, a line for each partition. */

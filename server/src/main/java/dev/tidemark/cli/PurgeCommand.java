@@ -37,8 +37,12 @@ final class PurgeCommand implements Runnable {
     try (StatusReader reader = new StatusReader(config)) {
       List<Placement> tables = TableChoice.among(reader.placementsEver(), names);
       Purge purge = new Leftovers(config, reader.pipeline(), tables).purge();
+      if (purge.leavesStaged()) {
+        out.println("Staged chunks stay while tables are copied; purge again once all are live.");
+      }
       if (purge.plan().isEmpty()) {
-        out.println("No record holds an excluded column.");
+        out.println(
+            purge.leavesStaged() ? "Nothing else is left." : "No record holds an excluded column.");
         return;
       }
       List<String> laggards = purge.laggards().stream().map(Units::printable).toList();

@@ -61,15 +61,25 @@ public final class Leftovers {
   /** Throws if one table's records cannot go without rows that consumers still need. */
   public Purge purge() {
     Purge purge = pipeline.purge();
+    Set<Integer> shards = new TreeSet<>();
     for (Exposure exposure : exposures(purge)) {
       Placement table = table(exposure);
+      shards.addAll(table.shards());
       if (purge.hasTopic(table)) {
         requireCleanCopy(table, exposure);
         purge.includeOwn(table, exposure);
       }
       purge.includeEarly(table, exposure);
     }
+    shards.forEach(shard -> purge.includeStaged(shard, () -> isCopying(shard)));
     return purge;
+  }
+
+  private boolean isCopying(int shard) {
+    return pipeline.progress().shard(shard).stream()
+        .flatMap(report -> report.lanes().stream())
+        .anyMatch(
+            lane -> lane.state() == TableState.COPYING || lane.state() == TableState.REPAIRING);
   }
 
   private void requireCleanCopy(Placement table, Exposure exposure) {

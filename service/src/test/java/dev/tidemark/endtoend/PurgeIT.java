@@ -15,10 +15,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 /** A column is excluded from three tables, one in each format, after they were captured. */
@@ -40,6 +44,23 @@ class PurgeIT {
       assertThat(rig.run("purge", "--yes").err()).contains("not being copied without phone yet");
       rig.restartNodesInTurn();
       rig.run("status", "--wait-live=120").succeeded();
+
+      // What a reader leaves behind when the nodes stop in the middle of a large copy.
+      admin.createTopics(List.of(new NewTopic("rig._chunks", 12, (short) 1))).all().get();
+      var text = new StringSerializer();
+      try (var producer =
+          new KafkaProducer<>(
+              Map.<String, Object>of("bootstrap.servers", rig.bootstrap()), text, text)) {
+        int shard =
+            rig.watch().shards().stream()
+                .filter(report ->
+                    report.lanes().stream()
+                        .anyMatch(lane -> lane.placement().topic().equals("rig.public.in_json")))
+                .findFirst()
+                .orElseThrow()
+                .shard();
+        producer.send(new ProducerRecord<>("rig._chunks", 3 * shard + 2, null, "withheld")).get();
+      }
 
       var unread = Map.of(new TopicPartition("rig.public.in_json", 0), new OffsetAndMetadata(0));
       admin.alterConsumerGroupOffsets("billing", unread).all().get();
