@@ -74,6 +74,7 @@ As `json`, to one partition, at a4eb618 with plain batches. The time includes th
 
 | | 0.3.0: s, bytes for a row | new | |
 |---|---|---|---|
+| 8.7 million `order` rows | stopped at 98 s, with 4.8 million rows out | 47.6, 746 | Stopped before the check. An earlier run of each: 5.4 million rows in 88 s, and 52.6 s. |
 | 4 million `prose` rows | 76.5, 1,385 | 45.4, 861 | Stopped before the check. |
 | 400,000 `wide` rows | 67.9, 10,908 | 19.7, 5,793 | Both exact. |
 
