@@ -23,8 +23,9 @@ of a copy from real disks was not measured.
 - **Chosen:** the survey follows 2,000 neighbours in the index and compares the pages that they lie on
   with those that they would fill. Above three times as many, the table is scanned.
 
-A scan sends every row through Kafka once more, so a table of under a quarter of `shared_buffers` is
-still read by ranges. That is the size below which PostgreSQL's own scans leave a table in the buffers.
+A scan sends every row through Kafka once more and emits nothing until it has ended, so a table that fits
+in `shared_buffers` is still read by ranges. The first bar was a quarter of that. It had a keyless table
+of about 90 MB scanned under one snapshot for no gain, and under a low rate cap no row came out for minutes.
 
 ## Short snapshots
 

@@ -134,12 +134,12 @@ final class PostgresSnapshot implements Snapshot {
         : 0;
   }
 
-  /** PostgreSQL itself takes a table of under a quarter of its buffers to stay in memory. */
+  /** A table that fits in the buffers comes from disk once, in whatever order it is read. */
   @Override
   public boolean isScattered(List<Integer> columns, List<String> bound) {
     long buffers =
         database.number("SELECT setting::bigint FROM pg_settings WHERE name = 'shared_buffers'");
-    if (!seesPlaces || extent() < buffers / 4 || lostIndex.test(columns)) {
+    if (!seesPlaces || extent() < buffers || lostIndex.test(columns)) {
       return false;
     }
     preferIndexes(true);
