@@ -36,8 +36,9 @@ now kept up as rows arrive.
 Identical rows are collapsed by sorting when the budget is full, not by a hash table. A keyed table's
 hash covers only the key, so a hot key's many images would all collide in one.
 
-## Marks of small tables are not batched
+## Marks of small tables were not batched at first
 4,000 tables of 100 rows were read in 12 s by 11 slots, on cold nodes at a load average of 100 (7c4aac0,
 PostgreSQL 18, which an unrelated job may still have been using; shared topics). A table took 29 ms: 16 to stage on a broker that flushes every write, 7
 for the snapshot and the read, and 3 for each mark. Batching marks could save a fifth at most, and
 would tie the fates of several tables together.
+On separate machines that proved wrong; see [small-tables.md](small-tables.md).
