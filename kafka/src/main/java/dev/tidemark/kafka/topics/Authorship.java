@@ -10,6 +10,7 @@ import dev.tidemark.kafka.connection.Fetches;
 import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.StoredRecords;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,12 +18,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -39,6 +42,9 @@ final class Authorship {
 
   /** Transactions' markers take offsets too, so the last record may be a few from the end. */
   private static final int TAIL_OFFSETS = 4;
+
+  /** How long every broker may take to hear of a new topic. */
+  private static final Duration SPREAD = Duration.ofSeconds(5);
 
   private final Clients clients;
 
@@ -136,8 +142,17 @@ final class Authorship {
   private Map<TopicPartition, Long> offsets(List<TopicPartition> partitions, OffsetSpec which) {
     Map<TopicPartition, OffsetSpec> wanted = new HashMap<>();
     partitions.forEach(partition -> wanted.put(partition, which));
+    String what = "read the ends of topics";
+    long startNanos = System.nanoTime();
+    var answer = clients.admin().listOffsets(wanted).all();
+    // The broker that is asked may not yet know a topic that another has just described.
+    while (Futures.failsWith(UnknownTopicOrPartitionException.class, what, answer)
+        && System.nanoTime() - startNanos < SPREAD.toNanos()) {
+      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+      answer = clients.admin().listOffsets(wanted).all();
+    }
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    Futures.await("read the ends of topics", clients.admin().listOffsets(wanted).all())
+    Futures.await(what, answer)
         .forEach((partition, found) -> offsets.put(partition, found.offset()));
     return offsets;
   }
