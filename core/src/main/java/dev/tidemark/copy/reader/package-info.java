@@ -2,10 +2,10 @@
  * Reads tables for the planners of all shards.
  *
  * <pre>
- * TaskQueue ─► Slot (one connection) ─► Job
+ * TaskQueue ─► TaskRunner (one connection) ─► Job
  *
  * read:  low mark ► snapshot ► tally ► close snapshot ► (stage ► high mark)+
- * scan:  low mark ► shared snapshot ► pieces, on many slots ► runs ► scanned mark
+ * scan:  low mark ► shared snapshot ► pieces, on many runners ► runs ► scanned mark
  * fold:  one stretch of every run ► tally ► fold mark ► (stage ► high mark)+
  * </pre>
  *
