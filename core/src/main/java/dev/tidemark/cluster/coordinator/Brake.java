@@ -54,6 +54,7 @@ public final class Brake {
   private long controlMillis = NEVER;
   private long blamedMillis = NEVER;
   private boolean inControl;
+  private boolean prolonged;
   private int quietRounds;
   private long roundsSinceCut = Integer.MAX_VALUE;
   private int quickBlames;
@@ -109,14 +110,27 @@ public final class Brake {
     boolean overdue = inControl && nowMillis - controlMillis > LONGEST_CONTROL_MILLIS;
     if (quietRounds == CONTROL_ROUNDS || overdue) {
       quietRounds = 0;
-      inControl = false;
-      controlMillis = nowMillis;
-      if (strain.endControl()) {
-        blame(nowMillis);
+      if (inControl && !overdue && strain.prolongControl()) {
+        prolonged = true;
+      } else {
+        endControl(nowMillis);
       }
     }
     LOG.debug(
         "read {} MiB/s of {}, control {}", (long) rate >> 20, (long) allowedRate >> 20, inControl);
+  }
+
+  private void endControl(long nowMillis) {
+    boolean gross = prolonged || strain.gross();
+    if (strain.endControl()) {
+      blame(gross, nowMillis);
+    } else if (prolonged) {
+      // The strain passes for the source's own, but what room it leaves is not known.
+      allowedRate = Math.max(LEAST_RATE, recentRate * DEEP_CUT);
+    }
+    inControl = false;
+    prolonged = false;
+    controlMillis = nowMillis;
   }
 
   /** A cap far above what is read has not been put to the test, so it goes no higher. */
@@ -127,16 +141,17 @@ public final class Brake {
     }
   }
 
-  /** A bad moment may have ended by itself, so one finding is no reason to cut. */
-  private void blame(long nowMillis) {
+  /** A bad moment may have ended by itself, so one finding cuts only if it is gross. */
+  private void blame(boolean gross, long nowMillis) {
     long sinceMillis = nowMillis - blamedMillis;
     quickBlames = sinceMillis < AT_ONCE_MILLIS ? quickBlames + 1 : 0;
     boolean sameRate = sinceMillis < CONTROL_EVERY_MILLIS && recentRate > 0.9 * blamedRate;
-    if (quickBlames > 0 || sameRate) {
+    if (gross || quickBlames > 0 || sameRate) {
       if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
         LOG.info("copying slows down, as it strains the source");
       }
-      allowedRate = Math.max(LEAST_RATE, recentRate * (quickBlames > 1 ? DEEP_CUT : CUT));
+      allowedRate =
+          Math.max(LEAST_RATE, recentRate * (prolonged || quickBlames > 1 ? DEEP_CUT : CUT));
       roundsSinceCut = 0;
     }
     LOG.debug("strain at {} MiB/s ended with the copy", (long) recentRate >> 20);

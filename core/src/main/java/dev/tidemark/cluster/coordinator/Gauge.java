@@ -26,6 +26,7 @@ final class Gauge {
   private double previous = Double.NaN;
   private double lowest = Double.POSITIVE_INFINITY;
   private double evidence;
+  private boolean prolonged;
 
   private record Mean(double value, int rounds) {
     static final Mean NONE = new Mean(0, 0);
@@ -92,16 +93,39 @@ final class Gauge {
   boolean endControl() {
     boolean relieved = false;
     if (control.rounds() > 0) {
-      relieved = high() && control.value() < (usual.value() + suspect.value()) / 2;
-      double chance = 3 * noise() * Math.sqrt(1.0 / control.rounds() + 1.0 / usual.rounds());
-      boolean shifted = Math.abs(control.value() - usual.value()) > chance;
+      boolean fell = control.value() < (usual.value() + suspect.value()) / 2;
+      relieved = prolonged ? !hasRisen() : high() && fell;
+      boolean shifted = Math.abs(control.value() - usual.value()) > chance();
       usual = shifted ? control : usual.plus(control, USUAL_ROUNDS);
       lowest = Math.min(lowest, usual.value());
     }
     control = Mean.NONE;
     suspect = Mean.NONE;
     evidence = 0;
+    prolonged = false;
     return relieved;
+  }
+
+  /** Whether it is high by a multiple of the usual, and not by a margin. */
+  boolean gross() {
+    return high() && suspect.value() > 2 * usual.value();
+  }
+
+  /** If the control's rounds are above the usual, forgets them and returns true. */
+  boolean prolongControl() {
+    boolean risen = control.rounds() > 0 && hasRisen();
+    control = risen ? Mean.NONE : control;
+    prolonged |= risen;
+    return risen;
+  }
+
+  private boolean hasRisen() {
+    return control.value() > usual.value() + chance();
+  }
+
+  /** How far a control period can be from the usual by chance. */
+  private double chance() {
+    return 3 * noise() * Math.sqrt(1.0 / control.rounds() + 1.0 / usual.rounds());
   }
 
   private double tolerated(double value) {

@@ -85,6 +85,15 @@ public final class Strain {
     return any(Gauge::high);
   }
 
+  boolean gross() {
+    return writes.gross();
+  }
+
+  /** Writers that have fallen behind stay busy until they have caught up, with no copy too. */
+  boolean prolongControl() {
+    return writes.prolongControl();
+  }
+
   boolean lenient() {
     return commits.lenient() || working.lenient();
   }

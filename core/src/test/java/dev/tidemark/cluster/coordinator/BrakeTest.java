@@ -6,6 +6,7 @@ import dev.tidemark.source.Session.Writing;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.Random;
 import java.util.function.DoublePredicate;
 import java.util.function.DoubleUnaryOperator;
@@ -91,6 +92,23 @@ class BrakeTest {
     brake.makeRoom(nowMillis);
     assertThat(copy(1).min().orElseThrow()).isLessThanOrEqualTo(20);
     assertThat(copy(20).max()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aBacklogThatTheCopyCausedIsNotTakenForTheSourcesOwn() {
+    // Writers fall behind above 200 MB/s, and are all busy until they have caught up at half that
+    // pace.
+    double[] behindMillis = {0};
+    DoubleSummaryStatistics behind = new DoubleSummaryStatistics();
+    writeMillis =
+        rate -> {
+          behindMillis[0] = Math.max(0, behindMillis[0] + (rate > 200 ? 20 : -10));
+          behind.accept(behindMillis[0]);
+          return behindMillis[0] > 0 ? 6 : 2;
+        };
+    rest(10);
+    assertThat(mean(copy(600))).isGreaterThan(80);
+    assertThat(behind.getMax()).isLessThan(1500);
   }
 
   @RepeatedTest(SEEDS)
