@@ -34,7 +34,21 @@ picked for being bad. It was built and dropped: in the model it settled at up to
 The margin is on the p99, and only the mean can be seen. The first rule, that the mean may lose half the margin, came from pgbench,
 whose p99 was twice its mean. In the trial it is about five times. There that rule kept the copy near 20 MB/s for 300 s, while under a
 fixed cap of 60 MiB/s the p99 between the source's own stalls was 9 to 10 ms, against 7 to 13 with no copy. So the mean
-may also lose the margin of the tail that marks' commits show during control periods.
+may also lose the margin of the tail that marks' commits show during control periods. Unbounded, that let the p99 reach
+100 to 300 ms, so the tail counts for at most twice the mean.
+
+## Starting tables
+For the 30 s in which tables are added to the publication, writers' p99 was 70 to 400 ms, and in one run about 10 ms afterwards at the same rate of
+reading. That work goes on through control periods, so it passed for the source's own. The copy now stays at its least rate meanwhile,
+which gave 28 to 44 ms in four of five samples, and costs about 20 s.
+
+## A backlog is no acquittal
+With all of the above the trial beside writers took 213, 190 and 190 s, and the writers' p99 during it was 221, 3,512 and 988 ms: worse than with 0.3.0. In
+the second run the copy went on at 60 to 70 MB/s for 35 s with the writers seconds behind. The wrong guess was that relief shows within 2 s.
+Writers that are behind stay busy until they have caught up, so their strain became the usual. The model had no queue, and with one it fell 220 s behind.
+
+A control period now lasts until writes are back to the usual, for up to 10 s, and gross strain cuts at the first finding. [Benchmarks](../docs/benchmarks.md#the-main-trial)
+has the result.
 
 ## The lever
 Only the rate. [The first brake](postgresql-writers-latency.md) found that a cap alone left the tail high, as eleven reads filled

@@ -44,5 +44,4 @@ One partition took 11 to 16 MB/s here, about half of a connection. A sender's tu
 empty pipe. Overlapping turns should nearly double that, but the first batch is what makes the order of the rest safe.
 The largest table alone needs about 70 s at that rate.
 
-For the 30 s in which tables are added to the publication, writers' p99 was 70 to 200 ms, and then about 10 ms at the same rate
-of reading. The brake does not govern that work.
+The worst lag beside writers still passes 5 s for moments, mostly while thousands of small tables go out. Its cause was not traced.
