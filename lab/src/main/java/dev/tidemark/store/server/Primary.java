@@ -10,6 +10,7 @@ import dev.tidemark.store.log.ChangeLog;
 import dev.tidemark.store.log.Cursors;
 import dev.tidemark.store.log.DurableFiles;
 import dev.tidemark.store.protocol.Reply;
+import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.rows.Applier;
 import dev.tidemark.store.rows.Checkpoint;
 import dev.tidemark.store.rows.Replay;
@@ -91,6 +92,9 @@ final class Primary implements Role {
 
   @Override
   public Sighting open(long relation, Reply.@Nullable Sight atLeast) throws InterruptedException {
+    if (atLeast != null && !atLeast.run().equals(run)) {
+      throw new StoreException(StoreException.Reason.BEHIND, "this is no replica of that store");
+    }
     engine.locks().awaitUnowned(relation);
     return engine.transactions().sighting();
   }

@@ -13,6 +13,7 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceOptions;
 import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.store.protocol.Operation;
 import dev.tidemark.store.protocol.Transaction;
@@ -111,6 +112,22 @@ class StoreSourceTest {
         }
       }
       assertThat(source.check()).extracting(Source.Problem::fatal).containsExactly(false, false);
+    }
+  }
+
+  @Test
+  void anotherStoreAtAReplicasAddressIsNotBelieved() {
+    try (StoreFixture database = new StoreFixture(directory, 0);
+        EmbeddedStore stranger = new EmbeddedStore(directory.resolve("stranger"))) {
+      database.store().create(EmbeddedStore.keyedSpec("orders"));
+      String url = database.store().url() + "?replicas=" + stranger.url().address();
+      Source source =
+          new StoreSource(
+              new SourceOptions(url, "orders", _ -> true, _ -> Set.of(), Set.of(), directory, 16));
+      try (Session session = source.connect("node");
+          Snapshot snapshot = session.snapshot(shape(session))) {
+        assertThat(snapshot.share()).startsWith("/");
+      }
     }
   }
 
