@@ -50,6 +50,30 @@ counts only if the next report is not yet live; at 7a30c4c all 31 did.
 check found the notes in the table's topic and in `early`, and the excluded values in four tables' topics.
 That the broker and the store refuse another user was tried once by hand, at 65713fc, and held.
 
+## Additions for 0.4.0
+
+**Storms.** The check passed on 0.3.0, which lost events and blocked writers, because each fault was undone
+before the next. A storm draws an outage, several things that happen to the source meanwhile, and a fault in
+the recovery. Only the tables that it swaps or refuses may have a gap, unless the log is lost, and the excuse
+ends once all are live. As a control, three such trials were started on 0.3.0. One failed in the set-up script,
+which broke a table's updates. One lost events outside any gap, and had another program's topic written to,
+altered and deleted. The third was not run to its end.
+
+**A gap must come in time.** A missing event used to be excused by a gap in any later report. Now the first report
+that passes the change must have it, or `events_to`, and `from` itself is no longer inside.
+
+**Writers' waits.** The four writers pause for DDL, since their model of the rows must change with it. So they
+never stood behind a blocked `ALTER`, and the watch saw only those whom Tidemark blocked directly. Timing their
+commits would mostly measure a busy machine. A fifth writer now updates no rows of every table in turn, under a
+`lock_timeout` of one second, which counts waits for locks alone. The watch leaves out a waiting `CREATE INDEX
+CONCURRENTLY`, which no trial ran before and which the docs allow to wait.
+
+**One condition was replaced.** The search for excluded values proves itself by finding published ones in `_staging`.
+On three brokers chunks now go to `_chunks`, and a trial failed because it never used `_staging`. Either topic now counts.
+
+**In CI** the short trial gained one brief storm, the subscriber and the foreign topic: 439 s against 426 s, side by side
+on four cores each. A storm that also lost the slot added about two minutes, so only the long trials have those.
+
 ## What it found in the service
 
 | found | fixed by |
@@ -59,6 +83,10 @@ That the broker and the store refuse another user was tried once by hand, at 657
 | After a lost catalog, mergers emitted the last second's events again, 265 commits in one trial, and `pos` fell. | ebd526a |
 | A repair of a `debezium` table logged that its output was damaged, when it was whole. | 03b34e9 |
 | On separate machines, six seconds after a cut-off broker came back, a shard took its journal for lost, and its live tables got a `truncate`. A `debezium` table would have failed. A deposed leader could answer with an old checkpoint, as `MovedLeaderIT` shows. | 78c0e01 |
+| With plain batches, a takeover wrote a transaction marker into another program's topic, whose table had rightly failed. | 028fe49 |
+| After a lost journal, the gap began at the last checkpoint, and so disowned events that had been delivered. | e9ab229 |
+| `broker --dir` with a comma in its path put data into other folders. | fc211e5 |
+| At a first start on three brokers, a node exited because a broker had not yet heard of a new topic. | 18797cd |
 
 A review of the simulator's oracle found that it let `pos` fall after any lost checkpoint. Once it did
 not, one seed in 4,000 failed, and f5dc1c5 fixed that.
@@ -78,7 +106,69 @@ not, one seed in 4,000 failed, and f5dc1c5 fixed that.
 
 ## Results
 
-The service's final code is that of 41eaadf, which differs from 7a30c4c by one check in PostgreSQL's reads.
+The whole check ran once, on 149452e, and did not pass whole. Later commits had only the parts below, and
+the last code that was checked is 0356b14. "One machine" is a virtual one of eight cores, with one or two trials.
+The eight machines are one for the sources, three brokers, three with nodes and one for the trials, with twelve faults
+in five minutes: power losses, freezes and cuts, some at once.
+
+| commit | where | trials | passed |
+|---|---|---|---|
+| 3c0ab73 to 9414cfb | One machine; eight | Those that were being written | They found the foreign marker and the early gap above. Several were void through faults of the rig. |
+| 149452e | One machine | `LongTrialsIT`; `ShortTrialIT` | **27 of 28**: a time-out; 1 of 1 |
+| 149452e | Eight machines | Bulky `debezium` and all formats on PostgreSQL, all formats on the store | 3 of 3, but a node exited at its start |
+| 18797cd | One machine | Nine long trials with `-Dseed=1`; `ShortTrialIT` | **6 of 9**: a gap, and two faults of the rig; 1 of 1 |
+| 18797cd | One machine | The trial that had timed out, twice, to watch it | 1 of 2: a fault of the rig |
+| 18797cd | Eight machines | The same three | 3 of 3 |
+| 0356b14 | One machine | A standby in `arrow`; `ShortTrialIT` | 2 of 2 |
+
+| of the trials that passed | 149452e, one machine | 149452e, eight | 18797cd, eight |
+|---|---|---|---|
+| Commits matched to their events, for each table that they touched | 4,952,785 | 298,175 | 358,722 |
+| Comparisons of a whole lane with the source | 4,107,393 | 299,731 | 375,579 |
+| Longest wait directly behind Tidemark | 63 ms | 92 ms | 74 ms |
+| Worst lag in the calm, at the broker and at the consumer | 403, 525 ms | 531, 694 ms | 528, 642 ms |
+| Worst lag with faults, at the broker and at the consumer | 25, 25 s | 29, 31 s | 36, 36 s |
+
+A script that is not kept also copied 2,000 or 4,000 small keyless tables in `json` on three brokers, under writes,
+new partitions, kills and freezes. It checked the final counts, `seq`, and one event for each insert. All seven runs
+passed, from dbf952a to 0356b14. In one, 402 tables announced a gap from 0 at their first start, as the manual now allows.
+
+### What failed on 0.4.0
+
+- **A gap though the source kept its log,** on the store with three brokers. The source crashed while a broker was frozen
+  and a node dead. One shard announced a gap and repaired its tables, so about four seconds of its changes had no
+  events. All of them lay in the gap, and `verify` passed. The likely cause is a rule that 0.3.0 has too: a write of
+  the relay that lands late, after the source has restarted, cannot be trusted. It is **not fixed**.
+  [Guarantees](../docs/guarantees.md#where-they-end) now lists the case, but the judge does not excuse it, so a storm can fail on it.
+- **A time-out,** with a standby in `debezium`, on a machine at a load average of 27. A repair of all tables in chunks of 4 KB had seven
+  live and the eighth at 98% after 240 s, with two yet to begin. Tables had gone live all along, and others wait at 0% for their turn
+  in passing runs too. With eight cores to itself it passed. Slowness is the likely cause, but the run was never judged.
+- **Faults of the rig.** Replay twice cancelled the making of the trial's own slot on the standby, which is now retried. Once a table
+  lost its identity and was then swapped, so the trial gave the identity back to the wrong one. Swapped tables are no longer
+  refused. No long trial has run since that last change.
+- **Left alone:** the store forgets `expireLog` when it restarts, and then offers log whose definitions are gone. The trial steps round it.
+
+### The two open results
+
+**The 7.2 s after a repair did not come back.** In three runs of that trial on eight machines, the worst lag in the calm was
+0.53 s at the broker and 0.69 s at the consumer. The old run has no broker's times, so its cause stays unknown.
+
+**The long wait for a silent broker is not the consumer's.** At 028fe49, records were already late when the broker appended them:
+
+| fault | lag at the broker, in three pipelines |
+|---|---|
+| A broker is frozen, and a node with it | 11 to 14 s |
+| A broker loses power | 16 s |
+| A broker and a node are cut off from the rest | 12 to 18 s |
+| A broker is cut off from the other brokers only, for 20 s, and a node loses power 8 s in | 22 to 30 s |
+
+In the last case, shards went on under their spare ids after 14 s, but the dead node was found silent only 18 s after
+its death, and 6 s after the cut had healed. We guess that heartbeats stay with the deposed leader, which still answers. That is
+neither tested nor fixed. The same faults later cost up to 36 s, and never a row or an event.
+
+## Results up to 0.3.0
+
+The code of 0.3.0 is that of 41eaadf, which differs from 7a30c4c by one check in PostgreSQL's reads.
 
 | commit | where | trials | passed |
 |---|---|---|---|
@@ -111,7 +201,7 @@ No limit of the check was changed for any of these.
 - **The search before a purge, bulky `debezium`,** did not get through 1.9 GB of topics in three minutes, so the
   trial was not judged. Its own heap had been capped at 4 GB, which is the likely cause.
 
-### The final runs
+### The last runs of 0.3.0
 
 | | 7a30c4c, one machine | 41eaadf, the 14 | 41eaadf, nine machines |
 |---|---|---|---|

@@ -71,18 +71,21 @@ public final class StandbyPair implements Server {
             standby.query(
                     "SELECT 1 FROM pg_replication_slots WHERE synced AND NOT temporary AND invalidation_reason IS NULL")
                 != null);
-    // On a standby, a new slot waits until the primary logs its running transactions.
-    var slot = CompletableFuture.runAsync(() -> standby.execute(Postgres.CREATE_WITNESS));
-    Time.await(
-        "the standby's slot",
-        () -> {
-          primary.execute("SELECT pg_log_standby_snapshot()");
-          return slot.isDone();
-        });
-    slot.join();
+    Time.await("the standby's slot", this::createWitness);
     database.stamps();
     // This commit is answered once the standby has it, and so all that has just been stamped.
     primary.execute("COMMENT ON SCHEMA witness IS 'stamped'");
+  }
+
+  /** Returns false if a conflict with replay has cancelled it. */
+  private boolean createWitness() {
+    var slot = CompletableFuture.runAsync(() -> standby.execute(Postgres.CREATE_WITNESS));
+    // On a standby, a new slot waits until the primary logs its running transactions.
+    while (!slot.isDone()) {
+      primary.execute("SELECT pg_log_standby_snapshot()");
+      Time.sleepMillis(200);
+    }
+    return !slot.isCompletedExceptionally();
   }
 
   /** The primary crashes, the standby is promoted, and the former is rebuilt as its standby. */

@@ -39,6 +39,10 @@ final class ForeignTopic {
 
   static void noteHarm(Operator operator) throws Exception {
     try (Admin admin = operator.kafka()) {
+      if (!admin.listTopics().names().get().contains(name(operator))) {
+        operator.history().harms.add("another program's topic was deleted");
+        return;
+      }
       TopicPartition partition = new TopicPartition(name(operator), 0);
       long end =
           admin

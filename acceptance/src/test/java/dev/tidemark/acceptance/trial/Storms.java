@@ -36,8 +36,10 @@ final class Storms {
     BUILD_INDEX
   }
 
+  /** None of these is swapped, or its identity would be given back to the other table. */
   private static final List<Table> REFUSED =
-      List.of(Table.PARCELS, Table.PINGS, Table.PEOPLE, Table.HEAP);
+      List.of(Table.PARCELS, Table.PINGS, Table.PEOPLE, Table.TIES);
+
   private static final List<Fault> AFTERSHOCKS =
       List.of(Fault.KILL_MERGER, Fault.FREEZE_MERGER, Fault.KILL_RELAY, Fault.FREEZE_COORDINATOR);
 
