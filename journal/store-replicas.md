@@ -35,3 +35,10 @@ The generator makes about 660 MB/s on a core. At db3ec86 the store spent 55 CPU-
 120 million rows, or about 430 MB/s a core, so 2.1 GB/s should take about five cores. One process
 served 8.8 to 10.3 million rows/s over loopback, on a busy machine. Across machines, ten replicas served
 2.1 GB/s. Each used about 1.6 cores, most of it to apply 60,000 writes/s.
+
+## Another store at a replica's address
+
+A test of reads from replicas failed once with "has changed shape", and not in 250 further runs. A primary
+of another store at a closed replica's port gives exactly that error, because a primary ignored the run that
+a read names. It now refuses such a read. That this was the cause of the one failure is a guess: other
+stores were starting on the same machine, on ports that the kernel chose.
