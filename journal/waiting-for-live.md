@@ -30,3 +30,14 @@ just below its own marks, so they wait for a second mark.
 
 It costs one connection for a moment, every five seconds, and `--wait-live` needs the source's
 password. Plain `status` needs only Kafka. `CommandsIT` covers the second and third cases.
+
+## Columns, and tables that have failed
+
+`PurgeIT` failed now and then because `--wait-live` succeeded just after a restart with a new `exclude_columns`,
+before the coordinator had started the table again. Progress carries a table's format but not its columns, only a
+hash of them. The command now asks the source for the layout that its config gives each table, and compares the
+two. It asks only once all else looks live, as describing thousands of tables is work for the source; that cost
+was not timed. Calling `capture` for this was turned down, because it can alter the publication.
+
+The command also ends early on a failed table. One that the nodes retry gets 40 s, because their longest pause
+between tries is 30 s, and a user who has just mended the cause should not be told that it failed.
