@@ -26,6 +26,9 @@ public final class ChangeLog implements AutoCloseable {
   /** Where a new log begins. Zero is left to mean no position. */
   public static final long FIRST_POS = 1;
 
+  /** The floor, and the last position up to it that is known to lie between transactions. */
+  private record Floor(long expiredPos, long pos) {}
+
   private final Path directory;
   private final Retention retention;
   private final NavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
@@ -34,6 +37,7 @@ public final class ChangeLog implements AutoCloseable {
   private LogFile active;
   private FileChannel channel;
   private long activeSinceMillis = System.currentTimeMillis();
+  private volatile Floor saved;
   private volatile long end;
 
   /** Opens the log, cutting off any write that a crash tore. */
@@ -57,7 +61,8 @@ public final class ChangeLog implements AutoCloseable {
       }
     }
     end = active.recover();
-    expiredPos.set(files.firstKey());
+    saved = DurableFiles.readJson(floorFile(), Floor.class).orElse(new Floor(FIRST_POS, FIRST_POS));
+    expiredPos.set(Math.max(files.firstKey(), saved.expiredPos()));
     channel = FileChannel.open(active.path(), WRITE);
   }
 
@@ -68,7 +73,7 @@ public final class ChangeLog implements AutoCloseable {
 
   /** Positions below this one have expired. It may lie inside a transaction. */
   public long floor() {
-    return Math.max(expiredPos.get(), end - retention.bytes());
+    return Math.max(Math.max(expiredPos.get(), saved.pos()), end - retention.bytes());
   }
 
   /** A readable position that lies between transactions, as low as is known. */
@@ -137,6 +142,24 @@ public final class ChangeLog implements AutoCloseable {
 
   public void expireAll() {
     expiredPos.accumulateAndGet(end, Math::max);
+    saveFloor();
+  }
+
+  /**
+   * Returns the floor, once neither a restart nor a longer retention can lower it again. Only then
+   * may the table definitions that the log below it needs be forgotten.
+   */
+  public synchronized long saveFloor() {
+    Floor now = new Floor(expiredPos.get(), floor());
+    if (!now.equals(saved)) {
+      DurableFiles.writeJson(floorFile(), now);
+      saved = now;
+    }
+    return now.pos();
+  }
+
+  private Path floorFile() {
+    return directory.resolve("floor");
   }
 
   /** Applies the age limit, and removes expired files that lie below {@code neededPos}. */

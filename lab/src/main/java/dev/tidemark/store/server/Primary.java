@@ -155,7 +155,7 @@ final class Primary implements Role {
     if (checkpoint.replayPos() > log.end()) {
       throw new DamagedDataException("the store's log ends before its checkpoint");
     }
-    Applier applier = new Applier(rows, checkpoint, false, log::floor);
+    Applier applier = new Applier(rows, checkpoint, false, log::saveFloor);
     new Replay(applier, checkpoint).advance(Replay.EVERYTHING, log.end(), log::readKept);
     Transactions transactions = new Transactions(nextId, reserve, applier.view(log.end()));
     Locks locks = new Locks();
