@@ -1,6 +1,7 @@
 package dev.tidemark.follow.journal;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of one shard's entries after {@code from} and up to {@code to}.
@@ -8,9 +9,30 @@ import java.util.List;
  * @param floor no relay will ever again send a commit at or below this position
  * @param stamp identifies the transaction at {@code to}, so that a relay can tell whether the
  *     source still has the same history
+ * @param previous of what lies before this batch; null in batches of versions 1 and 2
  */
 public record Batch(
-    Lineage lineage, long floor, Cursor from, Cursor to, long stamp, List<Entry> entries) {
+    Lineage lineage,
+    long floor,
+    Cursor from,
+    Cursor to,
+    long stamp,
+    @Nullable LastTransaction previous,
+    List<Entry> entries) {
+
+  /** As far as this batch tells, for a cursor that is not before it. */
+  @Nullable LastTransaction lastUpTo(Cursor cursor) {
+    if (previous == null || to.compareTo(cursor) < 0) {
+      return null;
+    }
+    LastTransaction last = previous;
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.Begin begin && begin.pos() <= cursor.pos()) {
+        last = LastTransaction.of(begin);
+      }
+    }
+    return last;
+  }
 
   /**
    * Which history of the source a relay is reading.

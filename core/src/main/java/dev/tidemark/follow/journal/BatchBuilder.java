@@ -8,10 +8,12 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a {@link Batch}, inside an {@link Envelope}. Numbers are varints unless a width is given.
+ * Writes one shard's chain of {@link Batch}es, each inside an {@link Envelope}. Numbers are varints
+ * unless a width is given.
  *
  * <pre>
- * batch    = lineage | floor | from.pos | from.entries | to.pos | to.entries | stamp | entry*
+ * batch    = lineage | floor | from.pos | from.entries | to.pos | to.entries | stamp
+ *            | previous.pos | previous.stamp | entry*
  * lineage  = epoch | boot | compared pos | head pos | head stamp | timeline | fork pos
  * begin    = 1 | pos | txid | commit time
  * row      = 2 | number | relation | layout: 4 | sized before | sized after
@@ -21,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * commit   = 6
  * </pre>
  *
- * <p>Version 1 had no timeline and no fork position.
+ * <p>Version 2 had no previous transaction, and version 1 also no timeline and no fork position.
  */
 public final class BatchBuilder {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   static final int DESCRIPTION_VERSION = 1;
   static final int BEGIN = 1;
   static final int ROW = 2;
@@ -36,12 +38,15 @@ public final class BatchBuilder {
   private static final int KEPT_BUFFER_BYTES = 256 << 10;
 
   private ByteWriter entries = new ByteWriter(1024);
+  private @Nullable LastTransaction previous;
+  private Entry.@Nullable Begin latest;
 
   public int bytes() {
     return entries.length();
   }
 
   public void begin(long pos, long txid, long commitMicros) {
+    latest = new Entry.Begin(pos, txid, commitMicros);
     entries.writeByte(BEGIN);
     entries.writeVarLong(pos);
     entries.writeVarLong(txid);
@@ -80,7 +85,7 @@ public final class BatchBuilder {
 
   /** Returns the batch and starts an empty one. */
   public byte[] finish(Batch.Lineage lineage, long floor, Cursor from, Cursor to, long stamp) {
-    ByteWriter header = new ByteWriter(80);
+    ByteWriter header = new ByteWriter(128);
     LongStream.of(
             lineage.epoch(),
             lineage.boot(),
@@ -92,6 +97,9 @@ public final class BatchBuilder {
         .forEach(header::writeVarLong);
     LongStream.of(floor, from.pos(), from.entries(), to.pos(), to.entries(), stamp)
         .forEach(header::writeVarLong);
+    LastTransaction before = previous == null ? LastTransaction.notAfter(from) : previous;
+    LongStream.of(before.pos(), before.stamp()).forEach(header::writeVarLong);
+    previous = latest == null ? before : LastTransaction.of(latest);
     byte[] batch = Envelope.seal(VERSION, header.slice(), entries.slice());
     if (entries.array().length > KEPT_BUFFER_BYTES) {
       entries = new ByteWriter(1024);

@@ -27,7 +27,8 @@ public final class BatchParser {
 
   public static Batch parse(Slice bytes) {
     ByteReader in = new ByteReader(Envelope.open("a journal batch", BatchBuilder.VERSION, bytes));
-    boolean hasTimeline = new ByteReader(bytes).readByte() > 1;
+    int version = Envelope.version(bytes);
+    boolean hasTimeline = version > 1;
     Batch.Lineage lineage =
         new Batch.Lineage(
             (int) in.readVarLong(),
@@ -41,11 +42,13 @@ public final class BatchParser {
     Cursor from = new Cursor(in.readVarLong(), in.readVarLong());
     Cursor to = new Cursor(in.readVarLong(), in.readVarLong());
     long stamp = in.readVarLong();
+    LastTransaction previous =
+        version > 2 ? new LastTransaction(in.readVarLong(), in.readVarLong()) : null;
     List<Entry> entries = new ArrayList<>();
     while (in.hasMore()) {
       entries.add(entry(in));
     }
-    return new Batch(lineage, floor, from, to, stamp, entries);
+    return new Batch(lineage, floor, from, to, stamp, previous, entries);
   }
 
   private static Entry entry(ByteReader in) {

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** One item of a batch. {@code number} counts a transaction's entries from 1, over all shards. */
 public sealed interface Entry {
   /** Opens a transaction. A batch that begins inside one repeats this first. */
-  record Begin(long pos, long txid, long commitMicros) implements Entry {}
+  record Begin(long pos, long txid, long commitMicros) implements Entry {
+    /** Tells transactions apart. Only the low half of the id is in every source's log. */
+    public long stamp() {
+      return commitMicros * 0x9E3779B97F4A7C15L + (int) txid;
+    }
+  }
 
   /** A row changed. */
   record Row(long number, long relation, int layout, @Nullable Slice before, @Nullable Slice after)

@@ -1,5 +1,7 @@
 package dev.tidemark.follow.journal;
 
+import org.jspecify.annotations.Nullable;
+
 /** Turns a shard's batches, with their repeats and holes, into each entry once and in log order. */
 public final class Sequencer {
   /** Receives the result. */
@@ -22,8 +24,10 @@ public final class Sequencer {
   private int epoch;
   private long boot;
   private Cursor cursor;
+  private @Nullable LastTransaction last;
 
-  public Sequencer(int epoch, long boot, Cursor cursor) {
+  public Sequencer(int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
+    this.last = last;
     this.boot = boot;
     this.epoch = epoch;
     this.cursor = cursor;
@@ -40,6 +44,11 @@ public final class Sequencer {
 
   public Cursor cursor() {
     return cursor;
+  }
+
+  /** Of the entries up to the cursor; null if none has come since the start or a gap. */
+  public @Nullable LastTransaction last() {
+    return last;
   }
 
   public void accept(Batch batch, Listener listener) {
@@ -59,15 +68,18 @@ public final class Sequencer {
       if (!skipTo(batch, listener)) {
         return;
       }
-    } else if (restarted && cursor.pos() > lineage.comparedPos()) {
-      // A late write got in after this relay compared histories, and the source has restarted.
+    } else if (restarted && !agreesWith(batch)) {
       listener.gap(lineage.comparedPos(), cursor.pos());
+      last = null;
       cursor = Cursor.after(cursor.pos());
     }
     boot = lineage.boot();
     long pos = 0;
     for (Entry entry : batch.entries()) {
-      pos = entry instanceof Entry.Begin begin ? begin.pos() : pos;
+      if (entry instanceof Entry.Begin begin) {
+        pos = begin.pos();
+        last = pos > cursor.pos() ? LastTransaction.of(begin) : last;
+      }
       if (pos > cursor.pos() || (pos == cursor.pos() && number(entry) > cursor.entries())) {
         listener.accept(entry);
       }
@@ -75,6 +87,19 @@ public final class Sequencer {
     if (batch.to().compareTo(cursor) > 0) {
       cursor = batch.to();
     }
+  }
+
+  /**
+   * A restarted source may have lost commits, so a relay compares its log with the journal. But a
+   * write that Kafka has held up can land after that. Then the two logs are compared here.
+   */
+  private boolean agreesWith(Batch batch) {
+    long comparedPos = batch.lineage().comparedPos();
+    if (cursor.pos() <= comparedPos) {
+      return true;
+    }
+    LastTransaction theirs = batch.lastUpTo(cursor);
+    return last != null && theirs != null && last.agreesWith(theirs, comparedPos);
   }
 
   private void renew(int newEpoch, Listener listener) {
@@ -100,6 +125,7 @@ public final class Sequencer {
     }
     epoch = batch.lineage().epoch();
     cursor = resume;
+    last = null;
     return true;
   }
 

@@ -76,7 +76,7 @@ final class Batcher {
     Feed last = latest;
     // Otherwise each shard could be left holding a huge row until the commit.
     if (last != null && last != feed && last.open && last.builder.bytes() >= 2L * splitBytes) {
-      send(last, new Cursor(transaction.pos(), latestNumber), stamp());
+      send(last, new Cursor(transaction.pos(), latestNumber), transaction.stamp());
       open(last);
     }
     latest = feed;
@@ -86,7 +86,7 @@ final class Batcher {
       inTransaction.add(feed);
       open(feed);
     } else if (feed.builder.bytes() >= splitBytes) {
-      send(feed, new Cursor(transaction.pos(), number - 1), stamp());
+      send(feed, new Cursor(transaction.pos(), number - 1), transaction.stamp());
       open(feed);
       flush(false);
     }
@@ -95,7 +95,7 @@ final class Batcher {
 
   void commit() {
     committedPos = transaction.pos();
-    committedStamp = stamp();
+    committedStamp = transaction.stamp();
     for (Feed feed : inTransaction) {
       feed.open = false;
       feed.builder.commit();
@@ -117,10 +117,6 @@ final class Batcher {
 
   private void open(Feed feed) {
     feed.builder.begin(transaction.pos(), transaction.txid(), transaction.commitMicros());
-  }
-
-  private long stamp() {
-    return History.stamp(transaction.txid(), transaction.commitMicros());
   }
 
   private void send(Feed feed, Cursor to, long stamp) {

@@ -111,11 +111,6 @@ final class History {
         .toList();
   }
 
-  /** Only the low half of the id is in every source's log. */
-  static long stamp(long txid, long commitMicros) {
-    return commitMicros * 0x9E3779B97F4A7C15L + (int) txid;
-  }
-
   /** Returns the binding under which this tail may be relayed. */
   Catalog.Binding open(String address, LogTail tail) {
     Catalog.Binding binding = bound.orElse(null);
@@ -191,8 +186,7 @@ final class History {
     if (expectedStamps.isEmpty() || begin.pos() < expectedStamps.firstKey()) {
       return;
     }
-    long stamp = stamp(begin.txid(), begin.commitMicros());
-    if (!Map.entry(begin.pos(), stamp).equals(expectedStamps.pollFirstEntry())) {
+    if (!Map.entry(begin.pos(), begin.stamp()).equals(expectedStamps.pollFirstEntry())) {
       throw restored(binding);
     }
   }

@@ -1,13 +1,19 @@
 package dev.tidemark.merge.shard;
 
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.follow.journal.Sequencer;
+import org.jspecify.annotations.Nullable;
 
 /** A place between batches in a shard's journal: the next offset, and the cursor there. */
-record Bookmark(long offset, int epoch, long boot, Cursor cursor) {
+record Bookmark(long offset, int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
   static final Bookmark START = new Bookmark(-1, 0, Sequencer.UNKNOWN_BOOT, Cursor.after(0));
 
+  Bookmark(long offset, int epoch, long boot, Cursor cursor) {
+    this(offset, epoch, boot, cursor, null);
+  }
+
   Sequencer sequencer() {
-    return new Sequencer(epoch, boot, cursor);
+    return new Sequencer(epoch, boot, cursor, last);
   }
 }

@@ -98,7 +98,8 @@ final class JournalReplayer implements AutoCloseable {
   }
 
   Bookmark here() {
-    return new Bookmark(offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor());
+    return new Bookmark(
+        offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor(), sequencer.last());
   }
 
   Checkpoint checkpoint() {
@@ -254,7 +255,7 @@ final class JournalReplayer implements AutoCloseable {
     long tailsPos =
         Epochs.shareHistory(from.epoch(), last.epoch()) ? Math.max(tails.lastPos(), deletedPos) : 0;
     Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));
-    sequencer = new Sequencer(from.epoch(), from.boot(), furthest);
+    sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null);
     merger.journalLost(sequencer.epoch());
     merger.setOutput(log.output(), false);
     bookmarks.clear();

@@ -9,6 +9,7 @@ import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -141,7 +142,12 @@ class HistoryTest implements Catalog, JournalWriter {
     return Optional.of(
         Slice.of(
             new BatchBuilder()
-                .finish(last, 0, Cursor.after(0), head, History.stamp(HEAD_TXID, 0))));
+                .finish(
+                    last,
+                    0,
+                    Cursor.after(0),
+                    head,
+                    new Entry.Begin(HEAD_POS, HEAD_TXID, 0).stamp())));
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.MergerState;
@@ -92,10 +93,13 @@ class StoredFormatsTest {
     entries.add(new Entry.Truncate(21, 7));
     entries.add(new Entry.Altered(22, 7, new Description.Usable(SHAPE), true));
     entries.add(new Entry.Commit());
-    Batch expected = new Batch(LINEAGE, 90, Cursor.after(95), Cursor.after(100), 6, entries);
+    Cursor from = Cursor.after(95);
+    Cursor to = Cursor.after(100);
 
-    assertThat(BatchParser.parse(sample("journal-batch-1.bin"))).isEqualTo(expected);
-    assertThat(BatchParser.parse(Slice.of(batch()))).isEqualTo(expected);
+    assertThat(BatchParser.parse(sample("journal-batch-1.bin")))
+        .isEqualTo(new Batch(LINEAGE, 90, from, to, 6, null, entries));
+    assertThat(BatchParser.parse(Slice.of(batch())))
+        .isEqualTo(new Batch(LINEAGE, 90, from, to, 6, new LastTransaction(95, 0), entries));
   }
 
   @Test
@@ -109,7 +113,16 @@ class StoredFormatsTest {
                     HexFormat.of()
                         .parseHex(
                             "02010203040506075a5fffffffffffffffff7f64ffffffffffffffff7f082cf4ba81"))))
-        .isEqualTo(new Batch(lineage, 90, Cursor.after(95), end, 8, List.of()));
+        .isEqualTo(new Batch(lineage, 90, Cursor.after(95), end, 8, null, List.of()));
+  }
+
+  @Test
+  void aSavedBatchKeepsItsPreviousTransaction() {
+    byte[] saved =
+        HexFormat.of()
+            .parseHex("03010203040506075a5fffffffffffffffff7f64ffffffffffffffff7f08090a1805c065");
+
+    assertThat(BatchParser.parse(Slice.of(saved)).previous()).isEqualTo(new LastTransaction(9, 10));
   }
 
   @Test
@@ -213,13 +226,13 @@ class StoredFormatsTest {
   @Test
   void noiseBehindARightChecksumIsParsedOrReported() {
     Random random = new Random(1);
-    byte[] body = Envelope.open("a batch", 2, Slice.of(batch())).toArray();
+    byte[] body = Envelope.open("a batch", 3, Slice.of(batch())).toArray();
     int reported = 0;
     for (int round = 0; round < 5000; round++) {
       byte[] noisy = body.clone();
       noisy[random.nextInt(noisy.length)] = (byte) random.nextInt();
       try {
-        BatchParser.parse(Slice.of(Envelope.seal(2, Slice.of(noisy))));
+        BatchParser.parse(Slice.of(Envelope.seal(3, Slice.of(noisy))));
       } catch (DamagedDataException e) {
         reported++;
       }
