@@ -45,7 +45,7 @@ final class ArrowRecord {
 
   private record Column(String name, ByteBuffer present, IntFunction<Object> values) {}
 
-  private ArrowRecord(Flat batch, ByteBuffer body) {
+  private ArrowRecord(FlatTable batch, ByteBuffer body) {
     places = batch.vector(BUFFERS, 2 * Long.BYTES);
     compressed = batch.has(COMPRESSION);
     this.body = body;
@@ -54,9 +54,9 @@ final class ArrowRecord {
   static List<Json> read(byte[] value, String what) {
     try {
       ByteBuffer in = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
-      Flat schema = message(in).table(HEADER);
-      Flat message = message(in);
-      Flat batch = message.table(HEADER);
+      FlatTable schema = message(in).table(HEADER);
+      FlatTable message = message(in);
+      FlatTable batch = message.table(HEADER);
       ArrowRecord record = new ArrowRecord(batch, take(in, message.longAt(BODY_LENGTH)));
       List<Column> columns = record.columns(schema.tables(FIELDS), 0);
       List<Json> rows = new ArrayList<>();
@@ -86,17 +86,17 @@ final class ArrowRecord {
     return Collections.unmodifiableMap(members);
   }
 
-  private List<Column> columns(List<Flat> fields, int depth) {
+  private List<Column> columns(List<FlatTable> fields, int depth) {
     Objects.checkIndex(depth, MAX_DEPTH);
     List<Column> columns = new ArrayList<>();
-    for (Flat field : fields) {
+    for (FlatTable field : fields) {
       ByteBuffer present = nextBuffer();
       columns.add(new Column(field.text(NAME), present, values(field, depth)));
     }
     return columns;
   }
 
-  private IntFunction<Object> values(Flat field, int depth) {
+  private IntFunction<Object> values(FlatTable field, int depth) {
     int type = field.byteAt(TYPE);
     if (type == STRUCT) {
       List<Column> children = columns(field.tables(CHILDREN), depth + 1);
@@ -142,11 +142,11 @@ final class ArrowRecord {
     return ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private static Flat message(ByteBuffer in) {
+  private static FlatTable message(ByteBuffer in) {
     if (in.getInt() != -1) {
       throw new IllegalArgumentException("no Arrow message");
     }
-    return Flat.root(take(in, in.getInt()));
+    return FlatTable.root(take(in, in.getInt()));
   }
 
   private static ByteBuffer take(ByteBuffer in, long bytes) {

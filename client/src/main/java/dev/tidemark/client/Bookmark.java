@@ -26,14 +26,14 @@ public final class Bookmark {
 
   private final String pipelineId;
   final Selection selection;
-  final Place place;
+  final SourcePosition place;
   final Map<TopicPartition, Long> offsets;
   final Map<LaneId, Cursor.Saved> lanes;
 
   Bookmark(
       String pipelineId,
       Selection selection,
-      Place place,
+      SourcePosition place,
       Map<TopicPartition, Long> offsets,
       Map<LaneId, Cursor.Saved> lanes) {
     this.pipelineId = pipelineId;
@@ -123,7 +123,7 @@ public final class Bookmark {
     for (int left = in.readInt(); left > 0; left--) {
       tables.add(in.readUTF());
     }
-    Place place = new Place(in.readInt(), in.readLong());
+    SourcePosition place = new SourcePosition(in.readInt(), in.readLong());
     Map<TopicPartition, Long> offsets = new HashMap<>();
     for (int left = in.readInt(); left > 0; left--) {
       offsets.put(new TopicPartition(in.readUTF(), in.readInt()), in.readLong());

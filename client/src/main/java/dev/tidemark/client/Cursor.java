@@ -27,10 +27,10 @@ final class Cursor {
   private long jumpPos;
   private boolean earlyMayJump;
   private long doubtOffset;
-  Claim claim;
+  LaneReport laneReport;
 
-  Cursor(Claim claim, Saved saved, Schemas schemas, boolean wantsEvents) {
-    this.claim = claim;
+  Cursor(LaneReport laneReport, Saved saved, Schemas schemas, boolean wantsEvents) {
+    this.laneReport = laneReport;
     this.schemas = schemas;
     this.wantsEvents = wantsEvents;
     seq = saved.seq;
@@ -49,25 +49,25 @@ final class Cursor {
   }
 
   boolean owes(boolean early) {
-    return delivered(early) < claimed(early);
+    return delivered(early) < reported(early);
   }
 
-  boolean isDue(Parcel parcel, boolean early, long targetPos) {
-    return parcel.lastSeq() <= claimed(early)
-        && (parcel.pos() <= targetPos || parcel.lastSeq() <= settled(early));
+  boolean isDue(LaneRecord laneRecord, boolean early, long targetPos) {
+    return laneRecord.lastSeq() <= reported(early)
+        && (laneRecord.pos() <= targetPos || laneRecord.lastSeq() <= settled(early));
   }
 
   void doubt(long offset) {
     doubtOffset = Math.max(doubtOffset, offset);
   }
 
-  void take(Parcel parcel, List<Change> changes) {
-    boolean doubtful = doubtOffset > 0 && parcel.offset() >= doubtOffset;
-    if (!wantsEvents && parcel.seq() > seq + 1 && parcel.seq() <= claim.firstSeq()) {
-      startOver(parcel.pos(), changes);
+  void take(LaneRecord laneRecord, List<Change> changes) {
+    boolean doubtful = doubtOffset > 0 && laneRecord.offset() >= doubtOffset;
+    if (!wantsEvents && laneRecord.seq() > seq + 1 && laneRecord.seq() <= laneReport.firstSeq()) {
+      startOver(laneRecord.pos(), changes);
     }
-    if (parcel.lastSeq() > seq) {
-      for (Change change : parcel.open(schemas.of(claim.id(), parcel.seq()))) {
+    if (laneRecord.lastSeq() > seq) {
+      for (Change change : laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq()))) {
         if (change.seq() > seq + 1) {
           jump(change, doubtful);
         }
@@ -82,26 +82,26 @@ final class Cursor {
     doubtOffset = doubtful ? 0 : doubtOffset;
   }
 
-  void takeEarly(Parcel parcel, List<Change> changes) {
-    if (parcel.seq() > earlySeq + 1 && !earlyMayJump) {
-      throw missing(true, parcel.seq() - 1);
+  void takeEarly(LaneRecord laneRecord, List<Change> changes) {
+    if (laneRecord.seq() > earlySeq + 1 && !earlyMayJump) {
+      throw missing(true, laneRecord.seq() - 1);
     }
-    changes.addAll(parcel.open(Schemas.require(claim.id(), schemaAt(parcel.pos()))));
-    earlySeq = parcel.seq();
+    changes.addAll(laneRecord.open(Schemas.require(laneReport.id(), schemaAt(laneRecord.pos()))));
+    earlySeq = laneRecord.seq();
     earlyMayJump = false;
   }
 
   /** Every record up to the target has been taken. Checks that none was missing from the end. */
   void finish(long targetPos, List<Change> changes) {
-    boolean claimIsDue = claim.sincePos() <= targetPos;
-    long dueSeq = claimIsDue ? claim.seq() : claim.settledSeq();
-    if (!wantsEvents && seq < dueSeq && seq + 1 < claim.firstSeq()) {
+    boolean reportIsDue = laneReport.sincePos() <= targetPos;
+    long dueSeq = reportIsDue ? laneReport.seq() : laneReport.settledSeq();
+    if (!wantsEvents && seq < dueSeq && seq + 1 < laneReport.firstSeq()) {
       startOver(targetPos, changes);
     }
     if (seq < dueSeq) {
       throw missing(false, dueSeq);
     }
-    long dueEarlySeq = claimIsDue ? claim.earlySeq() : claim.settledEarlySeq();
+    long dueEarlySeq = reportIsDue ? laneReport.earlySeq() : laneReport.settledEarlySeq();
     if (wantsEvents && earlySeq < dueEarlySeq) {
       if (!earlyMayJump) {
         throw missing(true, dueEarlySeq);
@@ -115,35 +115,35 @@ final class Cursor {
    * Records that are still owed may lie below the position, and be gone. Only the first of them can
    * show that they do not, so {@code next} is the first at hand.
    */
-  boolean isExactAt(long pos, @Nullable Parcel next) {
+  boolean isExactAt(long pos, @Nullable LaneRecord next) {
     boolean whole =
         !owes(false) || (next != null && next.seq() <= seq + 1 && !isDue(next, false, pos));
-    return !wantsEvents && claim.liveSincePos() <= pos && whole;
+    return !wantsEvents && laneReport.liveSincePos() <= pos && whole;
   }
 
   Optional<Schema> schemaAt(long pos) {
-    return schemas.find(claim.id(), seq, pos);
+    return schemas.find(laneReport.id(), seq, pos);
   }
 
   long gapPos() {
-    return Math.max(jumpPos, claim.gapPos());
+    return Math.max(jumpPos, laneReport.gapPos());
   }
 
-  private long claimed(boolean early) {
-    return early ? claim.earlySeq() : claim.seq();
+  private long reported(boolean early) {
+    return early ? laneReport.earlySeq() : laneReport.seq();
   }
 
   private long settled(boolean early) {
-    return early ? claim.settledEarlySeq() : claim.settledSeq();
+    return early ? laneReport.settledEarlySeq() : laneReport.settledSeq();
   }
 
   /** The lost records, with all before them, add up to nothing. */
   private void startOver(long pos, List<Change> changes) {
-    long lastSeq = claim.firstSeq() - 1;
+    long lastSeq = laneReport.firstSeq() - 1;
     changes.add(
         new Change(
-            schemas.of(claim.id(), lastSeq),
-            claim.id().lane(),
+            schemas.of(laneReport.id(), lastSeq),
+            laneReport.id().lane(),
             lastSeq,
             pos,
             Change.Op.TRUNCATE,
@@ -167,7 +167,7 @@ final class Cursor {
   }
 
   private MissingRecordsException missing(boolean early, long lastSeq) {
-    String table = claim.id().table();
+    String table = laneReport.id().table();
     return new MissingRecordsException(
         table,
         "Kafka no longer holds the %s %d to %d of %s%s. %s"
@@ -176,7 +176,7 @@ final class Cursor {
                 delivered(early) + 1,
                 lastSeq,
                 table,
-                claim.shards().size() > 1 ? ", lane " + claim.id().lane() : "",
+                laneReport.shards().size() > 1 ? ", lane " + laneReport.id().lane() : "",
                 wantsEvents
                     ? "To go on without those events, open with eventsFromNow() and no bookmark."
                     : "Run: tidemark resnapshot " + table + ", and open again once it is live."));

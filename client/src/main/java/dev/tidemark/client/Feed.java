@@ -21,7 +21,7 @@ final class Feed {
 
   private final Selection selection;
   private final Map<LaneId, Cursor> cursors = new HashMap<>();
-  private final Deque<Parcel> queue = new ArrayDeque<>();
+  private final Deque<LaneRecord> queue = new ArrayDeque<>();
   private long queuedBytes;
   private long fetchedTo;
   private long trimmedTo;
@@ -38,7 +38,7 @@ final class Feed {
   }
 
   void join(Cursor cursor) {
-    if (cursors.put(cursor.claim.id(), cursor) == null) {
+    if (cursors.put(cursor.laneReport.id(), cursor) == null) {
       cursor.doubt(trimmedTo);
     }
   }
@@ -52,10 +52,10 @@ final class Feed {
         fetchedTo = record.offset();
         break;
       }
-      Parcel parcel = Parcel.of(record);
-      if (selection.includes(parcel.lane().table())) {
-        queue.add(parcel);
-        queuedBytes += parcel.bytes();
+      LaneRecord laneRecord = LaneRecord.of(record);
+      if (selection.includes(laneRecord.lane().table())) {
+        queue.add(laneRecord);
+        queuedBytes += laneRecord.bytes();
       }
     }
     return fetchedTo;
@@ -71,9 +71,9 @@ final class Feed {
   }
 
   /** The first record that is no resend. */
-  @Nullable Parcel head() {
+  @Nullable LaneRecord head() {
     while (!queue.isEmpty()) {
-      Parcel head = queue.element();
+      LaneRecord head = queue.element();
       Cursor cursor = cursors.get(head.lane());
       if (cursor == null || head.lastSeq() > cursor.delivered(early)) {
         return head;
@@ -84,12 +84,12 @@ final class Feed {
   }
 
   /** A lane that no report has named yet began beyond the target. */
-  boolean isDue(Parcel head, long targetPos) {
+  boolean isDue(LaneRecord head, long targetPos) {
     Cursor cursor = cursors.get(head.lane());
     return cursor != null && cursor.isDue(head, early, targetPos);
   }
 
-  void take(Parcel head, List<Change> changes) {
+  void take(LaneRecord head, List<Change> changes) {
     Cursor cursor = requireNonNull(cursors.get(head.lane()));
     if (early) {
       cursor.takeEarly(head, changes);
@@ -100,14 +100,15 @@ final class Feed {
   }
 
   /** The next record at hand of each lane that is owed some. */
-  Map<Cursor, Parcel> nextParcels() {
-    Map<Cursor, Parcel> next = new HashMap<>();
+  Map<Cursor, LaneRecord> nextParcels() {
+    Map<Cursor, LaneRecord> next = new HashMap<>();
     long wanted = owedLanes();
-    for (Iterator<Parcel> parcels = queue.iterator(); next.size() < wanted && parcels.hasNext(); ) {
-      Parcel parcel = parcels.next();
-      Cursor lane = cursors.get(parcel.lane());
-      if (lane != null && lane.owes(early) && parcel.lastSeq() > lane.delivered(early)) {
-        next.putIfAbsent(lane, parcel);
+    for (Iterator<LaneRecord> laneRecords = queue.iterator();
+        next.size() < wanted && laneRecords.hasNext(); ) {
+      LaneRecord laneRecord = laneRecords.next();
+      Cursor lane = cursors.get(laneRecord.lane());
+      if (lane != null && lane.owes(early) && laneRecord.lastSeq() > lane.delivered(early)) {
+        next.putIfAbsent(lane, laneRecord);
       }
     }
     return next;

@@ -45,28 +45,28 @@ final class Feeds {
             ? bookmark.offsets
             : Map.of();
     boolean begun =
-        bookmark != null && !(savedLanes.isEmpty() && bookmark.place.equals(Place.START));
+        bookmark != null && !(savedLanes.isEmpty() && bookmark.place.equals(SourcePosition.START));
     skipsPast = selection.mode() == Selection.Mode.EVENTS_FROM_NOW && !begun;
   }
 
-  /** Gives each lane its claim, and returns the feeds that have records to deliver. */
+  /** Gives each lane its report, and returns the feeds that have records to deliver. */
   List<Feed> aim(Target target) {
     Map<TopicPartition, Long> opened = new HashMap<>();
-    for (Claim claim : target.claims()) {
-      if (!claim.readable()) {
+    for (LaneReport laneReport : target.laneReports()) {
+      if (!laneReport.readable()) {
         throw new SubscriptionException(
-            claim.id().table() + " has the debezium format; this client reads json and arrow");
+            laneReport.id().table() + " has the debezium format; this client reads json and arrow");
       }
     }
-    for (Claim claim : target.claims()) {
-      Cursor cursor = cursors.computeIfAbsent(claim.id(), unused -> newCursor(claim));
-      cursor.claim = claim;
+    for (LaneReport laneReport : target.laneReports()) {
+      Cursor cursor = cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport));
+      cursor.laneReport = laneReport;
       // A topic may not exist before its first record.
-      if (claim.seq() > 0) {
-        open(claim.partition(), false, opened).join(cursor);
+      if (laneReport.seq() > 0) {
+        open(laneReport.partition(), false, opened).join(cursor);
       }
-      if (selection.wantsEvents() && claim.earlySeq() > 0) {
-        int shard = claim.shards().get(claim.id().lane());
+      if (selection.wantsEvents() && laneReport.earlySeq() > 0) {
+        int shard = laneReport.shards().get(laneReport.id().lane());
         open(new TopicPartition(earlyTopic, shard), true, opened).join(cursor);
       }
     }
@@ -142,13 +142,16 @@ final class Feeds {
     return lanes;
   }
 
-  private Cursor newCursor(Claim claim) {
+  private Cursor newCursor(LaneReport laneReport) {
     Cursor.Saved start =
         skipsPast
-            ? Cursor.Saved.at(claim.seq(), claim.earlySeq())
-            : Cursor.Saved.at(selection.wantsEvents() ? 0 : claim.firstSeq() - 1, 0);
+            ? Cursor.Saved.at(laneReport.seq(), laneReport.earlySeq())
+            : Cursor.Saved.at(selection.wantsEvents() ? 0 : laneReport.firstSeq() - 1, 0);
     return new Cursor(
-        claim, savedLanes.getOrDefault(claim.id(), start), schemas, selection.wantsEvents());
+        laneReport,
+        savedLanes.getOrDefault(laneReport.id(), start),
+        schemas,
+        selection.wantsEvents());
   }
 
   private Feed open(TopicPartition partition, boolean early, Map<TopicPartition, Long> opened) {

@@ -29,7 +29,7 @@ final class KafkaTopics implements Topics {
   private final String pipeline;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Admin admin;
-  private final Ration ration = new Ration();
+  private final PollLimit pollLimit = new PollLimit();
 
   KafkaTopics(String pipeline, Map<String, Object> settings) {
     this.pipeline = pipeline;
@@ -43,7 +43,7 @@ final class KafkaTopics implements Topics {
     consuming.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     consuming.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     consuming.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    consumer = new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), ration);
+    consumer = new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), pollLimit);
     try {
       admin = Admin.create(settings);
     } catch (RuntimeException e) {
@@ -82,7 +82,7 @@ final class KafkaTopics implements Topics {
   public void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver) {
     consumer.resume(consumer.paused().stream().filter(one -> !paused.contains(one)).toList());
     consumer.pause(paused);
-    ration.renew();
+    pollLimit.renew();
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
       records

@@ -19,7 +19,7 @@ final class Progress {
   private final List<Shard> shards;
 
   private static final class Shard {
-    Map<LaneId, Claim> claims = new HashMap<>();
+    Map<LaneId, LaneReport> laneReports = new HashMap<>();
 
     /** The last reports of lanes that the pipeline has forgotten, from the schemas topic. */
     final Map<LaneId, Json> lastReports = new HashMap<>();
@@ -48,20 +48,23 @@ final class Progress {
     }
     shard.pos = report.number("pos");
     shard.commitMicros = report.number("ts");
-    Map<LaneId, Claim> earlier = opensEpoch ? Map.of() : shard.claims;
+    Map<LaneId, LaneReport> earlier = opensEpoch ? Map.of() : shard.laneReports;
     if (opensEpoch) {
       shard.epoch = epoch;
       shard.epochSeenPos = shard.pos;
     }
     if (full) {
       // A retired lane leaves the reports, perhaps before its last one has been fetched.
-      shard.claims = new HashMap<>(earlier);
-      shard.claims.values().removeIf(claim -> claim.state() != TablePosition.State.RETIRED);
+      shard.laneReports = new HashMap<>(earlier);
+      shard
+          .laneReports
+          .values()
+          .removeIf(laneReport -> laneReport.state() != TablePosition.State.RETIRED);
     }
     for (Json lane : report.objects("lanes")) {
       LaneId id = idOf(lane);
       if (selection.includes(id.table())) {
-        shard.claims.put(id, Claim.of(id, lane, shard.pos, opensEpoch, earlier.get(id)));
+        shard.laneReports.put(id, LaneReport.of(id, lane, shard.pos, opensEpoch, earlier.get(id)));
       }
     }
   }
@@ -75,15 +78,16 @@ final class Progress {
   }
 
   /** A lane whose reports were all missed still has records to deliver. */
-  private static void claimEnded(Shard shard) {
+  private static void reportEnded(Shard shard) {
     for (Json report : shard.lastReports.values()) {
-      Place end = new Place((int) report.number("epoch"), report.number("pos"));
-      if (end.compareTo(new Place(shard.epoch, shard.pos)) <= 0) {
+      SourcePosition end = new SourcePosition((int) report.number("epoch"), report.number("pos"));
+      if (end.compareTo(new SourcePosition(shard.epoch, shard.pos)) <= 0) {
         Json lane = report.objects("lanes").get(0);
-        boolean settled = end.compareTo(new Place(shard.epoch, shard.epochSeenPos)) <= 0;
-        Claim last =
-            Claim.of(idOf(lane), lane, settled ? shard.epochSeenPos : end.pos(), settled, null);
-        shard.claims.merge(
+        boolean settled = end.compareTo(new SourcePosition(shard.epoch, shard.epochSeenPos)) <= 0;
+        LaneReport last =
+            LaneReport.of(
+                idOf(lane), lane, settled ? shard.epochSeenPos : end.pos(), settled, null);
+        shard.laneReports.merge(
             last.id(),
             last,
             (known, ended) ->
@@ -103,9 +107,10 @@ final class Progress {
 
   /** The furthest place that all the selected tables have reached, if there is one. */
   Optional<Target> target() {
-    shards.forEach(Progress::claimEnded);
-    List<Claim> claims = shards.stream().flatMap(shard -> shard.claims.values().stream()).toList();
-    Set<Integer> needed = neededShards(claims);
+    shards.forEach(Progress::reportEnded);
+    List<LaneReport> laneReports =
+        shards.stream().flatMap(shard -> shard.laneReports.values().stream()).toList();
+    Set<Integer> needed = neededShards(laneReports);
     List<Shard> counted = needed.stream().map(shards::get).toList();
     Shard last = Collections.min(counted, Comparator.comparingLong(shard -> shard.pos));
     // Below a shard's first report, its settled records could not be told from later ones.
@@ -115,14 +120,18 @@ final class Progress {
       return Optional.empty();
     }
     return Optional.of(
-        new Target(new Place(last.epoch, last.pos), last.commitMicros, needed, claims));
+        new Target(
+            new SourcePosition(last.epoch, last.pos), last.commitMicros, needed, laneReports));
   }
 
   /** A table that is not placed yet may turn up in any shard. */
-  private Set<Integer> neededShards(List<Claim> claims) {
-    long placed = claims.stream().map(claim -> claim.id().table()).distinct().count();
+  private Set<Integer> neededShards(List<LaneReport> laneReports) {
+    long placed =
+        laneReports.stream().map(laneReport -> laneReport.id().table()).distinct().count();
     return selection.tables().isEmpty() || placed < selection.tables().size()
         ? IntStream.range(0, shards.size()).boxed().collect(Collectors.toSet())
-        : claims.stream().flatMap(claim -> claim.shards().stream()).collect(Collectors.toSet());
+        : laneReports.stream()
+            .flatMap(laneReport -> laneReport.shards().stream())
+            .collect(Collectors.toSet());
   }
 }

@@ -17,7 +17,7 @@ final class Round {
 
   /** A truncate that lets the early seq jump must come before the early record that does. */
   private static final Comparator<Head> ORDER =
-      Comparator.comparingLong((Head head) -> head.parcel.pos())
+      Comparator.comparingLong((Head head) -> head.laneRecord.pos())
           .thenComparing(head -> head.feed.early)
           .thenComparing(head -> head.feed.partition.topic())
           .thenComparingInt(head -> head.feed.partition.partition());
@@ -31,7 +31,7 @@ final class Round {
   /** Feeds whose next record is not fetched yet. It could be the earliest, so all wait for it. */
   private final List<Feed> starved;
 
-  private record Head(Feed feed, Parcel parcel) {}
+  private record Head(Feed feed, LaneRecord laneRecord) {}
 
   Round(Target target, Selection selection, Feeds feeds, List<Feed> owing) {
     this.target = target;
@@ -47,8 +47,8 @@ final class Round {
     long bytes = 0;
     while (isReady() && bytes < BATCH_BYTES) {
       Head head = due.remove();
-      head.feed.take(head.parcel, changes);
-      bytes += head.parcel.bytes();
+      head.feed.take(head.laneRecord, changes);
+      bytes += head.laneRecord.bytes();
       if (!place(head.feed)) {
         starved.add(head.feed);
       }
@@ -61,10 +61,10 @@ final class Round {
   /**
    * Each lane's first record beyond the target. Empty while a fetch may bring one that is missing.
    */
-  private Optional<Map<Cursor, Parcel>> lookAhead() {
-    Map<Cursor, Parcel> all = new HashMap<>();
+  private Optional<Map<Cursor, LaneRecord>> lookAhead() {
+    Map<Cursor, LaneRecord> all = new HashMap<>();
     for (Feed feed : selection.wantsEvents() ? List.<Feed>of() : owing) {
-      Map<Cursor, Parcel> next = feed.nextParcels();
+      Map<Cursor, LaneRecord> next = feed.nextParcels();
       if (next.size() < feed.owedLanes() && !feed.isFetched() && !feeds.isFull(feed)) {
         return Optional.empty();
       }
@@ -84,7 +84,7 @@ final class Round {
 
   /** Returns false if it takes a fetch to know whether the feed has more for this round. */
   private boolean place(Feed feed) {
-    Parcel head = feed.head();
+    LaneRecord head = feed.head();
     if (head == null) {
       return !feed.owes() || feed.isFetched();
     }
@@ -94,14 +94,14 @@ final class Round {
     return true;
   }
 
-  private Cut cut(Map<Cursor, Parcel> next, List<Change> changes) {
+  private Cut cut(Map<Cursor, LaneRecord> next, List<Change> changes) {
     long pos = target.place().pos();
     Map<String, List<Cursor>> lanes = new HashMap<>();
     selection.tables().forEach(table -> lanes.put(table, new ArrayList<>()));
-    for (Claim claim : target.claims()) {
-      Cursor cursor = feeds.of(claim.id());
+    for (LaneReport laneReport : target.laneReports()) {
+      Cursor cursor = feeds.of(laneReport.id());
       cursor.finish(pos, changes);
-      lanes.computeIfAbsent(claim.id().table(), unused -> new ArrayList<>()).add(cursor);
+      lanes.computeIfAbsent(laneReport.id().table(), unused -> new ArrayList<>()).add(cursor);
     }
     Map<String, TablePosition> tables = new TreeMap<>();
     lanes.forEach((table, cursors) -> tables.put(table, position(pos, cursors, next)));
@@ -109,17 +109,18 @@ final class Round {
         target.place().epoch(), pos, target.commitMicros(), Collections.unmodifiableMap(tables));
   }
 
-  private static TablePosition position(long pos, List<Cursor> lanes, Map<Cursor, Parcel> next) {
-    boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).claim.shards().size();
+  private static TablePosition position(
+      long pos, List<Cursor> lanes, Map<Cursor, LaneRecord> next) {
+    boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).laneReport.shards().size();
     return new TablePosition(
         pos,
         allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
         lanes.stream()
-            .map(lane -> lane.claim.state())
+            .map(lane -> lane.laneReport.state())
             .min(Comparator.naturalOrder())
             .orElse(TablePosition.State.ABSENT),
         lanes.stream().flatMap(lane -> lane.schemaAt(pos).stream()).findFirst(),
         lanes.stream().mapToLong(Cursor::gapPos).filter(gapPos -> gapPos > 0).max(),
-        lanes.stream().flatMap(lane -> lane.claim.error().stream()).findFirst());
+        lanes.stream().flatMap(lane -> lane.laneReport.error().stream()).findFirst());
   }
 }

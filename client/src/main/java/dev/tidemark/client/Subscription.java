@@ -47,7 +47,7 @@ public final class Subscription implements AutoCloseable {
   private Map<TopicPartition, Long> awaited;
 
   /** No change beyond this has been delivered. */
-  private Place reached;
+  private SourcePosition reached;
 
   /** Tables may have come and gone meanwhile, of which only the schemas topic tells. */
   private boolean missedReports = true;
@@ -71,7 +71,7 @@ public final class Subscription implements AutoCloseable {
     }
     progress = new Progress(identity.shards(), selection);
     feeds = new Feeds(pipeline, topics, selection, schemas, bookmark);
-    reached = bookmark == null ? Place.START : bookmark.place;
+    reached = bookmark == null ? SourcePosition.START : bookmark.place;
     progressPartitions = partitions(pipeline + ".progress");
     schemaPartitions = partitions(pipeline + ".schemas");
     progressPartitions.forEach(partition -> fetchedTo.put(partition, 0L));

@@ -3,5 +3,8 @@ package dev.tidemark.client;
 import java.util.List;
 import java.util.Set;
 
-/** A place that these shards have all reached, and their latest claims, which may lie beyond it. */
-record Target(Place place, long commitMicros, Set<Integer> shards, List<Claim> claims) {}
+/**
+ * A place that these shards have all reached, and their latest reports, which may lie beyond it.
+ */
+record Target(
+    SourcePosition place, long commitMicros, Set<Integer> shards, List<LaneReport> laneReports) {}

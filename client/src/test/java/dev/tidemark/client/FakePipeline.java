@@ -21,7 +21,7 @@ final class FakePipeline {
   final FakeTopics topics;
 
   /** Each table's rows after each commit. */
-  final Map<Place, Map<String, List<Long>>> history = new HashMap<>();
+  final Map<SourcePosition, Map<String, List<Long>>> history = new HashMap<>();
 
   /** The table, op and value of each change to a row that the source has made. */
   final List<String> events = new ArrayList<>();
@@ -35,11 +35,11 @@ final class FakePipeline {
   private final List<Lane> lanes = new ArrayList<>();
   private final int[] merged = new int[SHARDS];
   private final long[] lastFullOffset = new long[SHARDS];
-  private Place place = Place.START;
+  private SourcePosition place = SourcePosition.START;
 
   private record Step(String table, String op, long value, boolean restore) {}
 
-  private record Commit(Place place, List<Step> steps) {}
+  private record Commit(SourcePosition place, List<Step> steps) {}
 
   private static final class Lane {
     String table;
@@ -64,7 +64,7 @@ final class FakePipeline {
     IntStream.range(0, SHARDS).forEach(shard -> merge(shard, 1, true));
   }
 
-  Place place() {
+  SourcePosition place() {
     return place;
   }
 
@@ -80,16 +80,16 @@ final class FakePipeline {
               : rows.get(table).contains(value) && random.nextBoolean() ? "delete" : "insert";
       steps.add(new Step(table, op, value, false));
     }
-    commit(new Place(place.epoch(), place.pos() + 1), steps);
+    commit(new SourcePosition(place.epoch(), place.pos() + 1), steps);
   }
 
   void idle() {
-    commit(new Place(place.epoch(), place.pos() + 1), List.of());
+    commit(new SourcePosition(place.epoch(), place.pos() + 1), List.of());
   }
 
   void insert(String table, long value) {
     commit(
-        new Place(place.epoch(), place.pos() + 1),
+        new SourcePosition(place.epoch(), place.pos() + 1),
         List.of(new Step(table, "insert", value, false)));
   }
 
@@ -100,7 +100,7 @@ final class FakePipeline {
   /** The source goes back in time, and comes up empty. */
   void restore() {
     commit(
-        new Place(place.epoch() + 1, place.pos() / 2),
+        new SourcePosition(place.epoch() + 1, place.pos() / 2),
         LANES.keySet().stream().map(table -> new Step(table, "truncate", 0, true)).toList());
   }
 
@@ -112,11 +112,11 @@ final class FakePipeline {
       Commit commit = log.get(merged[shard]);
       commit.steps.forEach(step -> own.forEach(lane -> emit(lane, step, commit.place.pos())));
     }
-    Place reached = log.get(merged[shard] - 1).place;
-    String claims =
+    SourcePosition reached = log.get(merged[shard] - 1).place;
+    String laneReports =
         own.stream()
             .filter(lane -> reportsLanes && (full || lane.unreported))
-            .map(this::claim)
+            .map(this::laneReport)
             .collect(Collectors.joining(","));
     TopicPartition progress = new TopicPartition("p.progress", shard);
     if (full) {
@@ -127,7 +127,7 @@ final class FakePipeline {
         progress,
         json(
             "{'version':1,'epoch':%d,'pos':%d,'ts':0,'full':%b,'lanes':[%s]}",
-            reached.epoch(), reached.pos(), full, claims),
+            reached.epoch(), reached.pos(), full, laneReports),
         Map.of());
   }
 
@@ -161,7 +161,7 @@ final class FakePipeline {
         Map.of());
   }
 
-  private void commit(Place at, List<Step> steps) {
+  private void commit(SourcePosition at, List<Step> steps) {
     place = at;
     List<Step> made = new ArrayList<>();
     for (Step step : steps) {
@@ -215,7 +215,7 @@ final class FakePipeline {
     }
   }
 
-  private String claim(Lane lane) {
+  private String laneReport(Lane lane) {
     lane.unreported = false;
     return json(
         "{'table':'%s','lane':%d,'topic':'%s','partition':%d,'shards':%s,'state':'live','generation':%d,'seq':%d,'first_seq':%d,'early_seq':0}",

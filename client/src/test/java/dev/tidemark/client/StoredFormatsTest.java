@@ -87,7 +87,7 @@ class StoredFormatsTest {
   void aBookmarkKeepsItsBytesAndAnyDamageIsRefused() {
     byte[] bytes = HexFormat.of().parseHex(BOOKMARK);
     Bookmark bookmark = Bookmark.fromBytes(bytes);
-    assertThat(bookmark.place).isEqualTo(new Place(1, 2));
+    assertThat(bookmark.place).isEqualTo(new SourcePosition(1, 2));
     assertThat(bookmark.offsets).isEqualTo(Map.of(new TopicPartition("p", 3), 4L));
     assertThat(bookmark.lanes).isEqualTo(Map.of(LANE, new Cursor.Saved(5, 6, 7, true, 8)));
     assertThat(bookmark.toBytes()).isEqualTo(bytes);
@@ -119,7 +119,7 @@ class StoredFormatsTest {
   }
 
   private static List<Change> open(byte[] value, long seq, long lastSeq) {
-    return new Parcel(LANE, 0, seq, lastSeq, 9, value).open(SCHEMA);
+    return new LaneRecord(LANE, 0, seq, lastSeq, 9, value).open(SCHEMA);
   }
 
   private static byte[] saved(String name) throws IOException {

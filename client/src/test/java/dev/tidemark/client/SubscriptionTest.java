@@ -236,7 +236,7 @@ class SubscriptionTest {
 
     private boolean isSettled() {
       return cut != null
-          && new Place(cut.epoch(), cut.pos()).equals(pipeline.place())
+          && new SourcePosition(cut.epoch(), cut.pos()).equals(pipeline.place())
           && cut.tables().values().stream()
               .allMatch(table ->
                   wantsEvents || table.exact() || table.state() == TablePosition.State.ABSENT);
@@ -276,7 +276,8 @@ class SubscriptionTest {
 
     private void check(Cut next) {
       cut = next;
-      Map<String, List<Long>> source = pipeline.history.get(new Place(cut.epoch(), cut.pos()));
+      Map<String, List<Long>> source =
+          pipeline.history.get(new SourcePosition(cut.epoch(), cut.pos()));
       cut.tables()
           .forEach((table, position) -> {
             if (position.exact()) {

@@ -1,6 +1,6 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.NodeReport.Reach;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -81,10 +81,10 @@ final class Balancer {
     served.retainAll(keepers.keySet());
     List<LiveNode> ready =
         takers.stream().filter(node -> node.available() && !node.cold()).toList();
-    List<LiveNode> newcomers = ready.stream().filter(node -> served.add(node.id())).toList();
-    boolean moved = !newcomers.isEmpty();
+    List<LiveNode> newTablePlacer = ready.stream().filter(node -> served.add(node.id())).toList();
+    boolean moved = !newTablePlacer.isEmpty();
     while (moved) {
-      moved = moveOne(lightest(newcomers), NEWCOMER_MARGIN);
+      moved = moveOne(lightest(newTablePlacer), NEWCOMER_MARGIN);
     }
     if (nowMillis >= nextLoadMoveMillis && !ready.isEmpty()) {
       nextLoadMoveMillis = nowMillis + LOAD_MOVE_INTERVAL_MILLIS;
@@ -95,7 +95,7 @@ final class Balancer {
   private void measure(List<LiveNode> nodes) {
     for (LiveNode node : nodes) {
       if (node.beat() != null) {
-        Vitals vitals = node.beat().vitals();
+        NodeReport vitals = node.beat().vitals();
         relayLoad = node.id().equals(relay) ? vitals.relayLoad() : relayLoad;
         vitals
             .shardLoads()

@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.ClusterState;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +44,7 @@ public record ClusterView(
     Optional<Assignment> assignment = clusterState.map(ClusterState::assignment);
     List<Member> nodes = new ArrayList<>();
     for (Beat beat : beats) {
-      Identity who = beat.who();
+      NodeIdentity who = beat.who();
       List<String> roles = assignment.map(roster -> Roles.of(who.id(), roster)).orElse(List.of());
       nodes.add(
           new Member(

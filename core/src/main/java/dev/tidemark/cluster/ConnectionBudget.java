@@ -1,8 +1,8 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.cluster.NodeReport.Reach;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,9 +13,9 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares out the readers' connections. A slot moves in two steps: it is taken away at once, and
- * given out again only when its holder has reported, after hearing of that, that the connection is
- * closed. So the cluster stays within its limit while slots move.
+ * Shares out the readers' connections. A connection moves in two steps: it is taken away at once,
+ * and given out again only when its holder has reported, after hearing of that, that the connection
+ * is closed. So the cluster stays within its limit while connections move.
  */
 final class ConnectionBudget {
   private final int limit;
@@ -54,14 +54,14 @@ final class ConnectionBudget {
     return granted.containsKey(node) || cuts.containsKey(node);
   }
 
-  /** Spreads this many slots evenly, moving as few as it can, and favouring light nodes. */
-  void plan(List<LiveNode> nodes, int slots, boolean sourceIsUp, ToIntFunction<String> load) {
+  /** Spreads this many connections evenly, moving as few as it can, and favouring light nodes. */
+  void plan(List<LiveNode> nodes, int connections, boolean sourceIsUp, ToIntFunction<String> load) {
     List<LiveNode> fit =
         nodes.stream().filter(node -> !sourceIsUp || node.reach() != Reach.LOST).toList();
 
     wanted.keySet().retainAll(fit.stream().map(LiveNode::id).toList());
     int total = sum(wanted);
-    for (; total > slots; total--) {
+    for (; total > connections; total--) {
       change(fullest(load), -1);
     }
     Comparator<LiveNode> emptiest =
@@ -72,7 +72,7 @@ final class ConnectionBudget {
       if (taker == null) {
         return;
       }
-      if (total < slots) {
+      if (total < connections) {
         total++;
       } else if (total > 0 && wanted(fullest(load)) > wanted(taker.id()) + 1) {
         change(fullest(load), -1);
@@ -108,10 +108,10 @@ final class ConnectionBudget {
     int free = mayGive ? limit - sum(held) : 0;
     for (String node : wanted.keySet()) {
       int holds = held.getOrDefault(node, 0);
-      int slots = Math.min(wanted(node), holds + Math.max(0, free));
-      if (slots > granted.getOrDefault(node, 0)) {
-        granted.put(node, slots);
-        free -= Math.max(0, slots - holds);
+      int connections = Math.min(wanted(node), holds + Math.max(0, free));
+      if (connections > granted.getOrDefault(node, 0)) {
+        granted.put(node, connections);
+        free -= Math.max(0, connections - holds);
       }
     }
   }
@@ -141,12 +141,12 @@ final class ConnectionBudget {
     return wanted.getOrDefault(node, 0);
   }
 
-  private void change(String node, int slots) {
-    wanted.merge(node, slots, Integer::sum);
+  private void change(String node, int connections) {
+    wanted.merge(node, connections, Integer::sum);
     wanted.remove(node, 0);
   }
 
-  private static int sum(Map<String, Integer> slots) {
-    return slots.values().stream().mapToInt(Integer::intValue).sum();
+  private static int sum(Map<String, Integer> connections) {
+    return connections.values().stream().mapToInt(Integer::intValue).sum();
   }
 }

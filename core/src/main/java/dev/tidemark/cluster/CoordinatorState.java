@@ -12,7 +12,7 @@ public final class CoordinatorState {
   private volatile @Nullable String error;
   private volatile boolean prepared;
   private volatile boolean settled;
-  private volatile int borrowedSlots;
+  private volatile int borrowedConnections;
   private volatile long brakeBytesPerSecond;
   private volatile long readBytesPerSecond;
   private volatile long tablesStepMillis = Long.MAX_VALUE;
@@ -37,12 +37,12 @@ public final class CoordinatorState {
   }
 
   /** How many of the readers' connections others are using. */
-  int borrowedSlots() {
-    return borrowedSlots;
+  int borrowedConnections() {
+    return borrowedConnections;
   }
 
-  public void setBorrowedSlots(int borrowedSlots) {
-    this.borrowedSlots = borrowedSlots;
+  public void setBorrowedConnections(int borrowedConnections) {
+    this.borrowedConnections = borrowedConnections;
   }
 
   /** Whether it has settled, and each dead node's connections have been ended at least once. */

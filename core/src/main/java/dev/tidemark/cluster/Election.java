@@ -1,8 +1,8 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Signal.Claim;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Signal.Ping;
+import dev.tidemark.cluster.ClusterMessage.Claim;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.cluster.ClusterMessage.Ping;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class Election {
   private static final long PING_LOST_MILLIS = 2000;
 
   private final String self;
-  private final Consumer<Signal> voice;
+  private final Consumer<ClusterMessage> voice;
   private final RandomGenerator random;
   private long term;
   private @Nullable String leader;
@@ -36,7 +36,7 @@ final class Election {
   private long askedMillis;
   private boolean awaitingAnswer;
 
-  Election(String self, Consumer<Signal> voice, RandomGenerator random, long nowMillis) {
+  Election(String self, Consumer<ClusterMessage> voice, RandomGenerator random, long nowMillis) {
     this.self = self;
     this.voice = voice;
     this.random = random;
@@ -129,7 +129,7 @@ final class Election {
     trustUntilSilent(nowMillis + PING_LOST_MILLIS);
   }
 
-  private void ask(Signal message, long nowMillis) {
+  private void ask(ClusterMessage message, long nowMillis) {
     askedMillis = nowMillis;
     awaitingAnswer = true;
     voice.accept(message);

@@ -1,9 +1,9 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Signal.Claim;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Vitals.Fitness;
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.ClusterMessage.Claim;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.cluster.NodeReport.Fitness;
+import dev.tidemark.cluster.NodeReport.Reach;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +28,9 @@ final class Leader {
   private final long term;
   private final Quotas quotas;
   private final LivenessTracker livenessTracker;
-  private final Consumer<Signal> voice;
+  private final Consumer<ClusterMessage> voice;
   private final Balancer balancer;
-  private final ConnectionBudget slots;
+  private final ConnectionBudget connections;
   private final ProbePermit permit = new ProbePermit();
   private final CoordinatorState coordinatorState;
   private final PendingDisconnects pendingDisconnects;
@@ -47,7 +47,7 @@ final class Leader {
       Quotas quotas,
       LivenessTracker livenessTracker,
       @Nullable ClusterState inherited,
-      Consumer<Signal> voice,
+      Consumer<ClusterMessage> voice,
       long nowMillis) {
     this.self = self;
     this.term = term;
@@ -56,7 +56,7 @@ final class Leader {
     this.voice = voice;
     Assignment old = inherited == null ? null : inherited.assignment();
     balancer = new Balancer(self, quotas.shards(), old, nowMillis);
-    slots = new ConnectionBudget(quotas.readerSlots(), inherited);
+    connections = new ConnectionBudget(quotas.readerConnections(), inherited);
     coordinatorState = new CoordinatorState(inherited != null && inherited.prepared());
 
     pendingDisconnects = coordinatorState.pendingDisconnects();
@@ -108,7 +108,7 @@ final class Leader {
     }
     for (String node : livenessTracker.expire()) {
       LOG.info("node {} has fallen silent", node);
-      pendingDisconnects.died(node, slots.mayHold(node), nowMillis);
+      pendingDisconnects.died(node, connections.mayHold(node), nowMillis);
       if (node.equals(balancer.relay()) || balancer.mergers().contains(node)) {
         hurry();
       }
@@ -151,7 +151,7 @@ final class Leader {
             heir,
             nodes.size(),
             fittest,
-            slots.draining(),
+            connections.draining(),
             pendingDisconnects.nodes(),
             prober,
             announcedReady,
@@ -171,9 +171,9 @@ final class Leader {
         nodes.stream().mapToLong(LiveNode::readBytesPerSecond).sum());
     List<LiveNode> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
-    int room = Math.max(0, quotas.readerSlots() - coordinatorState.borrowedSlots());
-    slots.plan(workers, room, sourceIsUp, balancer::load);
-    slots.grant(nodes, number, pendingDisconnects.nodes().isEmpty());
+    int room = Math.max(0, quotas.readerConnections() - coordinatorState.borrowedConnections());
+    connections.plan(workers, room, sourceIsUp, balancer::load);
+    connections.grant(nodes, number, pendingDisconnects.nodes().isEmpty());
     pendingDisconnects.mayConnect(balancer.relay());
 
     long cap =
@@ -181,8 +181,8 @@ final class Leader {
             .filter(rate -> rate > 0)
             .min()
             .orElse(0);
-    Map<String, Integer> readers = slots.granted();
-    long capEach = ReadShares.perSlot(cap, nodes, readers);
+    Map<String, Integer> readers = connections.granted();
+    long capEach = ReadShares.perReader(cap, nodes, readers);
     Assignment assignment =
         new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach);
     livenessTracker.setBusy(Roles.holders(assignment));

@@ -1,9 +1,9 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.Phase;
-import dev.tidemark.cluster.Vitals.Fitness;
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.ClusterMessage.Phase;
+import dev.tidemark.cluster.NodeReport.Fitness;
+import dev.tidemark.cluster.NodeReport.Reach;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.Phase;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.ClusterMessage.Phase;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

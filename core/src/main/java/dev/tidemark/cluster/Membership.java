@@ -1,10 +1,10 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.Claim;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Signal.Phase;
-import dev.tidemark.cluster.Signal.Ping;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.ClusterMessage.Claim;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.cluster.ClusterMessage.Phase;
+import dev.tidemark.cluster.ClusterMessage.Ping;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -30,14 +30,14 @@ public final class Membership {
   /** After a pause or a break, the first cluster states to arrive may be old ones. */
   private static final long BACKLOG_MILLIS = 300;
 
-  private final Identity self;
+  private final NodeIdentity self;
   private final Quotas quotas;
-  private final Consumer<Signal> voice;
+  private final Consumer<ClusterMessage> voice;
   private final Election election;
   private @Nullable LivenessTracker livenessTracker;
   private @Nullable Leader leader;
   private Phase phase = Phase.RUNNING;
-  private @Nullable Vitals lastVitals;
+  private @Nullable NodeReport lastVitals;
   private boolean busy;
   private boolean beatNow = true;
   private long lastBeatMillis;
@@ -48,9 +48,9 @@ public final class Membership {
 
   /** {@code voice} writes a message to its log, and may lose it but must not block. */
   public Membership(
-      Identity self,
+      NodeIdentity self,
       Quotas quotas,
-      Consumer<Signal> voice,
+      Consumer<ClusterMessage> voice,
       RandomGenerator random,
       long nowMillis) {
     this.self = self;
@@ -63,7 +63,7 @@ public final class Membership {
     leaseEndsMillis = nowMillis;
   }
 
-  public void hear(Signal message, long nowMillis) {
+  public void hear(ClusterMessage message, long nowMillis) {
     noticePause(nowMillis);
     switch (message) {
       case ClusterState clusterState -> {
@@ -104,7 +104,7 @@ public final class Membership {
     lastCallMillis = nowMillis;
   }
 
-  public void step(Vitals vitals, long nowMillis) {
+  public void step(NodeReport vitals, long nowMillis) {
     noticePause(nowMillis);
     if (!election.leading() && phase == Phase.RUNNING) {
       election.step(nowMillis);
@@ -124,7 +124,7 @@ public final class Membership {
     }
   }
 
-  private void beat(Vitals vitals, long nowMillis) {
+  private void beat(NodeReport vitals, long nowMillis) {
     boolean news =
         lastVitals != null
             && (lastVitals.probes() != vitals.probes()
@@ -139,7 +139,7 @@ public final class Membership {
     }
   }
 
-  private long beatMillis(Vitals vitals) {
+  private long beatMillis(NodeReport vitals) {
     if (livenessTracker != null) {
       return RoundTripClock.INTERVAL_MILLIS;
     }
@@ -147,7 +147,7 @@ public final class Membership {
     return watched ? BUSY_BEAT_MILLIS : IDLE_BEAT_MILLIS;
   }
 
-  private void lead(LivenessTracker known, Vitals vitals, long nowMillis) {
+  private void lead(LivenessTracker known, NodeReport vitals, long nowMillis) {
     if (leader == null) {
       leader =
           new Leader(
@@ -171,7 +171,7 @@ public final class Membership {
   }
 
   /** Says that this node has closed its connections. Nothing may be called afterwards. */
-  public void depart(Vitals vitals, long nowMillis) {
+  public void depart(NodeReport vitals, long nowMillis) {
     phase = Phase.GONE;
     beatNow = true;
     beat(vitals, nowMillis);

@@ -1,6 +1,6 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.NodeReport.Reach;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.tidemark.cluster;
 
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.NodeReport.Reach;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

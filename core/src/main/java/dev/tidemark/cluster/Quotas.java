@@ -9,7 +9,7 @@ import dev.tidemark.source.Source;
  * @param readBytesPerSecond for the whole cluster; zero for no cap
  */
 public record Quotas(int shards, int connections, long readBytesPerSecond) {
-  public int readerSlots() {
+  public int readerConnections() {
     return Source.readerConnections(connections);
   }
 }

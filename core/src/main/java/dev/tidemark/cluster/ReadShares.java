@@ -11,14 +11,14 @@ import java.util.Map;
 final class ReadShares {
   private ReadShares() {}
 
-  private record Demand(int slots, double bytesPerSecond) {
-    double perSlot() {
-      return bytesPerSecond / slots;
+  private record Demand(int readerCount, double bytesPerSecond) {
+    double perReader() {
+      return bytesPerSecond / readerCount;
     }
   }
 
-  /** The bytes a second that a node may read for each of its slots. A cap of zero is none. */
-  static long perSlot(long cap, List<LiveNode> nodes, Map<String, Integer> granted) {
+  /** The bytes a second that a node may read for each of its readers. A cap of zero is none. */
+  static long perReader(long cap, List<LiveNode> nodes, Map<String, Integer> granted) {
     if (cap == 0) {
       return 0;
     }
@@ -28,21 +28,21 @@ final class ReadShares {
                 new Demand(
                     Math.max(granted.getOrDefault(node.id(), 0), node.readerSessions()),
                     node.capped() ? Double.POSITIVE_INFINITY : (double) node.readBytesPerSecond()))
-            .filter(demand -> demand.slots() > 0)
-            .sorted(Comparator.comparingDouble(Demand::perSlot))
+            .filter(demand -> demand.readerCount() > 0)
+            .sorted(Comparator.comparingDouble(Demand::perReader))
             .toList();
-    int allSlots = demands.stream().mapToInt(Demand::slots).sum();
-    int slotsLeft = allSlots;
+    int allReaders = demands.stream().mapToInt(Demand::readerCount).sum();
+    int readersLeft = allReaders;
     double left = (double) cap;
     double highest = 0;
     for (Demand demand : demands) {
-      if (demand.perSlot() > left / slotsLeft) {
-        return Math.max(1, (long) (left / slotsLeft));
+      if (demand.perReader() > left / readersLeft) {
+        return Math.max(1, (long) (left / readersLeft));
       }
       left -= demand.bytesPerSecond();
-      slotsLeft -= demand.slots();
-      highest = demand.perSlot();
+      readersLeft -= demand.readerCount();
+      highest = demand.perReader();
     }
-    return Math.max(1, (long) (highest + left / Math.max(1, allSlots)));
+    return Math.max(1, (long) (highest + left / Math.max(1, allReaders)));
   }
 }

@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's part in copying: the planners of its shards and its reader slots. Safe to share. */
+/** A node's part in copying: the planners of its shards and its readers. Safe to share. */
 public final class CopyService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CopyService.class);
 
@@ -26,7 +26,7 @@ public final class CopyService implements AutoCloseable {
   private final ReaderPool pool;
   private final Map<Integer, Planner> planners = new ConcurrentHashMap<>();
 
-  /** {@code limits} are for all of this node's slots together. */
+  /** {@code limits} are for all of this node's readers together. */
   public CopyService(ReadingPorts ports, Limits limits, int addedLagMillis) {
     this.addedLagMillis = addedLagMillis;
     this.ports = ports;
@@ -70,8 +70,8 @@ public final class CopyService implements AutoCloseable {
   }
 
   public void assign(Assignment assignment) {
-    int slots = assignment.readers().getOrDefault(ports.mailbox().self(), 0);
-    pool.resize(slots, assignment.readBytesPerSecond());
+    int readerCount = assignment.readers().getOrDefault(ports.mailbox().self(), 0);
+    pool.resize(readerCount, assignment.readBytesPerSecond());
   }
 
   public int activeReads() {

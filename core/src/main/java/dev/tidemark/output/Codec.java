@@ -8,14 +8,15 @@ import java.util.function.Consumer;
 /** One format, for one shape of one table. It has no state, so any thread may use it. */
 public interface Codec {
   /** Encodes changes that share a position. {@code ending} is the last one's. */
-  void changes(List<Change> run, Ending ending, RecordSink sink);
+  void changes(List<Change> run, RecordFlags ending, RecordSink sink);
 
   /** As {@link Output#rows}. */
-  void rows(long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink);
+  void rows(
+      long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink);
 
   /**
    * Returns what takes records' values in order and hands on their rows. It also reads records that
    * were written before columns were added, and throws {@link DamagedDataException} on any other.
    */
-  Consumer<Slice> decoder(Consumer<Emission> sink);
+  Consumer<Slice> decoder(Consumer<OutputRow> sink);
 }

@@ -6,13 +6,13 @@ import dev.tidemark.model.row.Segment;
  * Takes one shard's records in order. They reach consumers by the time that the shard next commits.
  */
 public interface Output {
-  void change(Lane lane, Change change, Ending ending);
+  void change(Lane lane, Change change, RecordFlags ending);
 
   /**
    * Copied rows: reads for positive counts and, in a repair, deletes for negative ones. They take
    * one seq per entry, or per copy in a format without counts. {@code ending} is the last row's.
    */
-  void rows(Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending ending);
+  void rows(Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending);
 
   /** A change to a part that is not covered. Its seq counts the lane's early records. */
   void early(Lane lane, Change change);

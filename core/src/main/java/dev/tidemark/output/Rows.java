@@ -8,11 +8,12 @@ import java.util.function.BiConsumer;
 public final class Rows {
   private Rows() {}
 
-  public static void of(List<Change> run, Ending ending, BiConsumer<Emission, Ending> sink) {
+  public static void of(
+      List<Change> run, RecordFlags ending, BiConsumer<OutputRow, RecordFlags> sink) {
     for (int index = 0; index < run.size(); index++) {
       Change change = run.get(index);
       sink.accept(
-          new Emission(
+          new OutputRow(
               change.seq(),
               change.pos(),
               Op.of(change),
@@ -22,7 +23,7 @@ public final class Rows {
               change.txid(),
               change.commitMicros(),
               change.origin()),
-          index == run.size() - 1 ? ending : Ending.MORE);
+          index == run.size() - 1 ? ending : RecordFlags.MORE);
     }
   }
 
@@ -32,8 +33,8 @@ public final class Rows {
       long pos,
       Segment rows,
       boolean repair,
-      Ending ending,
-      BiConsumer<Emission, Ending> sink) {
+      RecordFlags ending,
+      BiConsumer<OutputRow, RecordFlags> sink) {
     Change.Origin origin = repair ? Change.Origin.REPAIR : null;
     long lastSeq = firstSeq + rows.entries() - 1;
     long[] nextSeq = {firstSeq};
@@ -41,9 +42,9 @@ public final class Rows {
       long seq = nextSeq[0]++;
       sink.accept(
           count > 0
-              ? new Emission(seq, pos, Op.READ, count, null, image, 0, 0, origin)
-              : new Emission(seq, pos, Op.DELETE, -count, image, null, 0, 0, origin),
-          seq == lastSeq ? ending : Ending.MORE);
+              ? new OutputRow(seq, pos, Op.READ, count, null, image, 0, 0, origin)
+              : new OutputRow(seq, pos, Op.DELETE, -count, image, null, 0, 0, origin),
+          seq == lastSeq ? ending : RecordFlags.MORE);
     });
   }
 }

@@ -105,7 +105,7 @@ public interface Session extends AutoCloseable {
   OptionalLong headroomBytes();
 
   /** A recent outlook, without waiting for a standby. Empty if there is none to fail over to. */
-  default Optional<FailoverOutlook> failoverOutlook() {
+  default Optional<FailoverReadiness> failoverOutlook() {
     return Optional.empty();
   }
 

@@ -2,8 +2,8 @@ package dev.tidemark.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.SimulatedCluster.Peer;
-import dev.tidemark.cluster.Vitals.Fitness;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +41,7 @@ class MembershipTest {
         .toList();
   }
 
-  private static int slots(Assignment assignment) {
+  private static int readerCount(Assignment assignment) {
     return assignment.readers().values().stream().mapToInt(Integer::intValue).sum();
   }
 
@@ -50,7 +50,7 @@ class MembershipTest {
     SimulatedCluster cluster = settled(repetition, 4);
     Assignment assignment = cluster.assignment();
     assertThat(cluster.clusterState().term()).isEqualTo(1);
-    assertThat(slots(assignment)).isEqualTo(QUOTAS.readerSlots());
+    assertThat(readerCount(assignment)).isEqualTo(QUOTAS.readerConnections());
     for (Peer peer : cluster.peers) {
       assertThat(Roles.shards(peer.id, assignment)).hasSizeBetween(2, 5);
       assertThat(assignment.readers().get(peer.id)).isBetween(2, 3);
@@ -70,7 +70,7 @@ class MembershipTest {
     cluster.run(5000);
     assertThat(moved(before, cluster.assignment())).isEqualTo(Roles.shards(victim.id, before));
     assertThat(cluster.disconnected).containsOnly(victim.id);
-    assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
+    assertThat(readerCount(cluster.assignment())).isEqualTo(QUOTAS.readerConnections());
   }
 
   @RepeatedTest(20)
@@ -190,7 +190,7 @@ class MembershipTest {
     roomy.running = false;
     assertThat(cluster.millisUntil(without(roomy))).isLessThan(1500);
     cluster.run(5000);
-    assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
+    assertThat(readerCount(cluster.assignment())).isEqualTo(QUOTAS.readerConnections());
   }
 
   @Test
@@ -254,7 +254,7 @@ class MembershipTest {
         .filteredOn(peer -> peer.membership.coordinatorState().isPresent())
         .hasSize(1);
     assertThat(cluster.clusterState().nodes()).isEqualTo(cluster.peers.size());
-    assertThat(slots(cluster.assignment())).isEqualTo(QUOTAS.readerSlots());
+    assertThat(readerCount(cluster.assignment())).isEqualTo(QUOTAS.readerConnections());
     assertThat(cluster.peers)
         .allMatch(peer ->
             peer.membership.clusterState().orElseThrow().term() == cluster.clusterState().term());

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.Claim;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Signal.Ping;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.ClusterMessage.Claim;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.cluster.ClusterMessage.Ping;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -17,20 +17,20 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes are upgraded one at a time, so what one release says, the next must understand. */
 class SignalFormatTest {
-  private static Signal saved(String json) {
-    return Signal.decode(Slice.of(Envelope.seal(1, Slice.utf8(json))));
+  private static ClusterMessage saved(String json) {
+    return ClusterMessage.decode(Slice.of(Envelope.seal(1, Slice.utf8(json))));
   }
 
-  private static void check(Signal message, String json) {
+  private static void check(ClusterMessage message, String json) {
     assertThat(saved(json)).isEqualTo(message);
-    assertThat(Signal.decode(Slice.of(message.encode()))).isEqualTo(message);
+    assertThat(ClusterMessage.decode(Slice.of(message.encode()))).isEqualTo(message);
   }
 
   @Test
   void aBeat() {
-    Vitals vitals =
-        new Vitals(
-            Vitals.Reach.LOST,
+    NodeReport vitals =
+        new NodeReport(
+            NodeReport.Reach.LOST,
             1,
             2,
             3,
@@ -38,12 +38,12 @@ class SignalFormatTest {
             false,
             Map.of(7, 250),
             40,
-            Vitals.Fitness.STUCK,
+            NodeReport.Fitness.STUCK,
             false,
             "why",
             null);
     check(
-        new Beat(new Identity("a", "h", 9, null), 5, 6, Signal.Phase.LEAVING, vitals),
+        new Beat(new NodeIdentity("a", "h", 9, null), 5, 6, ClusterMessage.Phase.LEAVING, vitals),
         """
         {"message":"Beat","who":{"id":"a","host":"h","pid":9,"http":null},"sentMillis":5,"heard":6,
          "phase":"LEAVING","vitals":{"reach":"LOST","probes":1,"readerSessions":2,
@@ -62,7 +62,7 @@ class SignalFormatTest {
             List.of("b"),
             null,
             2,
-            Vitals.Fitness.FIT,
+            NodeReport.Fitness.FIT,
             Map.of("a", 1),
             List.of("c"),
             "b",

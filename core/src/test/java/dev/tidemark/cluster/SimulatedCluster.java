@@ -2,10 +2,10 @@ package dev.tidemark.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Vitals.Fitness;
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.cluster.NodeReport.Fitness;
+import dev.tidemark.cluster.NodeReport.Reach;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,14 +26,14 @@ final class SimulatedCluster {
 
   final Quotas quotas;
   final List<Peer> peers = new ArrayList<>();
-  final List<Signal> leadLog = new ArrayList<>();
+  final List<ClusterMessage> leadLog = new ArrayList<>();
   final List<String> disconnected = new ArrayList<>();
   boolean leadLogWorks = true;
   boolean beatLogWorks = true;
   boolean sourceWorks = true;
   long nowMillis;
 
-  private final List<Signal> beatLog = new ArrayList<>();
+  private final List<ClusterMessage> beatLog = new ArrayList<>();
   private final Random random;
 
   /** One node, whose clock has an origin of its own. */
@@ -53,7 +53,7 @@ final class SimulatedCluster {
     long read;
 
     private final long originMillis = random.nextInt(1_000_000_000);
-    private final Deque<Signal> outbox = new ArrayDeque<>();
+    private final Deque<ClusterMessage> outbox = new ArrayDeque<>();
     private int leadOffset = Math.max(0, leadLog.size() - 50);
     private int beatOffset;
     private int probes;
@@ -62,7 +62,7 @@ final class SimulatedCluster {
     private boolean answered;
 
     Peer() {
-      Identity who = new Identity(id, "host", 1, null);
+      NodeIdentity who = new NodeIdentity(id, "host", 1, null);
       membership = new Membership(who, quotas, outbox::add, random, clock());
     }
 
@@ -90,12 +90,12 @@ final class SimulatedCluster {
       }
     }
 
-    private void hear(Signal message) {
+    private void hear(ClusterMessage message) {
       read++;
       membership.hear(message, clock());
     }
 
-    private void write(Signal message) {
+    private void write(ClusterMessage message) {
       written++;
       if (reachesKafka && (message instanceof Beat ? beatLogWorks : leadLogWorks)) {
         (message instanceof Beat ? beatLog : leadLog).add(message);
@@ -104,19 +104,19 @@ final class SimulatedCluster {
 
     private void obey(ClusterState clusterState) {
       Assignment assignment = clusterState.assignment();
-      int slots = assignment.readers().getOrDefault(id, 0);
+      int readerCount = assignment.readers().getOrDefault(id, 0);
       boolean connects = reachesSource && sourceWorks;
       boolean leased = clock() < membership.leaseEndsMillis();
-      if (sessions < slots && leased && connects) {
+      if (sessions < readerCount && leased && connects) {
         sessions++;
-      } else if (sessions > slots && random.nextInt(50) == 0) {
+      } else if (sessions > readerCount && random.nextInt(50) == 0) {
         sessions--;
       }
       boolean probe = id.equals(clusterState.prober()) && !probed;
       probed = id.equals(clusterState.prober());
       probes += probe ? 1 : 0;
       if (probe
-          || slots > 0
+          || readerCount > 0
           || id.equals(assignment.relay())
           || membership.coordinatorState().isPresent()) {
         triedMillis = nowMillis;
@@ -135,10 +135,10 @@ final class SimulatedCluster {
       peer(node).sessions = 0;
     }
 
-    Vitals vitals() {
+    NodeReport vitals() {
       Reach reach = nowMillis - triedMillis < 1000 ? Reach.REACHED : Reach.UNKNOWN;
       boolean lost = triedMillis >= 0 && !answered;
-      return new Vitals(
+      return new NodeReport(
           lost ? Reach.LOST : reach,
           probes,
           sessions,
@@ -180,7 +180,9 @@ final class SimulatedCluster {
         }
         sessions += peer.sessions;
       }
-      assertThat(sessions).as("readers' connections").isLessThanOrEqualTo(quotas.readerSlots());
+      assertThat(sessions)
+          .as("readers' connections")
+          .isLessThanOrEqualTo(quotas.readerConnections());
     }
   }
 

@@ -36,16 +36,17 @@ class FormatsTest {
   void randomChangesComeBackExactly(Format format) {
     Random random = new Random(3);
     Recorder out = new Recorder(Samples.capture(TABLE, format));
-    List<Emission> expected = new ArrayList<>();
+    List<OutputRow> expected = new ArrayList<>();
     for (int seq = 1; seq <= 5_000; seq++) {
       int kind = random.nextInt(format.hasTruncate() ? 4 : 3);
       Slice before = kind == 1 || kind == 2 ? randomImage(random) : null;
       Slice after = kind <= 1 ? randomImage(random) : null;
       Change.Origin origin = random.nextBoolean() ? null : Change.Origin.BOUNDARY;
       Change change = new Change(seq, 9, before, after, 5, 1_000_123, origin);
-      out.framer.change(
-          change, seq == 5_000 || (seq > 4_000 && seq % 7 == 0) ? Ending.LAST : Ending.MORE);
-      expected.add(new Emission(seq, 9, Op.of(change), 1, before, after, 5, 1_000_123, origin));
+      out.splitter.change(
+          change,
+          seq == 5_000 || (seq > 4_000 && seq % 7 == 0) ? RecordFlags.LAST : RecordFlags.MORE);
+      expected.add(new OutputRow(seq, 9, Op.of(change), 1, before, after, 5, 1_000_123, origin));
     }
     assertThat(out.decode()).isEqualTo(expected);
   }
@@ -54,19 +55,19 @@ class FormatsTest {
   @EnumSource
   void aRepairDeletesAKeysOldRowBeforeItsNewOneAlsoAcrossSegments(Format format) {
     Recorder out = new Recorder(Samples.capture(TABLE, format));
-    out.framer.rows(
+    out.splitter.rows(
         1,
         9,
         Samples.segments(1, List.of(image("1", "a"), image("2", "a"))).getFirst(),
         true,
-        Ending.MORE);
-    assertThat(out.framer.isHolding()).isTrue();
-    out.framer.rows(
-        3, 9, Samples.segments(-1, List.of(image("2", "b"))).getFirst(), true, Ending.EXACT);
-    assertThat(out.framer.isHolding()).isFalse();
+        RecordFlags.MORE);
+    assertThat(out.splitter.isHolding()).isTrue();
+    out.splitter.rows(
+        3, 9, Samples.segments(-1, List.of(image("2", "b"))).getFirst(), true, RecordFlags.EXACT);
+    assertThat(out.splitter.isHolding()).isFalse();
     assertThat(out.decode())
         .extracting(
-            Emission::seq, Emission::op, Emission::before, Emission::after, Emission::origin)
+            OutputRow::seq, OutputRow::op, OutputRow::before, OutputRow::after, OutputRow::origin)
         .containsExactly(
             tuple(1L, Op.READ, null, image("1", "a"), Change.Origin.REPAIR),
             tuple(2L, Op.DELETE, image("2", "b"), null, Change.Origin.REPAIR),
@@ -77,10 +78,14 @@ class FormatsTest {
   @EnumSource
   void copiesAreCountedOrRepeated(Format format) {
     Recorder out = new Recorder(Samples.capture(TABLE, format));
-    out.framer.rows(
-        5, 9, Samples.segments(50_000, List.of(image("1", "a"))).getFirst(), false, Ending.EXACT);
-    List<Emission> rows = out.decode();
-    assertThat(rows.stream().mapToLong(Emission::count).sum()).isEqualTo(50_000);
+    out.splitter.rows(
+        5,
+        9,
+        Samples.segments(50_000, List.of(image("1", "a"))).getFirst(),
+        false,
+        RecordFlags.EXACT);
+    List<OutputRow> rows = out.decode();
+    assertThat(rows.stream().mapToLong(OutputRow::count).sum()).isEqualTo(50_000);
     assertThat(rows.getLast().seq())
         .isEqualTo(format.hasCounts() ? 5 : 50_004)
         .isEqualTo(4L + rows.size());
@@ -97,11 +102,11 @@ class FormatsTest {
     Settings settings = new Settings(format, false, true, false, false);
     Column id = column("id", "bigint");
     Recorder out = new Recorder(Samples.capture(TABLE, settings, List.of(id), List.of()));
-    out.framer.change(insert(1, 9, image("4")), Ending.LAST);
+    out.splitter.change(insert(1, 9, image("4")), RecordFlags.LAST);
     assertThat(
             out.decode(
                 Samples.capture(TABLE, settings, List.of(id, column("new", "text")), List.of())))
-        .extracting(Emission::after)
+        .extracting(OutputRow::after)
         .containsExactly(image("4"));
     assertThatThrownBy(() ->
             out.decode(
@@ -121,9 +126,13 @@ class FormatsTest {
             TABLE, new Settings(format, false, false, false, false), columns, List.of());
     Slice row = image("1", "a\"\u0001", "t", "1.5", "2027-01-05 14:02:23.25+00", "\\x00");
     Recorder out = new Recorder(capture);
-    out.framer.change(insert(1, 9, row), Ending.LAST);
-    out.framer.rows(
-        2, 9, Samples.segments(1, Collections.nCopies(200, row)).getFirst(), false, Ending.LAST);
+    out.splitter.change(insert(1, 9, row), RecordFlags.LAST);
+    out.splitter.rows(
+        2,
+        9,
+        Samples.segments(1, Collections.nCopies(200, row)).getFirst(),
+        false,
+        RecordFlags.LAST);
     Codec codec = Codecs.of(capture);
     Random random = new Random(5);
     int refused = 0;
@@ -143,16 +152,17 @@ class FormatsTest {
   @Test
   void jsonHasTheDocumentedBytes() {
     Recorder out = new Recorder(Samples.capture(TABLE, Format.JSON));
-    out.framer.rows(
+    out.splitter.rows(
         41,
         208,
         Samples.segments(200_000, List.of(image("7", "X\n\u0001"))).getFirst(),
         false,
-        Ending.MORE);
-    out.framer.change(
+        RecordFlags.MORE);
+    out.splitter.change(
         new Change(42, 960, image("7", null, "t"), image("-8", "", "f"), 731, 17, null),
-        Ending.EXACT);
-    out.framer.change(new Change(50, 961, null, null, 0, 0, Change.Origin.REPAIR), Ending.LAST);
+        RecordFlags.EXACT);
+    out.splitter.change(
+        new Change(50, 961, null, null, 0, 0, Change.Origin.REPAIR), RecordFlags.LAST);
     assertThat(String.join("\n", out.values()) + "\n")
         .isEqualTo(
             """
@@ -171,7 +181,7 @@ class FormatsTest {
     Recorder out = new Recorder(Samples.capture(TABLE, Format.JSON));
     for (int seq = 1; seq <= 2_000; seq++) {
       String text = randomText(random);
-      out.framer.change(insert(seq, 9, image("1", text)), Ending.LAST);
+      out.splitter.change(insert(seq, 9, image("1", text)), RecordFlags.LAST);
       JsonNode json = JsonMapper.shared().readTree(out.records.getLast().value().toArray());
       assertThat(json.at("/after/note").stringValue()).isEqualTo(text);
     }

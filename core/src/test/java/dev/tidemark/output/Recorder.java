@@ -4,7 +4,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.encoding.Codecs;
-import dev.tidemark.output.encoding.Framer;
+import dev.tidemark.output.encoding.OutputSplitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ public final class Recorder implements RecordSink {
   /** Each as its record's index, its name and its value. */
   public final List<String> textHeaders = new ArrayList<>();
 
-  public final Framer framer;
+  public final OutputSplitter splitter;
   private final Capture capture;
   private final ByteWriter key = new ByteWriter(0);
   private final ByteWriter value = new ByteWriter(0);
@@ -28,19 +28,19 @@ public final class Recorder implements RecordSink {
 
   public Recorder(Capture capture) {
     this.capture = capture;
-    framer = new Framer(capture, (_, piece) -> piece.accept(this));
+    splitter = new OutputSplitter(capture, (_, piece) -> piece.accept(this));
   }
 
   public List<String> values() {
     return records.stream().map(record -> record.value().text()).toList();
   }
 
-  public List<Emission> decode() {
+  public List<OutputRow> decode() {
     return decode(capture);
   }
 
-  public List<Emission> decode(Capture as) {
-    List<Emission> rows = new ArrayList<>();
+  public List<OutputRow> decode(Capture as) {
+    List<OutputRow> rows = new ArrayList<>();
     records.stream()
         .map(Written::value)
         .filter(bytes -> bytes.length() > 0)

@@ -65,7 +65,7 @@ class DeliveryShortcutsTest {
         "false"),
     RECORDS_BEFORE_THEIR_SCHEMA(
         "ALTER",
-        "merge/merger/Ledger",
+        "merge/merger/LaneEmitter",
         "shard.output.withhold();\n    shard.output.schema(",
         "shard.output.schema(");
 

@@ -4,8 +4,8 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
-import dev.tidemark.output.Emission;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -43,7 +43,7 @@ final class EventOracle {
   }
 
   void committed(Oracle.Sent sent) {
-    Emission row = sent.row();
+    OutputRow row = sent.row();
     if (row.origin() != null || row.op() == Op.READ || row.op() == Op.TRUNCATE) {
       return;
     }

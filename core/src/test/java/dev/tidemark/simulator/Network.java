@@ -1,7 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.cluster.Signal;
+import dev.tidemark.cluster.ClusterMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -11,8 +11,8 @@ import java.util.Map;
 final class Network {
   record Mail(String from, int shard, Slice message) {}
 
-  final Partition<Signal> lead = new Partition<>();
-  final Partition<Signal> beats = new Partition<>();
+  final Partition<ClusterMessage> lead = new Partition<>();
+  final Partition<ClusterMessage> beats = new Partition<>();
   final World.Bell spoken;
 
   private final Broker broker;
@@ -24,8 +24,8 @@ final class Network {
     spoken = broker.world.new Bell();
   }
 
-  void speak(Host host, Signal message) {
-    send(host, () -> (message instanceof Signal.Beat ? beats : lead).append(message));
+  void speak(Host host, ClusterMessage message) {
+    send(host, () -> (message instanceof ClusterMessage.Beat ? beats : lead).append(message));
   }
 
   void post(Host host, String to, int shard, byte[] message) {

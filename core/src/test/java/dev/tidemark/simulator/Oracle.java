@@ -9,9 +9,9 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,7 +24,7 @@ final class Oracle {
   record LaneId(TableName table, int lane) {}
 
   /** A row of output. */
-  record Sent(LaneId id, int lanes, boolean early, Emission row, Ending ending) {}
+  record Sent(LaneId id, int lanes, boolean early, OutputRow row, RecordFlags ending) {}
 
   /** What a consumer of one lane has. */
   static final class Mirror {
@@ -36,11 +36,11 @@ final class Oracle {
     LaneProgress progress;
 
     void apply(Sent sent) {
-      Emission row = sent.row();
+      OutputRow row = sent.row();
       records.add(sent);
       seq = row.seq();
       pos = row.pos();
-      closed = sent.ending() != Ending.MORE;
+      closed = sent.ending() != RecordFlags.MORE;
       if (row.op() == Op.TRUNCATE) {
         counts.clear();
       }
@@ -90,7 +90,7 @@ final class Oracle {
   }
 
   void committed(Sent sent) {
-    Emission row = sent.row();
+    OutputRow row = sent.row();
     events.committed(sent);
     if (sent.early()) {
       world.count("early");
@@ -123,7 +123,7 @@ final class Oracle {
       world.count("seq jump");
     }
     mirror.apply(sent);
-    if (sent.ending() == Ending.EXACT) {
+    if (sent.ending() == RecordFlags.EXACT) {
       compare(sent.id(), mirror, sent.lanes(), row.pos(), true);
     }
   }

@@ -25,23 +25,23 @@ class ShortcutsTest {
         "open.putIfAbsent(",
         "if (open.isEmpty()) { backlog.trim(Long.MAX_VALUE); } open.putIfAbsent("),
     CLASSIFY_UPDATE_BY_AFTER(
-        "merge/merger/Follower",
+        "merge/merger/LaneMerger",
         "boolean early =",
         "if (before != null && after != null) {"
             + " before = new Half(before.image(), before.hash(), after.covered()); } boolean early ="),
-    ACCEPT_OVERLAPPING_CHUNK("merge/merger/Copy", "coverage.admits(high.chunk())", "true"),
+    ACCEPT_OVERLAPPING_CHUNK("merge/merger/LaneCopy", "coverage.admits(high.chunk())", "true"),
     APPLY_RESENT_ENTRIES("follow/journal/Sequencer", "if (pos > cursor.pos() ||", "if (true ||"),
     ACCEPT_HOLES("follow/journal/Sequencer", "return false;", ""),
     COUNT_ROWS_OF_MANY_SNAPSHOTS("merge/merger/Windows", "trunk.byKey()", "false"),
-    NO_BARRIER("merge/merger/Copy", "readsNothing ? 0 : UNKNOWN", "0"),
+    NO_BARRIER("merge/merger/LaneCopy", "readsNothing ? 0 : UNKNOWN", "0"),
     ACCEPT_OLD_GENERATION(
-        "merge/merger/Copy",
+        "merge/merger/LaneCopy",
         "high.generation() == terms.generation()",
         "true",
-        "merge/merger/Lifecycle",
+        "merge/merger/LaneLifecycle",
         "low.generation() == lane.generation()",
         "true",
-        "merge/merger/Follower",
+        "merge/merger/LaneMerger",
         "copy.repair() && !high.repair()",
         "false");
 

@@ -1,22 +1,22 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.CoordinatorState;
-import dev.tidemark.cluster.Identity;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.Membership;
+import dev.tidemark.cluster.NodeIdentity;
+import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.Quotas;
-import dev.tidemark.cluster.Signal;
-import dev.tidemark.cluster.Vitals;
-import dev.tidemark.cluster.coordinator.Activity;
 import dev.tidemark.cluster.coordinator.Brake;
-import dev.tidemark.cluster.coordinator.Guard;
 import dev.tidemark.cluster.coordinator.Heartbeats;
+import dev.tidemark.cluster.coordinator.IdleDetector;
+import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.Strain;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.cluster.coordinator.tables.TableTopics;
 import dev.tidemark.follow.journal.JournalWriter;
-import dev.tidemark.follow.relay.Admission;
+import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.follow.relay.Relay;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
@@ -72,7 +72,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     pipeline = new SimulatedPipeline(broker, host);
     membership =
         new Membership(
-            new Identity(id, id, 1, null),
+            new NodeIdentity(id, id, 1, null),
             new Quotas(broker.shards.size(), Source.RESERVED_CONNECTIONS + 3, 0),
             message -> network.speak(host, message),
             world.random,
@@ -93,7 +93,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
 
   @Override
   public Optional<Assignment> assignment() {
-    return membership.clusterState().map(Signal.ClusterState::assignment);
+    return membership.clusterState().map(ClusterMessage.ClusterState::assignment);
   }
 
   @Override
@@ -126,16 +126,16 @@ final class SimulatedNode implements Mailbox, TableTopics {
       }
       obey();
       membership.step(
-          new Vitals(
-              Vitals.Reach.REACHED,
+          new NodeReport(
+              NodeReport.Reach.REACHED,
               0,
-              reading.slots(),
+              reading.readerCount(),
               8,
               0,
               false,
               Map.of(),
               0,
-              Vitals.Fitness.FIT,
+              NodeReport.Fitness.FIT,
               false,
               null,
               null),
@@ -147,7 +147,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     }
   }
 
-  private long hear(Partition<Signal> log, long from) {
+  private long hear(Partition<ClusterMessage> log, long from) {
     long end = log.end();
     for (long offset = from; offset < end; offset++) {
       membership.hear(log.get(offset).orElseThrow(), world.now());
@@ -180,7 +180,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     Strain strain = new Strain(0);
     employ(
         List.of(coordinatorState, "guard"),
-        2 * Guard.INTERVAL_MILLIS,
+        2 * SourceGuard.INTERVAL_MILLIS,
         leads,
         () -> {
           Session session = source.connect(self());
@@ -189,9 +189,10 @@ final class SimulatedNode implements Mailbox, TableTopics {
                   session,
                   coordinatorState,
                   strain,
-                  new Activity(pipeline, broker.shards.size()),
+                  new IdleDetector(pipeline, broker.shards.size()),
                   () -> world.now() * 1_000_000);
-          Guard guard = new Guard(session, coordinatorState, strain, new Brake(strain), beats);
+          SourceGuard guard =
+              new SourceGuard(session, coordinatorState, strain, new Brake(strain), beats);
           return new Run(guard::step, guard::close);
         });
     employ(
@@ -210,7 +211,8 @@ final class SimulatedNode implements Mailbox, TableTopics {
   private Run relay() {
     JournalWriter journal = new SimulatedJournalWriter(broker, host);
     Relay relay =
-        new Relay(source, self(), journal, pipeline, Admission.NONE, spills, setup.splitBytes());
+        new Relay(
+            source, self(), journal, pipeline, NewTableFilter.NONE, spills, setup.splitBytes());
     return new Run(relay::step, relay::close);
   }
 

@@ -10,9 +10,9 @@ import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Emitted;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.OutputReader;
+import dev.tidemark.output.OutputRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /** The rest of the simulated Kafka, as one host reaches it. */
 record SimulatedPipeline(Broker broker, Host host)
-    implements Catalog, StagingWriter, ProgressView, Emitted {
+    implements Catalog, StagingWriter, ProgressView, OutputReader {
 
   @Override
   public Optional<Binding> binding() {
@@ -120,7 +120,7 @@ record SimulatedPipeline(Broker broker, Host host)
   }
 
   @Override
-  public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<Emission> sink) {
+  public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
     Oracle.LaneId id = new Oracle.LaneId(lane.capture().name(), lane.index());
     List<Oracle.Sent> all = broker.call(host, () -> List.copyOf(broker.oracle.mirror(id).records));
     long seq = firstSeq - 1;

@@ -102,7 +102,7 @@ final class SimulatedProducer implements Takeover.Partitions {
   }
 
   @Override
-  public int epoch() {
+  public int producerEpoch() {
     return own.epoch();
   }
 

@@ -16,7 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A node's planners and reader slots, with a fiber for each slot. */
+/** A node's planners and readers, with a fiber for each reader. */
 final class SimulatedReading {
   private final World world;
   private final Host host;
@@ -25,7 +25,7 @@ final class SimulatedReading {
   private final TaskQueue taskQueue;
   private final World.Bell ordered;
   private final Map<Integer, Planner> planners = new HashMap<>();
-  private final Deque<TaskRunner> slots = new ArrayDeque<>();
+  private final Deque<TaskRunner> runners = new ArrayDeque<>();
   private long orders;
 
   SimulatedReading(
@@ -64,35 +64,35 @@ final class SimulatedReading {
     }
   }
 
-  int slots() {
-    return slots.size();
+  int readerCount() {
+    return runners.size();
   }
 
   void assign(Assignment assignment) {
     taskQueue.tick(world.now());
     int share = assignment.readers().getOrDefault(host.name, 0);
-    while (slots.size() > share) {
-      TaskRunner slot = slots.removeLast();
-      slot.retire();
-      world.after(300, slot::abort);
+    while (runners.size() > share) {
+      TaskRunner runner = runners.removeLast();
+      runner.retire();
+      world.after(300, runner::abort);
     }
-    while (slots.size() < share) {
-      TaskRunner slot =
+    while (runners.size() < share) {
+      TaskRunner runner =
           new TaskRunner(ports, taskQueue, () -> limits, _ -> {}, work -> world.spawn(host, work));
-      slots.add(slot);
-      world.spawn(host, () -> work(slot));
+      runners.add(runner);
+      world.spawn(host, () -> work(runner));
     }
   }
 
-  private void work(TaskRunner slot) {
-    try (slot) {
+  private void work(TaskRunner runner) {
+    try (runner) {
       while (true) {
         long seen = orders;
-        switch (slot.step(world.now())) {
+        switch (runner.step(world.now())) {
           case BUSY -> world.sleep(0);
           case WAITING -> world.sleep(20);
           case IDLE -> {
-            if (!slots.contains(slot)) {
+            if (!runners.contains(runner)) {
               return;
             }
             ordered.await(() -> orders > seen, 200);

@@ -1,14 +1,14 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.model.mark.RunAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Where scans keep their pieces, as one host reaches it. */
-record SimulatedRuns(Broker broker, Host host) implements Runs {
+record SimulatedRuns(Broker broker, Host host) implements RunStore {
   @Override
   public List<RunAddress> put(int shard, int spread, List<byte[]> blocks) {
     return broker.call(

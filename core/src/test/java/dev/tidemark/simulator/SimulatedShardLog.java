@@ -14,11 +14,11 @@ import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -189,17 +189,18 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public void change(Lane lane, Change change, Ending ending) {
+  public void change(Lane lane, Change change, RecordFlags ending) {
     send(lane, false, emission(change), ending);
   }
 
   @Override
   public void early(Lane lane, Change change) {
-    send(lane, true, emission(change), Ending.MORE);
+    send(lane, true, emission(change), RecordFlags.MORE);
   }
 
   @Override
-  public void rows(Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending end) {
+  public void rows(
+      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags end) {
     List<Map.Entry<Slice, Long>> entries = new ArrayList<>();
     boolean counts = lane.capture().settings().format().hasCounts();
     rows.forEach((image, count) ->
@@ -213,11 +214,11 @@ final class SimulatedShardLog implements ShardLog, Output {
       Slice image = entries.get(index).getKey();
       long count = entries.get(index).getValue();
       long seq = firstSeq + index;
-      Emission row =
+      OutputRow row =
           count > 0
-              ? new Emission(seq, pos, Op.READ, count, null, image, 0, 0, origin)
-              : new Emission(seq, pos, Op.DELETE, -count, image, null, 0, 0, origin);
-      send(lane, false, row, index == entries.size() - 1 ? end : Ending.MORE);
+              ? new OutputRow(seq, pos, Op.READ, count, null, image, 0, 0, origin)
+              : new OutputRow(seq, pos, Op.DELETE, -count, image, null, 0, 0, origin);
+      send(lane, false, row, index == entries.size() - 1 ? end : RecordFlags.MORE);
     }
   }
 
@@ -226,7 +227,7 @@ final class SimulatedShardLog implements ShardLog, Output {
     sender.schema(lane.capture().name());
   }
 
-  private void send(Lane lane, boolean early, Emission row, Ending ending) {
+  private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending) {
     Capture capture = lane.capture();
     if (row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
       throw new AssertionError("a truncate in a format that has none");
@@ -251,12 +252,12 @@ final class SimulatedShardLog implements ShardLog, Output {
     producer.checkOwner();
   }
 
-  private static Emission emission(Change change) {
+  private static OutputRow emission(Change change) {
     Op op =
         change.before() == null
             ? (change.after() == null ? Op.TRUNCATE : Op.INSERT)
             : (change.after() == null ? Op.DELETE : Op.UPDATE);
-    return new Emission(
+    return new OutputRow(
         change.seq(),
         change.pos(),
         op,

@@ -10,8 +10,8 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.row.Segment;
-import dev.tidemark.model.row.Tally;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Session;
@@ -58,13 +58,14 @@ record StrayReader(Simulation simulation, Host host, Placement placement) {
                 new Chunk(Range.ALL, middle, RowHasher.LIMIT)));
     world.sleep(world.random.nextInt(world.chance(0.5) ? 10 : 1500));
     session.mark(List.of(new Mark.Low(placement, generation, read, Range.ALL).encode()));
-    try (Tally tally = new Tally(new RowHasher(shape.key()), 1 << 20, simulation.spills)) {
+    try (RowMultiset multiset =
+        new RowMultiset(new RowHasher(shape.key()), 1 << 20, simulation.spills)) {
       Token token;
       try (Snapshot snapshot = session.snapshot(shape)) {
         token = snapshot.token();
-        snapshot.read(List.of(), Range.ALL, image -> tally.add(image, 1));
+        snapshot.read(List.of(), Range.ALL, image -> multiset.add(image, 1));
       }
-      List<Staged> staged = staging.stage(placement, byLane(tally, chunk));
+      List<Staged> staged = staging.stage(placement, byLane(multiset, chunk));
       world.sleep(world.random.nextInt(world.chance(0.5) ? 10 : 700));
       Mark high = new Mark.High(placement, generation, read, token, chunk, staged, false, true);
       session.mark(List.of(high.encode()));
@@ -72,12 +73,12 @@ record StrayReader(Simulation simulation, Host host, Placement placement) {
     }
   }
 
-  private List<List<Segment>> byLane(Tally tally, Chunk chunk) {
+  private List<List<Segment>> byLane(RowMultiset multiset, Chunk chunk) {
     List<List<Segment>> lanes = new ArrayList<>();
     while (lanes.size() < placement.lanes()) {
       List<Segment> segments = new ArrayList<>();
       Segment.Builder builder = new Segment.Builder(segments::add);
-      for (RowCursor rows = tally.sorted(); rows.next(); ) {
+      for (RowCursor rows = multiset.sorted(); rows.next(); ) {
         if (chunk.hasHash(rows.hash())
             && RowHasher.lane(rows.hash(), placement.lanes()) == lanes.size()) {
           builder.add(rows.hash(), rows.image(), rows.count());

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.chunk.Plane;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Column;
@@ -259,7 +259,7 @@ public abstract class SourceConformance {
       fill.insert(table, id, "row", id == 7 ? 300 : 1);
     }
     fill.insert(table, Long.MAX_VALUE, "outlier", 1).commit();
-    Plane plane = new Plane(shape, BY_ID);
+    ValueAxis axis = new ValueAxis(shape, BY_ID);
 
     try (Snapshot snapshot = session.snapshot(shape)) {
       Map<Slice, Long> seen = new HashMap<>();
@@ -269,7 +269,7 @@ public abstract class SourceConformance {
         Range range = new Range(from, to);
         Map<Slice, Long> rows = LogRecorder.count(images -> snapshot.read(BY_ID, range, images));
         assertThat(rows).isNotEmpty().hasSizeLessThanOrEqualTo(75);
-        assertThat(rows.keySet()).allMatch(plane.within(range)).noneMatch(seen::containsKey);
+        assertThat(rows.keySet()).allMatch(axis.within(range)).noneMatch(seen::containsKey);
         seen.putAll(rows);
         ranges++;
       }
@@ -281,7 +281,7 @@ public abstract class SourceConformance {
 
       List<List<String>> sample = snapshot.sample(BY_ID, 8);
       assertThat(sample).hasSizeBetween(1, 8).endsWith(List.of(Long.toString(Long.MAX_VALUE)));
-      assertThat(sample.stream().map(plane::at).toList()).isSorted();
+      assertThat(sample.stream().map(axis::at).toList()).isSorted();
       assertThat(sample).doesNotHaveDuplicates();
     }
   }

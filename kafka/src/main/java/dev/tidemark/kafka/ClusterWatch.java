@@ -1,10 +1,10 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.ClusterMessage;
+import dev.tidemark.cluster.ClusterMessage.Beat;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.ClusterView;
-import dev.tidemark.cluster.Signal;
-import dev.tidemark.cluster.Signal.Beat;
-import dev.tidemark.cluster.Signal.ClusterState;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.TopicNames;
 import java.time.Duration;
@@ -102,7 +102,7 @@ public final class ClusterWatch implements AutoCloseable {
           20,
           record -> {
             throttled[0] |= isThrottled(record);
-            hear(Signal.decode(Slice.of(record.value())));
+            hear(ClusterMessage.decode(Slice.of(record.value())));
           });
     }
     return throttled[0];
@@ -130,7 +130,8 @@ public final class ClusterWatch implements AutoCloseable {
   }
 
   private ClusterView recall() {
-    readRecent(THROTTLED_BACKLOG_RECORDS, record -> hear(Signal.decode(Slice.of(record.value()))));
+    readRecent(
+        THROTTLED_BACKLOG_RECORDS, record -> hear(ClusterMessage.decode(Slice.of(record.value()))));
     listening = false;
     ClusterView view =
         ClusterView.of(
@@ -164,10 +165,10 @@ public final class ClusterWatch implements AutoCloseable {
     }
   }
 
-  private void hear(Signal message) {
+  private void hear(ClusterMessage message) {
     if (message instanceof Beat beat) {
       beats.put(beat.node(), new Heard<>(beat, nowMillis()));
-      if (beat.phase() == Signal.Phase.GONE) {
+      if (beat.phase() == ClusterMessage.Phase.GONE) {
         beats.remove(beat.node());
       }
     } else if (message instanceof ClusterState heard

@@ -3,8 +3,8 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.MailboxMessage;
-import dev.tidemark.cluster.Signal;
 import dev.tidemark.kafka.common.PipelineException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -74,7 +74,7 @@ public final class ControlTopics implements AutoCloseable {
 
   /** Receives what a poll brings. */
   public interface Listener {
-    void hear(Signal message);
+    void hear(ClusterMessage message);
 
     void deliver(MailboxMessage letter);
   }
@@ -136,8 +136,8 @@ public final class ControlTopics implements AutoCloseable {
     }
   }
 
-  public void say(Signal message) {
-    String topic = (message instanceof Signal.Beat ? beats : lead).topic();
+  public void say(ClusterMessage message) {
+    String topic = (message instanceof ClusterMessage.Beat ? beats : lead).topic();
     var record = new ProducerRecord<byte[], byte[]>(topic, 0, null, message.encode());
     if (throttleMillis.metricValue() instanceof Double millis && millis > 0) {
       record.headers().add(THROTTLED, null);
@@ -213,7 +213,7 @@ public final class ControlTopics implements AutoCloseable {
 
   private void dispatch(ConsumerRecord<byte[], byte[]> record, Listener listener) {
     if (!record.topic().equals(mail.topic())) {
-      listener.hear(Signal.decode(Slice.of(record.value())));
+      listener.hear(ClusterMessage.decode(Slice.of(record.value())));
       return;
     }
     nextMailOffset = record.offset() + 1;

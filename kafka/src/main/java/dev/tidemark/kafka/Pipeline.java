@@ -1,7 +1,7 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
@@ -10,11 +10,11 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Quota;
+import dev.tidemark.kafka.connection.QuotaProbe;
 import dev.tidemark.kafka.readback.CommittedReads;
-import dev.tidemark.kafka.readback.KafkaEmitted;
+import dev.tidemark.kafka.readback.KafkaOutputReader;
 import dev.tidemark.kafka.readback.KafkaProgress;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.readback.SharedReads;
@@ -23,7 +23,7 @@ import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.staging.KafkaStaging;
-import dev.tidemark.kafka.topics.CatalogSalvage;
+import dev.tidemark.kafka.topics.CatalogRecovery;
 import dev.tidemark.kafka.topics.KafkaCatalog;
 import dev.tidemark.kafka.topics.SettingsCheck;
 import dev.tidemark.kafka.topics.TableTopicSet;
@@ -32,7 +32,7 @@ import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.output.Emitted;
+import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.TopicReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,16 +59,16 @@ public final class Pipeline implements AutoCloseable {
   private final TableTopicSet tables;
   private final KafkaProgress progress;
   private final KafkaTopicReader topicReader;
-  private final Runs runs;
+  private final RunStore runs;
 
   private Pipeline(KafkaOptions options) {
     this.options = options;
     clients = new Clients(options);
     topics = new Topics(options, clients);
     names = topics.names();
-    reads = new CommittedReads(clients.links(), topics);
-    staging = new KafkaStaging(clients.links(), topics);
-    catalog = new KafkaCatalog(clients.links(), topics);
+    reads = new CommittedReads(clients.brokerClients(), topics);
+    staging = new KafkaStaging(clients.brokerClients(), topics);
+    catalog = new KafkaCatalog(clients.brokerClients(), topics);
     tables = new TableTopicSet(clients, topics, catalog);
     progress = new KafkaProgress(clients, topics);
     topicReader = new KafkaTopicReader(reads, topics);
@@ -148,7 +148,7 @@ public final class Pipeline implements AutoCloseable {
    */
   public void restoreCatalog() {
     if (isCatalogLost()) {
-      new CatalogSalvage(topics).restore(catalog);
+      new CatalogRecovery(topics).restore(catalog);
     }
   }
 
@@ -231,8 +231,8 @@ public final class Pipeline implements AutoCloseable {
   /** Whether the leader of one of these is holding back this Kafka user's writes. */
   boolean isOverQuota(List<TopicPartition> partitions) {
     // A link that has been told so must stay silent for as long, so it is not a shared one.
-    try (Link link = clients.link("quota")) {
-      return Quota.isExceeded(link, partitions);
+    try (BrokerClient brokerClient = clients.brokerClient("quota")) {
+      return QuotaProbe.isExceeded(brokerClient, partitions);
     }
   }
 
@@ -241,7 +241,7 @@ public final class Pipeline implements AutoCloseable {
     return topics.trimRefusal();
   }
 
-  public Runs runs() {
+  public RunStore runs() {
     return runs;
   }
 
@@ -250,8 +250,8 @@ public final class Pipeline implements AutoCloseable {
   }
 
   /** A new reader, which may keep a copy of the shared topic in this folder. */
-  public Emitted emitted(Path spillDirectory) {
-    return new KafkaEmitted(
+  public OutputReader emitted(Path spillDirectory) {
+    return new KafkaOutputReader(
         topicReader, () -> new SharedReads(topicReader, spillDirectory, shards()));
   }
 

@@ -51,8 +51,8 @@ public final class Purge {
   }
 
   /** Goes by the schemas topic. {@code excluded} gives the columns of a table by its name. */
-  public List<Exposure> exposures(Function<String, Set<String>> excluded) {
-    List<Exposure> all = new ArrayList<>();
+  public List<ExposedColumns> exposures(Function<String, Set<String>> excluded) {
+    List<ExposedColumns> all = new ArrayList<>();
     for (int shard = 0; shard < topics.shards(); shard++) {
       Map<String, List<JsonNode>> schemas = new TreeMap<>();
       reads.committed(
@@ -66,8 +66,8 @@ public final class Purge {
             }
             return true;
           });
-      schemas.forEach(
-          (table, own) -> Exposure.among(table, own, excluded.apply(table)).ifPresent(all::add));
+      schemas.forEach((table, own) ->
+          ExposedColumns.among(table, own, excluded.apply(table)).ifPresent(all::add));
     }
     return all;
   }
@@ -77,7 +77,7 @@ public final class Purge {
   }
 
   /** Whether the table's topic still has such records. A shared one is taken to. */
-  public boolean remains(Placement table, Exposure exposure) {
+  public boolean remains(Placement table, ExposedColumns exposure) {
     return hasTopic(table)
         && (exposure.cleanSeq() == 0
             || table.shared()
@@ -85,7 +85,7 @@ public final class Purge {
   }
 
   /** Adds the old records in the lane's own topic to what will be deleted. */
-  public void includeOwn(Placement table, Exposure exposure) {
+  public void includeOwn(Placement table, ExposedColumns exposure) {
     for (Problem problem : tables.check(List.of(table.topic()))) {
       throw new IllegalStateException(problem.sentence());
     }
@@ -105,7 +105,7 @@ public final class Purge {
     }
   }
 
-  public void includeEarly(Placement table, Exposure exposure) {
+  public void includeEarly(Placement table, ExposedColumns exposure) {
     TopicPartition early =
         topics.names().partition(Topic.EARLY, table.shards().get(exposure.lane()));
     reads.committed(
@@ -167,8 +167,8 @@ public final class Purge {
   /**
    * The reasons to think that a consumer group has yet to read some of it, each with its remedy.
    */
-  public List<String> laggards() {
-    return Laggards.of(clients.admin(), cuts);
+  public List<String> laggingConsumers() {
+    return LaggingConsumers.of(clients.admin(), cuts);
   }
 
   public void delete() {
@@ -179,7 +179,7 @@ public final class Purge {
   }
 
   /** Of the first committed record from this offset on. A stray one counts as not old. */
-  private boolean isOld(TopicPartition partition, long offset, Exposure exposure) {
+  private boolean isOld(TopicPartition partition, long offset, ExposedColumns exposure) {
     boolean[] old = {false};
     reads.committed(
         partition,
@@ -192,7 +192,7 @@ public final class Purge {
     return old[0];
   }
 
-  private static TopicPartition partition(Placement table, Exposure exposure) {
+  private static TopicPartition partition(Placement table, ExposedColumns exposure) {
     return new TopicPartition(table.topic(), table.partition(exposure.lane()));
   }
 

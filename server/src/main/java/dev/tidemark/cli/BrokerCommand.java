@@ -4,7 +4,7 @@ import dev.tidemark.config.Addresses;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.local.BrokerMain;
 import dev.tidemark.local.BrokerSettings;
-import dev.tidemark.local.access.Doorkeeper;
+import dev.tidemark.local.access.LocalUserAccess;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ final class BrokerCommand implements Runnable {
     overrides.putAll(properties);
     // Whoever sets up listeners or an authorizer has decided who gets in.
     if (ACCESS_PROPERTIES.stream().noneMatch(properties::containsKey)) {
-      overrides.putAll(Doorkeeper.settings(brokers.get(index), users));
+      overrides.putAll(LocalUserAccess.settings(brokers.get(index), users));
     }
     BrokerMain.run(new BrokerSettings(directory, brokers, voters, index, overrides).write());
   }

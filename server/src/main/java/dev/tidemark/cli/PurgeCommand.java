@@ -1,7 +1,7 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.control.Leftovers;
+import dev.tidemark.control.ExcludedColumnCheck;
 import dev.tidemark.control.TableChoice;
 import dev.tidemark.kafka.Purge;
 import dev.tidemark.model.table.Placement;
@@ -36,7 +36,7 @@ final class PurgeCommand implements Runnable {
     PrintWriter out = spec.commandLine().getOut();
     try (StatusReader reader = new StatusReader(config)) {
       List<Placement> tables = TableChoice.among(reader.placementsEver(), names);
-      Purge purge = new Leftovers(config, reader.pipeline(), tables).purge();
+      Purge purge = new ExcludedColumnCheck(config, reader.pipeline(), tables).purge();
       if (purge.leavesStaged()) {
         out.println("Staged chunks stay while tables are copied; purge again once all are live.");
       }
@@ -45,9 +45,10 @@ final class PurgeCommand implements Runnable {
             purge.leavesStaged() ? "Nothing else is left." : "No record holds an excluded column.");
         return;
       }
-      List<String> laggards = purge.laggards().stream().map(Units::printable).toList();
-      if (delete && !laggards.isEmpty()) {
-        throw new IllegalStateException("nothing was deleted, as " + laggards.getFirst());
+      List<String> laggingConsumers =
+          purge.laggingConsumers().stream().map(Units::printable).toList();
+      if (delete && !laggingConsumers.isEmpty()) {
+        throw new IllegalStateException("nothing was deleted, as " + laggingConsumers.getFirst());
       }
       if (delete) {
         purge.delete();
@@ -55,7 +56,7 @@ final class PurgeCommand implements Runnable {
       out.println(delete ? "Deleted:" : "To be deleted:");
       purge.plan().forEach(line -> out.println("  " + line));
       if (!delete) {
-        laggards.forEach(line -> out.println("In the way: " + line + "."));
+        laggingConsumers.forEach(line -> out.println("In the way: " + line + "."));
         out.println("Nothing was changed. Once every consumer is past these, add --yes.");
       }
     }

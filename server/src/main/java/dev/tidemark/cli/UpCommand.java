@@ -3,7 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.local.LocalCluster;
-import dev.tidemark.local.access.Doorkeeper;
+import dev.tidemark.local.access.LocalUserAccess;
 import dev.tidemark.status.Units;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ final class UpCommand implements Runnable {
     LocalCluster.Started started = cluster.up(config.file(), wanted, heapMegabytes, jvmOptions);
     Config.Kafka kafka = config.load().kafka();
     if (kafka.embedded()) {
-      Doorkeeper.whyOpen(kafka.address())
+      LocalUserAccess.whyOpen(kafka.address())
           .ifPresent(why -> spec.commandLine().getErr().println("warning: " + why));
     }
     if (!started.problems().isEmpty()) {

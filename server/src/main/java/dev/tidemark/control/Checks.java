@@ -113,7 +113,7 @@ public final class Checks {
     try (StatusReader reader = new StatusReader(config)) {
       Pipeline pipeline = reader.pipeline();
       return pipeline.exists() && !pipeline.isCatalogLost()
-          ? new Leftovers(config, pipeline, reader.placementsEver().values()).notes()
+          ? new ExcludedColumnCheck(config, pipeline, reader.placementsEver().values()).notes()
           : List.of();
     }
   }

@@ -8,7 +8,7 @@ import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
-import dev.tidemark.local.access.Doorkeeper;
+import dev.tidemark.local.access.LocalUserAccess;
 import dev.tidemark.source.Source;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,7 +85,7 @@ public final class LocalCluster {
   public void startBroker(Config config) {
     if (config.kafka().embedded() && broker().isEmpty()) {
       Config.Kafka kafka = config.kafka();
-      Map<String, String> access = Doorkeeper.settings(kafka.address(), kafka.embeddedUsers());
+      Map<String, String> access = LocalUserAccess.settings(kafka.address(), kafka.embeddedUsers());
       Broker broker = Broker.single(directory.resolve("broker"), kafka.bootstrap(), access);
       broker.launch().save(directory.resolve("broker.pid"));
       broker.awaitReady();

@@ -1,10 +1,10 @@
 package dev.tidemark.node;
 
 import dev.tidemark.cluster.CoordinatorState;
-import dev.tidemark.cluster.coordinator.Activity;
 import dev.tidemark.cluster.coordinator.Brake;
-import dev.tidemark.cluster.coordinator.Guard;
 import dev.tidemark.cluster.coordinator.Heartbeats;
+import dev.tidemark.cluster.coordinator.IdleDetector;
+import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.Strain;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.config.Config;
@@ -50,7 +50,7 @@ final class CoordinatorRoles {
   /** The guard goes first, so that a dead predecessor's connections make room for the tables'. */
   List<Role> roleSupervisor() {
     return List.of(
-        new Role("guard", Guard.INTERVAL_MILLIS, gate::hasRoom, this::guard, gate::abort),
+        new Role("guard", SourceGuard.INTERVAL_MILLIS, gate::hasRoom, this::guard, gate::abort),
         new Role(
             "tables",
             TableReconciler.INTERVAL_MILLIS,
@@ -61,10 +61,10 @@ final class CoordinatorRoles {
 
   private Run guard() {
     Session session = gate.connect(self);
-    Activity activity = new Activity(pipeline.progress(), pipeline.shards());
+    IdleDetector activity = new IdleDetector(pipeline.progress(), pipeline.shards());
     Heartbeats heartbeats =
         new Heartbeats(session, coordinatorState, strain, activity, System::nanoTime);
-    Guard guard = new Guard(session, coordinatorState, strain, brake, heartbeats);
+    SourceGuard guard = new SourceGuard(session, coordinatorState, strain, brake, heartbeats);
     return new Run(guard::step, guard::close);
   }
 

@@ -6,7 +6,7 @@ import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
-import dev.tidemark.source.FailoverOutlook;
+import dev.tidemark.source.FailoverReadiness;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import java.util.List;
@@ -82,7 +82,7 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
-  public Optional<FailoverOutlook> failoverOutlook() {
+  public Optional<FailoverReadiness> failoverOutlook() {
     return session.failoverOutlook();
   }
 

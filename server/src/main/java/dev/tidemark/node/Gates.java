@@ -1,8 +1,8 @@
 package dev.tidemark.node;
 
 import dev.tidemark.cluster.Assignment;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.cluster.NodeReport.Reach;
 import dev.tidemark.source.Source;
 
 /**
@@ -30,11 +30,11 @@ final class Gates {
 
   void obey(ClusterState clusterState, boolean leading, long leaseEndsMillis, long nowMillis) {
     Assignment assignment = clusterState.assignment();
-    int slots = assignment.readers().getOrDefault(self, 0);
+    int readerCount = assignment.readers().getOrDefault(self, 0);
     relay.allow(assignment.relay().equals(self) ? 1 : 0, leaseEndsMillis);
     coordinator.allow(leading ? COORDINATOR_CONNECTIONS : 0, leaseEndsMillis);
-    readers.allow(slots, leaseEndsMillis);
-    if (slots == 0 && health.reach(nowMillis) == Reach.LOST) {
+    readers.allow(readerCount, leaseEndsMillis);
+    if (readerCount == 0 && health.reach(nowMillis) == Reach.LOST) {
       // These reads would hang, and their tasks would seem to be running.
       readers.abort();
     }

@@ -2,15 +2,15 @@ package dev.tidemark.node;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.Assignment;
-import dev.tidemark.cluster.Identity;
+import dev.tidemark.cluster.ClusterMessage;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.cluster.Membership;
+import dev.tidemark.cluster.NodeIdentity;
+import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.Roles;
-import dev.tidemark.cluster.Signal;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Vitals;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.CopyService;
 import dev.tidemark.kafka.ControlTopics;
@@ -41,7 +41,7 @@ public final class Node implements AutoCloseable {
 
   private static final long WIND_DOWN_MILLIS = 1000;
 
-  private final Identity identity;
+  private final NodeIdentity identity;
   private final ControlTopics control;
   private final RoleSupervisor roleSupervisor;
   private final Membership membership;
@@ -82,7 +82,7 @@ public final class Node implements AutoCloseable {
     Preflight.checkFixedSettings(config, pipeline);
     SecureRandom random = new SecureRandom();
     String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
-    identity = new Identity(id, hostName(), ProcessHandle.current().pid(), http);
+    identity = new NodeIdentity(id, hostName(), ProcessHandle.current().pid(), http);
     control = new ControlTopics(pipeline, id);
     roleSupervisor = new RoleSupervisor(config, pipeline, source, inbox, this::fail);
     Quotas quotas =
@@ -139,10 +139,10 @@ public final class Node implements AutoCloseable {
       leaseEndsMillis = membership.leaseEndsMillis();
       roleSupervisor.obey(clusterState, membership.coordinatorState(), leaseEndsMillis, nowMillis);
     }
-    Vitals vitals = roleSupervisor.vitals(nowMillis);
+    NodeReport vitals = roleSupervisor.vitals(nowMillis);
     error = vitals.error();
     membership.step(vitals, nowMillis);
-    // Reads outlast their slots, and still need to hear from planners.
+    // Reads outlast their readers, and still need to hear from planners.
     control.listen(membership.wantsBeats(), !roles().isEmpty() || vitals.readerSessions() > 0);
     control.poll(leaving ? 5 : membership.waitMillis(nowMillis), inbox);
   }
@@ -217,7 +217,7 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
-    public void hear(Signal message) {
+    public void hear(ClusterMessage message) {
       if (joined
           && message instanceof ClusterState clusterState
           && !clusterState.assignment().coordinator().equals(self())) {

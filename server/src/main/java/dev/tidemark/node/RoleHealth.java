@@ -1,7 +1,7 @@
 package dev.tidemark.node;
 
-import dev.tidemark.cluster.Vitals;
-import dev.tidemark.cluster.Vitals.Fitness;
+import dev.tidemark.cluster.NodeReport;
+import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.copy.CopyService;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
@@ -21,7 +21,7 @@ final class RoleHealth {
   private static final long RATE_INTERVAL_MILLIS = 250;
   private static final int LASTING_FAILURES = 3;
 
-  private final Budgets budgets;
+  private final MemoryBudgets budgets;
   private final Workers workers;
   private final Gates gates;
   private final CopyService reading;
@@ -37,7 +37,7 @@ final class RoleHealth {
   private long readBytesPerSecond;
 
   RoleHealth(
-      Budgets budgets,
+      MemoryBudgets budgets,
       Workers workers,
       Gates gates,
       CopyService reading,
@@ -51,7 +51,7 @@ final class RoleHealth {
     this.diskHealth = diskHealth;
   }
 
-  Vitals vitals(List<Integer> shards, boolean cold, long nowMillis) {
+  NodeReport vitals(List<Integer> shards, boolean cold, long nowMillis) {
     if (nowMillis - sampledMillis >= LOAD_INTERVAL_MILLIS) {
       sample(shards, nowMillis - sampledMillis);
       sampledMillis = nowMillis;
@@ -72,7 +72,7 @@ final class RoleHealth {
       gates.health.answered();
     }
     int probes = gates.health.probes(nowMillis);
-    return new Vitals(
+    return new NodeReport(
         gates.health.reach(nowMillis),
         probes,
         gates.readers.connections(),

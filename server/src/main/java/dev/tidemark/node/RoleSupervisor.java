@@ -1,12 +1,12 @@
 package dev.tidemark.node;
 
 import dev.tidemark.cluster.Assignment;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.cluster.Mailbox;
+import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.Roles;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Vitals;
-import dev.tidemark.cluster.coordinator.tables.Newcomers;
+import dev.tidemark.cluster.coordinator.tables.NewTablePlacer;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.CopyService;
 import dev.tidemark.copy.reader.Limits;
@@ -36,7 +36,7 @@ final class RoleSupervisor {
   private final String self;
   private final Config config;
   private final Pipeline pipeline;
-  private final Budgets budgets;
+  private final MemoryBudgets budgets;
   private final Workers workers;
   private final Gates gates;
   private final CopyService reading;
@@ -52,7 +52,7 @@ final class RoleSupervisor {
     self = mailbox.self();
     this.config = config;
     this.pipeline = pipeline;
-    budgets = new Budgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
+    budgets = new MemoryBudgets(Runtime.getRuntime().maxMemory(), pipeline.shards());
     workers = new Workers(onBug);
     gates = new Gates(source, self);
     reading =
@@ -62,7 +62,7 @@ final class RoleSupervisor {
                 mailbox,
                 pipeline.stagingWriter(),
                 pipeline.runs(),
-                new PromptProgress(pipeline),
+                new NonBlockingProgress(pipeline),
                 pipeline.emitted(config.node().spillDirectory()),
                 new SecureRandom()),
             new Limits(
@@ -146,7 +146,7 @@ final class RoleSupervisor {
       roles.addAll(coordinatorRoles.roleSupervisor());
     }
     for (int shard : Roles.shards(self, roster)) {
-      Refusals refusals = new Refusals(pipeline.name());
+      RefusedWrites refusals = new RefusedWrites(pipeline.name());
       roles.add(
           new Role(
               shardRole(shard),
@@ -174,7 +174,7 @@ final class RoleSupervisor {
             self,
             pipeline.journalWriter(),
             pipeline.catalog(),
-            new Newcomers(config, pipeline.catalog(), pipeline.shards(), pipeline::topicFor),
+            new NewTablePlacer(config, pipeline.catalog(), pipeline.shards(), pipeline::topicFor),
             config.node().spillDirectory());
     return new Run(relay::step, relay::close);
   }
@@ -195,7 +195,7 @@ final class RoleSupervisor {
         .log("{}", event.text());
   }
 
-  Vitals vitals(long nowMillis) {
+  NodeReport vitals(long nowMillis) {
     if (coordinatorRoles != null) {
       roleHealth.reportError(coordinatorRoles);
     }

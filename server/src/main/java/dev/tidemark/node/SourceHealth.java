@@ -1,6 +1,6 @@
 package dev.tidemark.node;
 
-import dev.tidemark.cluster.Vitals.Reach;
+import dev.tidemark.cluster.NodeReport.Reach;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import java.util.List;

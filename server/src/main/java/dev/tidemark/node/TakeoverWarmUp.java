@@ -1,8 +1,8 @@
 package dev.tidemark.node;
 
 import dev.tidemark.bytes.LargeBuffers;
-import dev.tidemark.cluster.Signal.ClusterState;
-import dev.tidemark.cluster.Vitals.Fitness;
+import dev.tidemark.cluster.ClusterMessage.ClusterState;
+import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.merge.shard.ShardRunner;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ final class TakeoverWarmUp {
 
   private final String self;
   private final Pipeline pipeline;
-  private final Budgets budgets;
+  private final MemoryBudgets budgets;
   private final Path spillDirectory;
   private @Nullable Thread thread;
   private long retryMillis = Long.MIN_VALUE;
@@ -39,7 +39,7 @@ final class TakeoverWarmUp {
   private volatile boolean done;
   private volatile boolean stopped;
 
-  TakeoverWarmUp(String self, Pipeline pipeline, Budgets budgets, Path spillDirectory) {
+  TakeoverWarmUp(String self, Pipeline pipeline, MemoryBudgets budgets, Path spillDirectory) {
     this.self = self;
     this.pipeline = pipeline;
     this.budgets = budgets;

@@ -25,7 +25,7 @@ final class Worker {
 
   private final Role role;
   private final Thread thread;
-  private final CoreUse coreUse;
+  private final ThreadCpuUsage coreUse;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile boolean stopped;
   private volatile boolean retiring;
@@ -60,7 +60,7 @@ final class Worker {
             .daemon()
             .uncaughtExceptionHandler((_, bug) -> onBug.accept(bug))
             .unstarted(() -> work(turn));
-    coreUse = new CoreUse(thread);
+    coreUse = new ThreadCpuUsage(thread);
     thread.start();
   }
 
@@ -174,7 +174,7 @@ final class Worker {
     return now == null || now.failures() < 2 ? null : role.name() + ": " + now.cause().getMessage();
   }
 
-  CoreUse coreUse() {
+  ThreadCpuUsage coreUse() {
     return coreUse;
   }
 }

@@ -3,8 +3,8 @@ package dev.tidemark.verify;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.output.Emission;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.encoding.LaneReplay;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** Adds up one lane's records as a consumer would. */
 final class LaneAudit {
   private final LaneProgress start;
-  private final Balance.Part sum;
+  private final TableDifference.Part sum;
   private final LaneReplay replay;
   private @Nullable Token token;
 
   /** With {@code byDigest}, only the records after {@code start} are read. */
-  LaneAudit(Capture capture, LaneProgress start, Balance balance, boolean byDigest) {
+  LaneAudit(Capture capture, LaneProgress start, TableDifference balance, boolean byDigest) {
     this.start = start;
     sum = balance.new Part();
     replay = new LaneReplay(capture, byDigest ? start.seq() + 1 : start.firstSeq(), this::add);
@@ -47,7 +47,7 @@ final class LaneAudit {
     return replay.flaws().stream().map(flaw -> lane + flaw).toList();
   }
 
-  private void add(Emission emission) {
+  private void add(OutputRow emission) {
     if (emission.op() == Op.TRUNCATE) {
       replay.flaw("seq " + emission.seq() + " is a truncate that progress does not know of");
     }

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** One table's part in a round. */
 final class TableAudit implements AutoCloseable {
   private final Capture capture;
-  private final Balance balance;
+  private final TableDifference balance;
   private final List<LaneAudit> lanes;
   private final List<String> flaws = new ArrayList<>();
   private long sourceRows;
   private @Nullable Token token;
   private @Nullable String obstacle;
 
-  TableAudit(Capture capture, List<LaneProgress> start, Balance balance, boolean byDigest) {
+  TableAudit(Capture capture, List<LaneProgress> start, TableDifference balance, boolean byDigest) {
     this.capture = capture;
     this.balance = balance;
     lanes = start.stream().map(lane -> new LaneAudit(capture, lane, balance, byDigest)).toList();
@@ -37,7 +37,7 @@ final class TableAudit implements AutoCloseable {
     return lanes;
   }
 
-  Balance balance() {
+  TableDifference balance() {
     return balance;
   }
 
@@ -51,7 +51,7 @@ final class TableAudit implements AutoCloseable {
 
   /** The snapshot lasts no longer than the scan. {@code pace} is told of the bytes read. */
   void readSource(Session session, LongConsumer pace) {
-    try (Balance.Part sum = balance.new Part();
+    try (TableDifference.Part sum = balance.new Part();
         Snapshot snapshot = session.snapshot(capture.shape())) {
       snapshot.read(
           List.of(),

@@ -190,7 +190,8 @@ public final class Verifier {
     Capture capture =
         new Capture(shape, table.placement, requireNonNull(lanes.getFirst().settings()), List.of());
     Set<Integer> kept = table.byDigest ? Set.of() : Set.copyOf(table.suspects);
-    Balance balance = new Balance(shape, table.buckets, kept, shareBytes, access.spillDirectory());
+    TableDifference balance =
+        new TableDifference(shape, table.buckets, kept, shareBytes, access.spillDirectory());
     return Optional.of(new TableAudit(capture, lanes, balance, table.byDigest));
   }
 

@@ -21,9 +21,10 @@ class DigestAuditTest {
     Capture capture = Samples.capture(Samples.placement("p", "t", 0), Format.JSON);
     Slice row = Slice.utf8("one");
     for (Slice inSource : List.of(row, Slice.utf8("two"))) {
-      try (Balance balance = new Balance(capture.shape(), 1, Set.of(), 1 << 20, spills)) {
+      try (TableDifference balance =
+          new TableDifference(capture.shape(), 1, Set.of(), 1 << 20, spills)) {
         balance.add(Digest.EMPTY.plus(row, 1));
-        try (Balance.Part source = balance.new Part()) {
+        try (TableDifference.Part source = balance.new Part()) {
           source.add(inSource, -1);
         }
         assertThat(balance.unequalBuckets().isEmpty()).isEqualTo(inSource.equals(row));

@@ -9,8 +9,8 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -136,7 +136,8 @@ class BrokerFaultsIT {
           for (int row = 0; row < ROWS_PER_COMMIT; row++) {
             seq++;
             for (Lane lane : lanes) {
-              log.output().change(lane, Samples.insert(seq, seq, Samples.image("1")), Ending.EXACT);
+              log.output()
+                  .change(lane, Samples.insert(seq, seq, Samples.image("1")), RecordFlags.EXACT);
             }
           }
           Observe.commit(pipeline, log, seq);

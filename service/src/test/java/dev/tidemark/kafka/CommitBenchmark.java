@@ -9,8 +9,8 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -104,7 +104,7 @@ final class CommitBenchmark {
       for (long at = due; at < due + COMMIT_NANOS; at += 1_000_000_000 / perSecond) {
         int table = (int) Math.pow(lanes.size() + 1, random.nextDouble()) - 1;
         Change change = Samples.insert(++seq, at, images.get(random.nextInt(images.size())));
-        logs.get(table % SHARDS).output().change(lanes.get(table), change, Ending.EXACT);
+        logs.get(table % SHARDS).output().change(lanes.get(table), change, RecordFlags.EXACT);
       }
       logs.forEach(log -> log.commit(new byte[40], null, null));
     }

@@ -13,8 +13,8 @@ import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Codec;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.Samples;
 import dev.tidemark.output.encoding.Codecs;
@@ -86,7 +86,8 @@ final class CopyBenchmark {
   private void shard(int chunks) {
     try (ShardLog log = pipeline.openShard(0, "benchmark")) {
       for (int index = 0; index < chunks; index++) {
-        emitChunk((first, rows) -> log.output().rows(lane, first, pos, rows, false, Ending.MORE));
+        emitChunk(
+            (first, rows) -> log.output().rows(lane, first, pos, rows, false, RecordFlags.MORE));
         log.commit(new byte[40], null, null);
       }
       Observe.commit(pipeline, log, pos);
@@ -99,7 +100,7 @@ final class CopyBenchmark {
     for (int index = 0; index < chunks; index++) {
       BatchBuilder batch =
           new BatchBuilder(Compression.of(compression).build(), 4 << 20).about(Headers.of(lane));
-      emitChunk((first, rows) -> codec.rows(first, pos, rows, false, Ending.MORE, batch));
+      emitChunk((first, rows) -> codec.rows(first, pos, rows, false, RecordFlags.MORE, batch));
       bytes += batch.build().bytes().remaining();
     }
     System.out.printf("%d stored bytes per row; ", bytes / chunks / CHUNK_ROWS);
@@ -128,7 +129,7 @@ final class CopyBenchmark {
       RecordSink sink = new ProducerSink(producer, lane.capture().placement().topic());
       for (int index = 0; index < chunks; index++) {
         producer.beginTransaction();
-        emitChunk((first, rows) -> codec.rows(first, pos, rows, false, Ending.MORE, sink));
+        emitChunk((first, rows) -> codec.rows(first, pos, rows, false, RecordFlags.MORE, sink));
         producer.commitTransaction();
       }
     }

@@ -111,7 +111,7 @@ class DivergedReplicaIT {
     }
     var sealed = Map.of(JOURNAL, batch.build().seal());
     try {
-      clients.links().use(link -> new Appends(link, null, () -> {}).append(sealed));
+      clients.brokerClients().use(link -> new Appends(link, null, () -> {}).append(sealed));
       return true;
     } catch (PipelineException noLeaderYet) {
       return false;

@@ -7,8 +7,8 @@ import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.output.Emission;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.OutputRow;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,8 +56,8 @@ public final class Observe {
     return new String(record.headers().lastHeader(name).value(), UTF_8);
   }
 
-  static List<Emission> emitted(Pipeline pipeline, Lane lane, long firstSeq, long lastSeq) {
-    List<Emission> found = new ArrayList<>();
+  static List<OutputRow> emitted(Pipeline pipeline, Lane lane, long firstSeq, long lastSeq) {
+    List<OutputRow> found = new ArrayList<>();
     pipeline
         .emitted(Path.of(System.getProperty("java.io.tmpdir")))
         .read(lane, firstSeq, lastSeq, Long.MAX_VALUE, found::add);

@@ -18,10 +18,10 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class OutputIT extends OnOneBroker {
     Lane lane = lane("orders", Format.JSON);
     try (ShardLog log = pipeline.openShard(0, "a")) {
       log.output().schema(lane, 1, 40);
-      log.output().change(lane, insert(1, 40, image("7", "é", "t")), Ending.EXACT);
+      log.output().change(lane, insert(1, 40, image("7", "é", "t")), RecordFlags.EXACT);
       log.output().early(lane, insert(1, 40, image("8")));
       commit(pipeline, log, 40, Samples.live(lane.capture(), 1));
     }
@@ -62,20 +62,20 @@ class OutputIT extends OnOneBroker {
       try (ShardLog log = pipeline.openShard(0, "a")) {
         long seq = 1;
         for (Segment segment : Samples.segments(1, images)) {
-          log.output().rows(lane, seq, 50, segment, false, Ending.MORE);
+          log.output().rows(lane, seq, 50, segment, false, RecordFlags.MORE);
           seq += segment.entries();
         }
-        log.output().change(lane, insert(seq, 50, image("-1")), Ending.MORE);
-        log.output().change(lane, insert(seq + 1, 50, image("-2")), Ending.LAST);
+        log.output().change(lane, insert(seq, 50, image("-1")), RecordFlags.MORE);
+        log.output().change(lane, insert(seq + 1, 50, image("-2")), RecordFlags.LAST);
         commit(pipeline, log, pipeline.progress().pos(0) + 50);
       }
-      assertThat(emitted(pipeline, lane, 1, 30_000).stream().map(Emission::after).toList())
+      assertThat(emitted(pipeline, lane, 1, 30_000).stream().map(OutputRow::after).toList())
           .isEqualTo(images);
       assertThat(emitted(pipeline, lane, 30_001, Long.MAX_VALUE))
-          .extracting(Emission::after)
+          .extracting(OutputRow::after)
           .containsExactly(image("-1"), image("-2"));
       assertThat(emitted(pipeline, lane, 12_345, 12_346))
-          .extracting(Emission::after)
+          .extracting(OutputRow::after)
           .isEqualTo(images.subList(12_344, 12_346));
       assertThat(
               pipeline
@@ -89,12 +89,12 @@ class OutputIT extends OnOneBroker {
   void aDeletedTableTopicDoesNotStopItsShard() throws Exception {
     Lane lane = lane("orders", Format.JSON);
     try (ShardLog log = pipeline.openShard(0, "a")) {
-      log.output().change(lane, insert(1, 10, image("1")), Ending.LAST);
+      log.output().change(lane, insert(1, 10, image("1")), RecordFlags.LAST);
       commit(pipeline, log, 10);
       admin.deleteTopics(List.of(name + ".public.orders")).all().get();
       await(() -> !pipeline.destroy(false).contains(name + ".public.orders"));
       assertThat(emitted(pipeline, lane, 1, 1)).isEmpty();
-      log.output().change(lane, insert(2, 20, image("2")), Ending.LAST);
+      log.output().change(lane, insert(2, 20, image("2")), RecordFlags.LAST);
       commit(pipeline, log, 20);
     }
     assertThat(emitted(pipeline, lane, 1, 2)).as("stops at the hole").isEmpty();
@@ -112,11 +112,11 @@ class OutputIT extends OnOneBroker {
     Slice before = image("1", new String(noise, UTF_8));
     Slice after = image("2", new String(noise, UTF_8));
     try (ShardLog log = pipeline.openShard(0, "a")) {
-      log.output().change(lane, new Change(1, 10, before, after, 5, 5, null), Ending.LAST);
+      log.output().change(lane, new Change(1, 10, before, after, 5, 5, null), RecordFlags.LAST);
       commit(pipeline, log, 10);
     }
     assertThat(emitted(pipeline, lane, 1, 1))
-        .containsExactly(new Emission(1, 10, Op.UPDATE, 1, before, after, 5, 5, null));
+        .containsExactly(new OutputRow(1, 10, Op.UPDATE, 1, before, after, 5, 5, null));
   }
 
   @Test
@@ -131,12 +131,13 @@ class OutputIT extends OnOneBroker {
         new Lane(Samples.capture(narrow.placement(), narrow.settings(), columns, List.of()), 0);
     List<Slice> images = IntStream.range(0, 2500).mapToObj(row -> image("" + row)).toList();
     try (ShardLog log = pipeline.openShard(0, "a")) {
-      log.output().rows(lane, 1, 10, Samples.segments(1, images).getFirst(), false, Ending.LAST);
+      log.output()
+          .rows(lane, 1, 10, Samples.segments(1, images).getFirst(), false, RecordFlags.LAST);
       for (int row = 0; row < images.size(); row++) {
         log.output().early(lane, insert(row + 1, 10, images.get(row)));
       }
       commit(pipeline, log, 10);
     }
-    assertThat(emitted(pipeline, lane, 1, 2500).stream().map(Emission::after)).isEqualTo(images);
+    assertThat(emitted(pipeline, lane, 1, 2500).stream().map(OutputRow::after)).isEqualTo(images);
   }
 }

@@ -24,9 +24,9 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;
 import java.time.Duration;
@@ -51,11 +51,11 @@ class ShardLogIT extends OnOneBroker {
     Lane lane = lane("orders", Format.JSON);
     try (ShardLog old = pipeline.openShard(0, "a")) {
       assertThat(old.recover()).isEmpty();
-      old.output().change(lane, insert(1, 10, image("1")), Ending.LAST);
+      old.output().change(lane, insert(1, 10, image("1")), RecordFlags.LAST);
       commit(pipeline, old, 10);
       long before = endOffset(name + ".public.orders");
       for (Segment segment : Samples.segments(1, Samples.images(100_000))) {
-        old.output().rows(lane, 2, 20, segment, false, Ending.MORE);
+        old.output().rows(lane, 2, 20, segment, false, RecordFlags.MORE);
       }
       await(() -> endOffset(name + ".public.orders") > before + 1);
       try (ShardLog next = pipeline.openShard(0, "b")) {
@@ -65,11 +65,11 @@ class ShardLogIT extends OnOneBroker {
         assertThatThrownBy(() -> commit(pipeline, old, 20))
             .isInstanceOf(PipelineException.class)
             .hasMessageContaining("another node");
-        next.output().change(lane, insert(2, 30, image("2")), Ending.LAST);
+        next.output().change(lane, insert(2, 30, image("2")), RecordFlags.LAST);
         commit(pipeline, next, 30);
       }
     }
-    assertThat(emitted(pipeline, lane, 1, 99)).extracting(Emission::pos).containsExactly(10L, 30L);
+    assertThat(emitted(pipeline, lane, 1, 99)).extracting(OutputRow::pos).containsExactly(10L, 30L);
   }
 
   @Test
@@ -194,14 +194,14 @@ class ShardLogIT extends OnOneBroker {
     Lane orders = lane("orders", Format.ARROW);
     Lane empty = lane("empty", Format.JSON);
     try (ShardLog old = pipeline.openShard(0, "a")) {
-      old.output().change(orders, insert(1, 10, image("1")), Ending.LAST);
-      old.output().change(orders, insert(2, 20, image("2")), Ending.MORE);
-      old.output().change(orders, insert(3, 20, image("3")), Ending.LAST);
+      old.output().change(orders, insert(1, 10, image("1")), RecordFlags.LAST);
+      old.output().change(orders, insert(2, 20, image("2")), RecordFlags.MORE);
+      old.output().change(orders, insert(3, 20, image("3")), RecordFlags.LAST);
       old.output().early(empty, insert(1, 25, image("4")));
       commit(pipeline, old, 25);
       long before = endOffset(name + ".public.orders");
       for (Segment segment : Samples.segments(1, Samples.images(400_000))) {
-        old.output().rows(orders, 4, 30, segment, false, Ending.MORE);
+        old.output().rows(orders, 4, 30, segment, false, RecordFlags.MORE);
       }
       await(() -> endOffset(name + ".public.orders") > before + 5);
       try (ShardLog next = pipeline.openShard(0, "b")) {

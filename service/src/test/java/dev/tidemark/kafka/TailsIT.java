@@ -16,8 +16,8 @@ import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.util.List;
 import java.util.Map;
@@ -67,12 +67,12 @@ class TailsIT extends OnOneBroker {
     try (ShardLog first = owner(pipeline)) {
       commit(pipeline, first, 5);
       Segment part = Samples.segments(1, Samples.images(4)).getFirst();
-      first.output().rows(lane, 1, 10, part, false, Ending.MORE);
+      first.output().rows(lane, 1, 10, part, false, RecordFlags.MORE);
       first.flush();
       await(() -> seqs("public.orders").size() == 4);
     }
     try (ShardLog second = owner(pipeline)) {
-      second.output().rows(lane, 1, 10, rows, false, Ending.LAST);
+      second.output().rows(lane, 1, 10, rows, false, RecordFlags.LAST);
       commit(pipeline, second, 10);
     }
     assertThat(Observe.emitted(pipeline, lane, 1, 99)).hasSize(10);
@@ -90,7 +90,7 @@ class TailsIT extends OnOneBroker {
       write(first, lane, 3, 3);
       await(() -> seqs("public.orders").size() == 3);
       first.output().withhold();
-      first.output().change(lane, insert(99, 40, image("lost")), Ending.LAST);
+      first.output().change(lane, insert(99, 40, image("lost")), RecordFlags.LAST);
       first.flush();
       await(() -> endOffset(name + ".public.orders") == 6);
     }
@@ -153,7 +153,7 @@ class TailsIT extends OnOneBroker {
   private static void write(ShardLog log, Lane lane, long firstSeq, long lastSeq) {
     for (long seq = firstSeq; seq <= lastSeq; seq++) {
       Change change = insert(seq, 10 * seq, image("" + seq));
-      log.output().change(lane, change, Ending.LAST);
+      log.output().change(lane, change, RecordFlags.LAST);
       log.output().early(lane, change);
     }
     log.flush();

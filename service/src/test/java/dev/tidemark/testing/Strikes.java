@@ -5,8 +5,8 @@ import dev.tidemark.cluster.ClusterView;
 import dev.tidemark.config.Addresses;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.JavaProcess;
 import java.net.InetSocketAddress;
@@ -97,7 +97,7 @@ record Strikes(
     InetSocketAddress address = Addresses.parse("a broker", witness);
     Node other = new Node(-1, address.getHostString(), address.getPort());
     try (Clients clients = new Clients(new KafkaOptions("p", witness, Map.of(), 1, false));
-        Link link = clients.link("witness")) {
+        BrokerClient link = clients.brokerClient("witness")) {
       Instant began = Instant.now();
       Programs.signal(brokers.get(index).process().pid(), "STOP");
       Programs.await(

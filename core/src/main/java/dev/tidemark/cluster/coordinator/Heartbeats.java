@@ -3,7 +3,7 @@ package dev.tidemark.cluster.coordinator;
 import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.source.FailoverOutlook;
+import dev.tidemark.source.FailoverReadiness;
 import dev.tidemark.source.Session;
 import java.util.List;
 import java.util.OptionalLong;
@@ -24,7 +24,7 @@ public final class Heartbeats implements AutoCloseable {
   private final Session session;
   private final CoordinatorState coordinatorState;
   private final Strain strain;
-  private final Activity activity;
+  private final IdleDetector activity;
   private final LongSupplier nanoClock;
   private long since;
   private long nextIdleMillis = Long.MIN_VALUE;
@@ -34,7 +34,7 @@ public final class Heartbeats implements AutoCloseable {
       Session session,
       CoordinatorState coordinatorState,
       Strain strain,
-      Activity activity,
+      IdleDetector activity,
       LongSupplier nanoClock) {
     this.activity = activity;
     this.session = session;
@@ -59,11 +59,11 @@ public final class Heartbeats implements AutoCloseable {
     strain.addCommit((nanoClock.getAsLong() - startNanos) / 1000);
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
-      coordinatorState.setBorrowedSlots(session.places().borrowed());
+      coordinatorState.setBorrowedConnections(session.places().borrowed());
       OptionalLong headroom = session.headroomBytes();
       coordinatorState.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
       coordinatorState.setFailover(
-          session.failoverOutlook().map(FailoverOutlook::sentence).orElse(null));
+          session.failoverOutlook().map(FailoverReadiness::sentence).orElse(null));
     }
   }
 

@@ -9,7 +9,7 @@ final class IssuedTask {
   private static final long SILENCE_MILLIS = 2_000;
   private static final long MAX_SILENCE_MILLIS = 30_000;
 
-  /** A node that has lost its slots is dead or about to hand its tasks back. */
+  /** A node that has lost its readers is dead or about to hand its tasks back. */
   private static final long DISMISSED_SILENCE_MILLIS = 600;
 
   /** The position that a mark returns may lie a little below the mark's own. */
@@ -72,9 +72,9 @@ final class IssuedTask {
   }
 
   /** The longer a task has run, the more a wrong guess would throw away. */
-  boolean silent(long nowMillis, boolean nodeHasSlots) {
+  boolean silent(long nowMillis, boolean nodeHasReaders) {
     long patience = Math.min(MAX_SILENCE_MILLIS, SILENCE_MILLIS + runMillis(heardMillis) / 10);
-    return nowMillis - heardMillis > (nodeHasSlots ? patience : DISMISSED_SILENCE_MILLIS);
+    return nowMillis - heardMillis > (nodeHasReaders ? patience : DISMISSED_SILENCE_MILLIS);
   }
 
   boolean stalled(long nowMillis, long patienceMillis) {

@@ -20,7 +20,7 @@ final class IssuedTasks {
   private static final long QUEUE_MILLIS = 1_000;
   private static final long MAX_BACK_OFF_MILLIS = 5_000;
 
-  private final Dispatcher dispatcher;
+  private final TaskDispatcher dispatcher;
   private final Map<Long, IssuedTask> issuedTasks = new LinkedHashMap<>();
 
   /**
@@ -33,7 +33,7 @@ final class IssuedTasks {
   private long failedMillis;
 
   /** {@code merged} is told how long each chunk waited for the mergers. */
-  IssuedTasks(Dispatcher dispatcher, LongConsumer merged) {
+  IssuedTasks(TaskDispatcher dispatcher, LongConsumer merged) {
     this.merged = merged;
     this.dispatcher = dispatcher;
   }
@@ -44,13 +44,13 @@ final class IssuedTasks {
 
   /** Those that stand in the way of another task for the same work. */
   Stream<IssuedTask> standing(Kind kind) {
-    return all().filter(claim -> claim.is(kind) && !claim.raced());
+    return all().filter(issued -> issued.is(kind) && !issued.raced());
   }
 
   int inFlight(long pos) {
     int count = 0;
-    for (IssuedTask claim : issuedTasks.values()) {
-      count += !claim.is(Kind.SCAN) && claim.inFlight(pos) ? 1 : 0;
+    for (IssuedTask issued : issuedTasks.values()) {
+      count += !issued.is(Kind.SCAN) && issued.inFlight(pos) ? 1 : 0;
     }
     return count;
   }
@@ -60,27 +60,27 @@ final class IssuedTasks {
   }
 
   IssuedTask issue(CopyView table, Task.Urgency urgency, Work work) {
-    IssuedTask claim = dispatcher.issue(table, urgency, work);
-    issuedTasks.put(claim.id(), claim);
-    return claim;
+    IssuedTask issued = dispatcher.issue(table, urgency, work);
+    issuedTasks.put(issued.id(), issued);
+    return issued;
   }
 
   void hear(String node, TaskStatus status) {
-    IssuedTask claim =
+    IssuedTask issued =
         issuedTasks.computeIfAbsent(status.id(), _ -> dispatcher.adopt(node, status));
-    long ranMillis = claim.millisInPhase(dispatcher.nowMillis());
-    claim.hear(status, dispatcher.nowMillis());
-    if (claim.is(Phase.FINISHED)) {
+    long ranMillis = issued.millisInPhase(dispatcher.nowMillis());
+    issued.hear(status, dispatcher.nowMillis());
+    if (issued.is(Phase.FINISHED)) {
       backOffMillis = 0;
       patienceMillis = Math.clamp(4 * ranMillis, RACE_MILLIS, patienceMillis);
       dispatcher.release(node, status.id());
-    } else if (claim.is(Phase.FAILED)) {
+    } else if (issued.is(Phase.FAILED)) {
       if (!backingOff()) {
         backOffMillis = Math.clamp(2 * backOffMillis, 50, MAX_BACK_OFF_MILLIS);
         failedMillis = dispatcher.nowMillis();
       }
       dispatcher.shun(node);
-      drop(claim);
+      drop(issued);
     }
   }
 
@@ -88,37 +88,37 @@ final class IssuedTasks {
   void review(long pos, Set<Long> windows, long unwatchedMillis) {
     long now = dispatcher.nowMillis();
     long patience = patienceMillis;
-    for (IssuedTask claim : List.copyOf(issuedTasks.values())) {
-      claim.excuse(unwatchedMillis);
-      boolean hasSlots = dispatcher.hasSlots(claim.node);
-      if (claim.is(Phase.FINISHED)) {
-        if (claim.passedBy(pos, now) && (claim.is(Kind.READ) || claim.is(Kind.FOLD))) {
-          merged.accept(claim.millisInPhase(now));
+    for (IssuedTask issued : List.copyOf(issuedTasks.values())) {
+      issued.excuse(unwatchedMillis);
+      boolean hasReaders = dispatcher.hasReaders(issued.node);
+      if (issued.is(Phase.FINISHED)) {
+        if (issued.passedBy(pos, now) && (issued.is(Kind.READ) || issued.is(Kind.FOLD))) {
+          merged.accept(issued.millisInPhase(now));
         }
-        if (claim.settled(windows, now)) {
-          issuedTasks.remove(claim.id());
+        if (issued.settled(windows, now)) {
+          issuedTasks.remove(issued.id());
         }
-      } else if (claim.silent(now, hasSlots)) {
-        dispatcher.shun(claim.node);
-        drop(claim);
-      } else if (claim.is(Phase.QUEUED)) {
+      } else if (issued.silent(now, hasReaders)) {
+        dispatcher.shun(issued.node);
+        drop(issued);
+      } else if (issued.is(Phase.QUEUED)) {
         boolean stuck =
-            claim.millisInPhase(now) > QUEUE_MILLIS && dispatcher.hasRoomBeside(claim.node);
-        if (stuck || !hasSlots) {
-          drop(claim);
+            issued.millisInPhase(now) > QUEUE_MILLIS && dispatcher.hasRoomBeside(issued.node);
+        if (stuck || !hasReaders) {
+          drop(issued);
         }
-      } else if (!claim.raced() && claim.stalled(now, patience)) {
-        dispatcher.shun(claim.node);
-        claim.race();
+      } else if (!issued.raced() && issued.stalled(now, patience)) {
+        dispatcher.shun(issued.node);
+        issued.race();
         patienceMillis = 2 * patience;
       }
     }
   }
 
-  void drop(IssuedTask claim) {
-    issuedTasks.remove(claim.id());
-    if (!claim.is(Phase.FINISHED)) {
-      dispatcher.release(claim.node, claim.id());
+  void drop(IssuedTask issued) {
+    issuedTasks.remove(issued.id());
+    if (!issued.is(Phase.FINISHED)) {
+      dispatcher.release(issued.node, issued.id());
     }
   }
 

@@ -3,7 +3,7 @@ package dev.tidemark.copy.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.cluster.Mailbox;
-import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.task.Message;
 import dev.tidemark.copy.task.Task.Urgency;
 import dev.tidemark.copy.task.TaskStatus;
@@ -23,7 +23,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 
-/** Keeps the cluster's reader slots busy with one shard's tables. */
+/** Keeps the cluster's readers busy with one shard's tables. */
 public final class Planner implements Planning {
   /** Bounds what is staged, and so how long live changes can wait behind chunks. */
   private static final int MAX_TASKS_PER_LANE = 32;
@@ -41,16 +41,16 @@ public final class Planner implements Planning {
 
   private final int shard;
   private final ProgressView progress;
-  private final Runs runs;
+  private final RunStore runs;
   private final long chunkBytes;
   private final int addedLagMillis;
-  private final Dispatcher dispatcher;
+  private final TaskDispatcher dispatcher;
   private final NavigableMap<String, Message.Report> inbox = new ConcurrentSkipListMap<>();
-  private final Uncommitted mergedSmall;
+  private final UncommittedBytes mergedSmall;
   private final Map<String, Long> sequences = new HashMap<>();
   private Map<TableName, TablePlan> tables = new LinkedHashMap<>();
   private OptionalLong startedMillis = OptionalLong.empty();
-  private Pace pace;
+  private InFlightLimit pace;
   private long passMillis;
   private long nextShareMillis = Long.MIN_VALUE;
   private boolean mayHoldRuns = true;
@@ -59,7 +59,7 @@ public final class Planner implements Planning {
       int shard,
       Mailbox mailbox,
       ProgressView progress,
-      Runs runs,
+      RunStore runs,
       RandomGenerator random,
       long chunkBytes,
       int addedLagMillis) {
@@ -68,9 +68,9 @@ public final class Planner implements Planning {
     this.progress = progress;
     this.runs = runs;
     this.chunkBytes = chunkBytes;
-    pace = new Pace(addedLagMillis);
-    mergedSmall = new Uncommitted(chunkBytes);
-    dispatcher = new Dispatcher(shard, mailbox, random);
+    pace = new InFlightLimit(addedLagMillis);
+    mergedSmall = new UncommittedBytes(chunkBytes);
+    dispatcher = new TaskDispatcher(shard, mailbox, random);
   }
 
   /** Safe to call from any thread. */
@@ -97,10 +97,10 @@ public final class Planner implements Planning {
     tables.values().forEach(table -> table.review(pos, unwatchedMillis));
     if (!tables.isEmpty() && nowMillis >= nextShareMillis) {
       nextShareMillis = nowMillis + SHARE_MILLIS;
-      pace.setShare(Precedence.share(progress, shard, dispatcher.shards()));
+      pace.setShare(LagShare.share(progress, shard, dispatcher.shards()));
     }
     Optional<TablePlan> scanner = scanner();
-    if (dispatcher.slots() > 0) {
+    if (dispatcher.readerCount() > 0) {
       issue(scanner);
     }
     if (scanner.isPresent()) {
@@ -116,7 +116,7 @@ public final class Planner implements Planning {
   private void see(List<CopyView> copies, long pos) {
     Map<TableName, TablePlan> gone = tables;
     if (gone.isEmpty()) {
-      pace = new Pace(addedLagMillis);
+      pace = new InFlightLimit(addedLagMillis);
     }
     tables = new LinkedHashMap<>();
     for (CopyView view : copies) {
@@ -155,7 +155,7 @@ public final class Planner implements Planning {
         }
       }
     }
-    sequences.keySet().removeIf(node -> !dispatcher.hasSlots(node));
+    sequences.keySet().removeIf(node -> !dispatcher.hasReaders(node));
   }
 
   /**
@@ -177,7 +177,7 @@ public final class Planner implements Planning {
     others.sort(Comparator.comparingLong(Planner::size).reversed());
     if (!others.isEmpty() && !others.getFirst().small()) {
       TablePlan largest = others.removeFirst();
-      // Another table's scan leaves its slots only for such a read.
+      // Another table's scan leaves its readers only for such a read.
       int first = largest.idle() ? largest.issue(Urgency.EARLY, 1, limit(largest), false) : 0;
       issue(List.of(largest), first, scanner);
     }
@@ -230,10 +230,10 @@ public final class Planner implements Planning {
     }
   }
 
-  /** Each slot has two tasks in hand, and one that is queued or waits for the merger. */
+  /** Each reader has two tasks in hand, and one that is queued or waits for the merger. */
   private int unmergedLimit(TablePlan table) {
     int lanes = table.table().capture().placement().lanes();
-    return Math.clamp(3L * dispatcher.slots(), 4, MAX_TASKS_PER_LANE * lanes);
+    return Math.clamp(3L * dispatcher.readerCount(), 4, MAX_TASKS_PER_LANE * lanes);
   }
 
   /** As many again may be merged here, and wait for a commit or for another lane. */

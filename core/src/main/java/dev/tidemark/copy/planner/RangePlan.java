@@ -7,8 +7,8 @@ import dev.tidemark.copy.task.TaskStatus.Kind;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.model.chunk.Chunk;
-import dev.tidemark.model.chunk.Plane;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.chunk.ValueAxis;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a copy range by range. Each task reads the first chunk's worth of a free range, and hands
- * the rest back as soon as it knows its bound, so even one long region keeps many slots busy.
+ * the rest back as soon as it knows its bound, so even one long region keeps many readers busy.
  */
 final class RangePlan {
   private static final int SURVEY_FROM_CHUNKS = 4;
@@ -88,7 +88,9 @@ final class RangePlan {
     return issued;
   }
 
-  /** Such rows can exceed a slot's share of memory, so they must be read by one slot at a time. */
+  /**
+   * Such rows can exceed a reader's share of memory, so they must be read by one reader at a time.
+   */
   boolean hasHugeRows(CopyView table) {
     return rowBytes(table) > HUGE_ROW_BYTES;
   }
@@ -117,11 +119,11 @@ final class RangePlan {
     return halfwayBytes >= 0 && table.copiedBytes() > 4 * halfwayBytes + 16 * chunkBytes;
   }
 
-  /** Some unclaimed ranges, each with its uncovered hashes. One that is open above comes first. */
+  /** Some free ranges, each with its uncovered hashes. One that is open above comes first. */
   private Collection<List<Chunk>> free(CopyView table, List<Chunk> uncovered, long most) {
-    RangeSet claimed =
-        new RangeSet(new Plane(table.capture().shape(), table.capture().chunkColumns()));
-    issuedTasks.standing(Kind.READ).forEach(claim -> claimed.add(claim.status().claim().range()));
+    RangeSet taken =
+        new RangeSet(new ValueAxis(table.capture().shape(), table.capture().chunkColumns()));
+    issuedTasks.standing(Kind.READ).forEach(issued -> taken.add(issued.status().chunk().range()));
     List<Chunk> ordered = new ArrayList<>(uncovered);
     ordered.sort(Comparator.comparing(chunk -> !chunk.range().to().isEmpty()));
     Map<Range, List<Chunk>> free = new LinkedHashMap<>();
@@ -131,7 +133,7 @@ final class RangePlan {
           && (index == 0 || !chunk.range().equals(ordered.get(index - 1).range()))) {
         break;
       }
-      for (Range range : claimed.gapsIn(chunk.range())) {
+      for (Range range : taken.gapsIn(chunk.range())) {
         if (free.size() < most || free.containsKey(range)) {
           free.computeIfAbsent(range, _ -> new ArrayList<>())
               .add(new Chunk(range, chunk.fromHash(), chunk.toHash()));

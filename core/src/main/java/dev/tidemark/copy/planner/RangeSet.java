@@ -1,8 +1,8 @@
 package dev.tidemark.copy.planner;
 
-import dev.tidemark.model.chunk.Plane;
 import dev.tidemark.model.chunk.Point;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.chunk.ValueAxis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -12,15 +12,15 @@ import java.util.TreeMap;
 final class RangeSet {
   private record Placed(Point from, Point to, Range range) {}
 
-  private final Plane plane;
+  private final ValueAxis axis;
   private final NavigableMap<Point, Placed> byStart = new TreeMap<>();
 
-  RangeSet(Plane plane) {
-    this.plane = plane;
+  RangeSet(ValueAxis axis) {
+    this.axis = axis;
   }
 
   void add(Range range) {
-    Placed placed = new Placed(plane.from(range), plane.to(range), range);
+    Placed placed = new Placed(axis.from(range), axis.to(range), range);
     byStart.merge(
         placed.from(), placed, (one, other) -> one.to().compareTo(other.to()) >= 0 ? one : other);
   }
@@ -28,8 +28,8 @@ final class RangeSet {
   /** The parts of the range that lie outside the union, in order. */
   List<Range> gapsIn(Range range) {
     List<Range> gaps = new ArrayList<>();
-    Point at = plane.from(range);
-    Point end = plane.to(range);
+    Point at = axis.from(range);
+    Point end = axis.to(range);
     List<String> bound = range.from();
     for (Placed taken : byStart.headMap(end, false).values()) {
       if (taken.to().compareTo(at) > 0) {

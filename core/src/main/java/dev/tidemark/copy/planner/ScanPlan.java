@@ -41,13 +41,13 @@ final class ScanPlan {
   private record Sent(Work.Scan work, long millis) {}
 
   private final IssuedTasks issuedTasks;
-  private final Dispatcher dispatcher;
+  private final TaskDispatcher dispatcher;
   private final long chunkBytes;
   private final Map<Integer, Piece> done = new TreeMap<>();
   private final Map<Long, Sent> sent = new HashMap<>();
   private @Nullable ScanState scan;
 
-  ScanPlan(IssuedTasks issuedTasks, Dispatcher dispatcher, long chunkBytes) {
+  ScanPlan(IssuedTasks issuedTasks, TaskDispatcher dispatcher, long chunkBytes) {
     this.issuedTasks = issuedTasks;
     this.dispatcher = dispatcher;
     this.chunkBytes = chunkBytes;
@@ -68,11 +68,11 @@ final class ScanPlan {
   }
 
   void scan(CopyView table, @Nullable Repair repair) {
-    if (issuedTasks.standing(Kind.SCAN).anyMatch(claim -> claim.status().pos() > 0)) {
+    if (issuedTasks.standing(Kind.SCAN).anyMatch(issued -> issued.status().pos() > 0)) {
       return;
     }
     List<IssuedTask> holders =
-        new ArrayList<>(tasks().stream().filter(claim -> claim.status().scan() != null).toList());
+        new ArrayList<>(tasks().stream().filter(issued -> issued.status().scan() != null).toList());
     if (scan != null && holders.isEmpty()) {
       // With the last holder went the snapshot, and pieces of another would not fit these.
       reset();
@@ -82,13 +82,14 @@ final class ScanPlan {
       direct(table, repair, scan.layout(), scan.opened(), holders);
     } else if (tasks().stream().allMatch(IssuedTask::raced) && !issuedTasks.backingOff()) {
       ScanLayout layout =
-          ScanLayout.of(table.estimatedBytes() / chunkBytes, dispatcher.slots(), repair != null);
+          ScanLayout.of(
+              table.estimatedBytes() / chunkBytes, dispatcher.readerCount(), repair != null);
       issue(table, new Work.Scan(layout, repair, null, List.of(), List.of(0), List.of(), true));
     }
   }
 
   void reset() {
-    issuedTasks.dropIf(claim -> claim.is(Kind.SCAN));
+    issuedTasks.dropIf(issued -> issued.is(Kind.SCAN));
     scan = null;
     done.clear();
     sent.clear();
@@ -97,14 +98,14 @@ final class ScanPlan {
   /** Returns how many tasks were issued, at most {@code room}. */
   int fold(CopyView table, Mark.Scanned scanned, List<Chunk> uncovered, int room) {
     int stretches = scanned.stretches();
-    Set<Chunk> claimed = new HashSet<>();
-    issuedTasks.standing(Kind.FOLD).forEach(claim -> claimed.add(claim.status().claim()));
+    Set<Chunk> taken = new HashSet<>();
+    issuedTasks.standing(Kind.FOLD).forEach(issued -> taken.add(issued.status().chunk()));
     Map<Integer, List<Chunk>> free = new TreeMap<>();
     for (Chunk chunk : uncovered) {
       int last = ScanLayout.stretchOf(chunk.toHash() - 1, stretches);
       for (int at = ScanLayout.stretchOf(chunk.fromHash(), stretches); at <= last; at++) {
         Chunk stretch = ScanLayout.stretch(at, stretches);
-        if (!claimed.contains(stretch) && (free.size() < room || free.containsKey(at))) {
+        if (!taken.contains(stretch) && (free.size() < room || free.containsKey(at))) {
           long fromHash = Math.max(chunk.fromHash(), stretch.fromHash());
           long toHash = Math.min(chunk.toHash(), stretch.toHash());
           free.computeIfAbsent(at, _ -> new ArrayList<>())
@@ -120,7 +121,7 @@ final class ScanPlan {
   private List<IssuedTask> tasks() {
     return issuedTasks
         .all()
-        .filter(claim -> claim.is(Kind.SCAN) && !claim.status().phase().ended())
+        .filter(issued -> issued.is(Kind.SCAN) && !issued.status().phase().ended())
         .toList();
   }
 
@@ -131,11 +132,11 @@ final class ScanPlan {
       Opened opened,
       List<IssuedTask> holders) {
     // The sort is stable, so the anchor stays the same until it stalls or dies.
-    holders.sort(Comparator.comparing(IssuedTask::raced).thenComparing(claim -> !anchors(claim)));
+    holders.sort(Comparator.comparing(IssuedTask::raced).thenComparing(issued -> !anchors(issued)));
     List<String> shared =
         holders.stream()
             .limit(3)
-            .map(claim -> requireNonNull(claim.status().scan()).shared())
+            .map(issued -> requireNonNull(issued.status().scan()).shared())
             .toList();
     boolean joinable = opened.byKey() || !shared.contains(Snapshot.UNSHARED);
     // If nobody can take its place, a holder that has stalled once must still do all the rest.
@@ -149,11 +150,11 @@ final class ScanPlan {
       todo.put(holder, pieces);
     }
     List<IssuedTask> joining =
-        tasks().stream().filter(claim -> claim.status().scan() == null).toList();
-    // A second piece hides the round trip, but near the end it would leave other slots idle.
+        tasks().stream().filter(issued -> issued.status().scan() == null).toList();
+    // A second piece hides the round trip, but near the end it would leave other readers idle.
     for (int depth = 1; depth <= 2; depth++) {
       for (Map.Entry<IssuedTask, List<Integer>> entry : todo.entrySet()) {
-        int kept = depth == 1 ? 0 : dispatcher.slots();
+        int kept = depth == 1 ? 0 : dispatcher.readerCount();
         if (!relieved.test(entry.getKey())
             && entry.getValue().size() < depth
             && free.size() > kept) {
@@ -172,20 +173,20 @@ final class ScanPlan {
         amend(holder, new Work.Scan(layout, repair, opened, List.of(), pieces, staged, index == 0));
       }
     }
-    long working = holders.stream().filter(claim -> !claim.raced()).count();
-    long room = joinable ? dispatcher.slots() - holders.size() : 0;
+    long working = holders.stream().filter(issued -> !issued.raced()).count();
+    long room = joinable ? dispatcher.readerCount() - holders.size() : 0;
     long wanted = Math.min(room, Math.max(free.size(), 1 - working));
     for (long count = joining.size(); count < wanted && !issuedTasks.backingOff(); count++) {
       issue(table, new Work.Scan(layout, repair, opened, shared, List.of(), List.of(), false));
     }
     if (wanted <= 0) {
-      joining.stream().filter(claim -> claim.is(Phase.QUEUED)).forEach(issuedTasks::drop);
+      joining.stream().filter(issued -> issued.is(Phase.QUEUED)).forEach(issuedTasks::drop);
     }
     sent.keySet().retainAll(tasks().stream().map(IssuedTask::id).toList());
   }
 
-  private boolean anchors(IssuedTask claim) {
-    Sent last = sent.get(claim.id());
+  private boolean anchors(IssuedTask issued) {
+    Sent last = sent.get(issued.id());
     return last != null && last.work().anchor();
   }
 

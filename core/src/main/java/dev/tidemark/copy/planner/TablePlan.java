@@ -8,8 +8,8 @@ import dev.tidemark.copy.task.TaskStatus.Phase;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.model.chunk.Chunk;
-import dev.tidemark.model.chunk.Plane;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ import java.util.TreeSet;
 
 /** Plans one generation of one table. */
 final class TablePlan {
-  /** Below this size, one slot reads a table sooner than many can agree to share it. */
+  /** Below this size, one reader reads a table sooner than many can agree to share it. */
   private static final int SCAN_FROM_CHUNKS = 8;
 
   private static final int SMALL_CHUNKS = 4;
@@ -42,10 +42,10 @@ final class TablePlan {
   private static final long ADOPT_MILLIS = 1_000;
 
   private final long generation;
-  private final Dispatcher dispatcher;
+  private final TaskDispatcher dispatcher;
   private final ProgressView progress;
   private final long chunkBytes;
-  private final Pace pace;
+  private final InFlightLimit pace;
   private final IssuedTasks issuedTasks;
   private final RangePlan ranges;
   private final ScanPlan scans;
@@ -57,7 +57,11 @@ final class TablePlan {
   private int uncommitted;
 
   TablePlan(
-      CopyView table, Dispatcher dispatcher, ProgressView progress, long chunkBytes, Pace pace) {
+      CopyView table,
+      TaskDispatcher dispatcher,
+      ProgressView progress,
+      long chunkBytes,
+      InFlightLimit pace) {
     this.table = table;
     this.dispatcher = dispatcher;
     this.progress = progress;
@@ -84,7 +88,7 @@ final class TablePlan {
 
   void hear(String node, TaskStatus status) {
     if (status.scan() != null && !scans.learn(status.scan())) {
-      issuedTasks.dropIf(claim -> claim.id() == status.id());
+      issuedTasks.dropIf(issued -> issued.id() == status.id());
       dispatcher.release(node, status.id());
       return;
     }
@@ -110,9 +114,9 @@ final class TablePlan {
     Set<Long> windows = table.windows().keySet();
     issuedTasks.review(mergedPos, windows, unwatchedMillis);
     if (!table.readable()) {
-      issuedTasks.dropIf(claim -> !claim.is(Kind.GIVE_UP));
+      issuedTasks.dropIf(issued -> !issued.is(Kind.GIVE_UP));
     }
-    issuedTasks.dropIf(claim -> claim.raced() && overtaken(claim));
+    issuedTasks.dropIf(issued -> issued.raced() && overtaken(issued));
     closeOrphans(windows);
     unmerged = issuedTasks.inFlight(pos);
     uncommitted = issuedTasks.inFlight(mergedPos);
@@ -170,7 +174,7 @@ final class TablePlan {
   boolean scanning() {
     return dispatcher.nowMillis() < readyMillis
         || !table.scans().isEmpty()
-        || issuedTasks.all().anyMatch(claim -> claim.is(Kind.SCAN));
+        || issuedTasks.all().anyMatch(issued -> issued.is(Kind.SCAN));
   }
 
   /**
@@ -200,7 +204,7 @@ final class TablePlan {
       return 0;
     }
     if (byScan) {
-      issuedTasks.dropIf(claim -> claim.is(Kind.FOLD));
+      issuedTasks.dropIf(issued -> issued.is(Kind.FOLD));
       scans.scan(table, repair.orElse(null));
       return 0;
     }
@@ -230,19 +234,19 @@ final class TablePlan {
         .repair(table.retracting() ? placement.only(dispatcher.shard()) : placement, progress);
   }
 
-  private boolean overtaken(IssuedTask claim) {
-    Chunk claimed = claim.status().claim();
-    return switch (claim.status().kind()) {
+  private boolean overtaken(IssuedTask issued) {
+    Chunk taken = issued.status().chunk();
+    return switch (issued.status().kind()) {
       case SURVEY -> table.regions().isPresent();
-      case GIVE_UP -> !table.windows().containsKey(claim.status().read());
+      case GIVE_UP -> !table.windows().containsKey(issued.status().read());
       case SCAN -> false;
       case READ, FOLD -> {
-        Plane plane = new Plane(table.capture().shape(), table.capture().chunkColumns());
+        ValueAxis axis = new ValueAxis(table.capture().shape(), table.capture().chunkColumns());
         yield table.uncovered().stream()
             .noneMatch(left ->
-                left.fromHash() < claimed.toHash()
-                    && claimed.fromHash() < left.toHash()
-                    && plane.overlap(left.range(), claimed.range()));
+                left.fromHash() < taken.toHash()
+                    && taken.fromHash() < left.toHash()
+                    && axis.overlap(left.range(), taken.range()));
       }
     };
   }
@@ -254,7 +258,7 @@ final class TablePlan {
       return;
     }
     Set<Long> orphans = new TreeSet<>(windows);
-    issuedTasks.all().forEach(claim -> orphans.remove(claim.status().read()));
+    issuedTasks.all().forEach(issued -> orphans.remove(issued.status().read()));
     if (!table.scans().isEmpty() && needsScan()) {
       orphans.remove(table.scans().getFirst().read());
     }
@@ -262,7 +266,7 @@ final class TablePlan {
     long now = dispatcher.nowMillis();
     for (long read : orphans) {
       if (now - orphanedMillis.computeIfAbsent(read, _ -> now) > ORPHAN_MILLIS
-          && dispatcher.slots() > 0) {
+          && dispatcher.readerCount() > 0) {
         issuedTasks.issue(table, Urgency.CHORE, new Work.GiveUp(read));
       }
     }

@@ -2,7 +2,7 @@
  * Decides what is read next, and where.
  *
  * <p>A planner stores no list of chunks. What is left to read is the merger's uncovered part, less
- * what tasks under way have claimed, so its state follows the number of slots and not the size of a
+ * what tasks under way will cover, so its state follows the number of readers and not the size of a
  * table. A shard's next planner starts from the same view, and adopts the tasks that readers
  * report.
  *

@@ -50,7 +50,7 @@ final class BatchJob implements Job {
   private final JobContext context;
   private final List<LocalTask> all;
 
-  /** The first is the slot's own task. This job must end the others, or give them back. */
+  /** The first is the reader's own task. This job must end the others, or give them back. */
   private final List<SmallRead> tables = new ArrayList<>();
 
   private final Deque<SmallRead> unread = new ArrayDeque<>();

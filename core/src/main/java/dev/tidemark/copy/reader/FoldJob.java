@@ -1,10 +1,10 @@
 package dev.tidemark.copy.reader;
 
-import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
-import dev.tidemark.model.row.Tally;
+import dev.tidemark.model.row.RowMultiset;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +17,14 @@ final class FoldJob implements Job {
 
   private final JobContext context;
   private final Work.Fold work;
-  private final Tally tally;
+  private final RowMultiset multiset;
   private int runsRead;
   private @Nullable ChunkStager chunkStager;
 
   FoldJob(JobContext context, Work.Fold work) {
     this.context = context;
     this.work = work;
-    tally = context.limits().newTally(context.capture());
+    multiset = context.limits().newTally(context.capture());
   }
 
   @Override
@@ -40,7 +40,7 @@ final class FoldJob implements Job {
       long read = context.openWindow(id -> new Mark.Fold(context.placement(), id, scan.read()));
       ChunkStager.Terms terms =
           new ChunkStager.Terms(read, scan.token(), scan.repair(), MARKS_AHEAD);
-      chunkStager = new ChunkStager(context, terms, tally.sorted(), work.chunks());
+      chunkStager = new ChunkStager(context, terms, multiset.sorted(), work.chunks());
       return TaskRunner.Step.BUSY;
     }
     return chunkStager.step();
@@ -48,11 +48,11 @@ final class FoldJob implements Job {
 
   @Override
   public void close() {
-    tally.close();
+    multiset.close();
   }
 
   private boolean add(RunAddress run) {
-    Runs runs = context.ports().runs();
+    RunStore runs = context.ports().runs();
     Optional<byte[]> index = runs.get(run);
     if (index.isEmpty()) {
       return false;
@@ -62,7 +62,7 @@ final class FoldJob implements Job {
       if (block.isEmpty()) {
         return false;
       }
-      RunFormat.readRows(block.get(), tally::add);
+      RunFormat.readRows(block.get(), multiset::add);
     }
     return true;
   }

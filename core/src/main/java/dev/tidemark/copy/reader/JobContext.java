@@ -15,7 +15,7 @@ import java.util.function.LongFunction;
 /**
  * What a job works with. Its session stays the same from first step to last.
  *
- * @param retiring whether the slot is being taken away
+ * @param retiring whether the reader is being taken away
  */
 record JobContext(
     ReadingPorts ports,

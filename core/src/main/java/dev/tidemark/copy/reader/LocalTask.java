@@ -9,14 +9,14 @@ import dev.tidemark.model.chunk.Range;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
-/** A task on this node: what its slot and the queue both see of it. */
+/** A task on this node: what its reader and the queue both see of it. */
 final class LocalTask {
   private final int shard;
   private final TaskStatus queued;
   private Task task;
   private TaskStatus.Phase phase = TaskStatus.Phase.QUEUED;
   private long read;
-  private Chunk claim;
+  private Chunk chunk;
   private long beats;
   private long pos;
   private long rows;
@@ -33,7 +33,7 @@ final class LocalTask {
     this.task = task;
     queued = TaskStatus.queued(task);
     read = queued.read();
-    claim = queued.claim();
+    chunk = queued.chunk();
   }
 
   int shard() {
@@ -54,7 +54,7 @@ final class LocalTask {
         queued.kind(),
         phase,
         read,
-        claim,
+        chunk,
         beats,
         pos,
         rows,
@@ -123,7 +123,7 @@ final class LocalTask {
   }
 
   synchronized void narrow(Range range) {
-    claim = Chunk.of(range);
+    chunk = Chunk.of(range);
   }
 
   synchronized void scanning(ScanState state) {

@@ -9,7 +9,7 @@ import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.model.row.Tally;
+import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.source.Snapshot;
 import java.util.List;
 import java.util.Optional;
@@ -39,8 +39,8 @@ final class ReadJob implements Job {
   private final JobContext context;
   private final Work.Read work;
   private final @Nullable Repair repair;
-  private final Tally tally;
-  private final Subtraction subtraction;
+  private final RowMultiset multiset;
+  private final OutputSubtractor subtractor;
   private Stage stage;
   private Range range;
   private long read;
@@ -58,8 +58,9 @@ final class ReadJob implements Job {
     if (repair != null && !(work.whole() && range.equals(Range.ALL))) {
       throw new IllegalArgumentException("a repair reads the whole table");
     }
-    tally = context.limits().newTally(context.capture());
-    subtraction = new Subtraction(context, tally, repair == null ? List.of() : repair.lanes());
+    multiset = context.limits().newTally(context.capture());
+    subtractor =
+        new OutputSubtractor(context, multiset, repair == null ? List.of() : repair.lanes());
     stage = repair == null ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
   }
 
@@ -94,17 +95,17 @@ final class ReadJob implements Job {
 
   @Override
   public void close() {
-    tally.close();
+    multiset.close();
     closeSnapshot();
   }
 
   /** Comes first, so that neither the window nor the snapshot is open meanwhile. */
   private TaskRunner.Step subtract(long nowMillis) {
-    TaskRunner.Step step = subtraction.step(nowMillis);
+    TaskRunner.Step step = subtractor.step(nowMillis);
     if (step != TaskRunner.Step.IDLE) {
       return step;
     }
-    return requireNonNull(repair).digest().equals(subtraction.digest())
+    return requireNonNull(repair).digest().equals(subtractor.digest())
         ? next(Stage.OPEN_WINDOW)
         : context.finish(new Mark.OutputLost(context.placement(), context.generation()));
   }
@@ -117,7 +118,7 @@ final class ReadJob implements Job {
       Optional<List<String>> bound =
           snapshot.boundAfter(context.capture().chunkColumns(), range, rows);
       if (bound.isPresent()) {
-        // The rest of the range can go to another slot while this one is still reading.
+        // The rest of the range can go to another reader while this one is still reading.
         range = new Range(range.from(), bound.get());
         context.localTask().narrow(range);
         context.report();
@@ -133,7 +134,7 @@ final class ReadJob implements Job {
 
   private TaskRunner.Step read(Snapshot open) {
     token = open.token();
-    try (RowCollector rowCollector = new RowCollector(context, tally)) {
+    try (RowCollector rowCollector = new RowCollector(context, multiset)) {
       open.read(context.capture().chunkColumns(), range, rowCollector);
       closeSnapshot();
     }
@@ -144,7 +145,7 @@ final class ReadJob implements Job {
   private TaskRunner.Step pack(long nowMillis) {
     if (work.whole()
         || nowMillis - readMillis > BRIEF_MILLIS
-        || !context.limits().hasRoomBeside(tally)) {
+        || !context.limits().hasRoomBeside(multiset)) {
       chunkStager = offer();
       return next(Stage.OFFER);
     }
@@ -167,7 +168,7 @@ final class ReadJob implements Job {
             .toList();
     ChunkStager.Terms terms =
         new ChunkStager.Terms(read, requireNonNull(token), repair != null, MARKS_AHEAD);
-    return new ChunkStager(context, terms, tally.sorted(), chunks);
+    return new ChunkStager(context, terms, multiset.sorted(), chunks);
   }
 
   private TaskRunner.Step next(Stage following) {

@@ -12,13 +12,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Gives each of a node's slots a thread, and keeps their number to the node's share. */
+/** Gives each of a node's readers a thread, and keeps their number to the node's share. */
 public final class ReaderPool implements AutoCloseable {
   private static final long TICK_MILLIS = 50;
   private static final long WAITING_MILLIS = 2;
   private static final long IDLE_MILLIS = 100;
 
-  /** How long a slot that is taken away may go on with its task. */
+  /** How long a reader that is taken away may go on with its task. */
   private static final long NOTICE_MILLIS = 300;
 
   private static final long CLOSE_MILLIS = 500;
@@ -30,7 +30,7 @@ public final class ReaderPool implements AutoCloseable {
   private final Limits limits;
   private final TaskQueue taskQueue;
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
-  private volatile int slots;
+  private volatile int readerCount;
   private volatile long bytesPerSecond;
   private final RateCap cap = new RateCap(() -> bytesPerSecond);
   private boolean ticking;
@@ -47,18 +47,18 @@ public final class ReaderPool implements AutoCloseable {
   }
 
   public synchronized void resize(int share, long readBytesPerSecond) {
-    slots = closed ? 0 : share;
-    // A slot that has been taken away may still be reading.
-    bytesPerSecond = readBytesPerSecond * Math.max(1, slots);
+    readerCount = closed ? 0 : share;
+    // A reader that has been taken away may still be reading.
+    bytesPerSecond = readBytesPerSecond * Math.max(1, readerCount);
     List<Worker> active = new ArrayList<>(workers);
     active.removeIf(worker -> worker.retired);
-    if (active.size() > slots) {
+    if (active.size() > readerCount) {
       Map<Worker, Long> stakes = new HashMap<>();
-      active.forEach(worker -> stakes.put(worker, worker.slot.stake()));
+      active.forEach(worker -> stakes.put(worker, worker.runner.stake()));
       active.sort(Comparator.comparing(stakes::get));
-      active.subList(0, active.size() - slots).forEach(Worker::retire);
+      active.subList(0, active.size() - readerCount).forEach(Worker::retire);
     }
-    if (slots > 0 && !ticking) {
+    if (readerCount > 0 && !ticking) {
       ticking = true;
       Thread.ofPlatform().name("reader-queue").daemon().start(this::tickWhileNeeded);
     }
@@ -74,7 +74,7 @@ public final class ReaderPool implements AutoCloseable {
   }
 
   public int activeReads() {
-    return (int) workers.stream().filter(worker -> worker.slot.stake() > 0).count();
+    return (int) workers.stream().filter(worker -> worker.runner.stake() > 0).count();
   }
 
   @Override
@@ -83,7 +83,7 @@ public final class ReaderPool implements AutoCloseable {
       closed = true;
       resize(0, 0);
     }
-    workers.forEach(worker -> worker.slot.abort());
+    workers.forEach(worker -> worker.runner.abort());
     long deadline = nowMillis() + CLOSE_MILLIS;
     while (!workers.isEmpty() && nowMillis() < deadline) {
       park(WAITING_MILLIS);
@@ -92,7 +92,7 @@ public final class ReaderPool implements AutoCloseable {
 
   /** A retired worker counts until it has closed its connection. */
   private synchronized void fill() {
-    while (workers.size() < slots) {
+    while (workers.size() < readerCount) {
       Worker worker = new Worker();
       workers.add(worker);
       worker.thread.start();
@@ -105,7 +105,7 @@ public final class ReaderPool implements AutoCloseable {
       taskQueue.tick(now);
       for (Worker worker : workers) {
         if (worker.retired && now - worker.retiredMillis > NOTICE_MILLIS) {
-          worker.slot.abort();
+          worker.runner.abort();
         }
       }
       park(TICK_MILLIS);
@@ -124,25 +124,27 @@ public final class ReaderPool implements AutoCloseable {
 
   private final class Worker {
     final Thread thread = Thread.ofPlatform().name("reader").daemon().unstarted(this::run);
-    final TaskRunner slot;
+    final TaskRunner runner;
     volatile long retiredMillis;
     volatile boolean retired;
 
     Worker() {
-      slot = new TaskRunner(ports, taskQueue, () -> limits.sharedBy(slots), cap.newReader(), ASIDE);
+      runner =
+          new TaskRunner(
+              ports, taskQueue, () -> limits.sharedBy(readerCount), cap.newReader(), ASIDE);
     }
 
     void retire() {
       retiredMillis = nowMillis();
-      slot.retire();
+      runner.retire();
       retired = true;
       LockSupport.unpark(thread);
     }
 
     private void run() {
-      try (slot) {
+      try (runner) {
         while (true) {
-          TaskRunner.Step step = LargeBuffers.step(() -> slot.step(nowMillis()));
+          TaskRunner.Step step = LargeBuffers.step(() -> runner.step(nowMillis()));
           if (step == TaskRunner.Step.IDLE && retired) {
             return;
           }

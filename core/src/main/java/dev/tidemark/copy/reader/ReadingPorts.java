@@ -1,10 +1,10 @@
 package dev.tidemark.copy.reader;
 
 import dev.tidemark.cluster.Mailbox;
-import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.model.progress.ProgressView;
-import dev.tidemark.output.Emitted;
+import dev.tidemark.output.OutputReader;
 import dev.tidemark.source.Source;
 import java.util.random.RandomGenerator;
 
@@ -17,7 +17,7 @@ public record ReadingPorts(
     Source source,
     Mailbox mailbox,
     StagingWriter staging,
-    Runs runs,
+    RunStore runs,
     ProgressView progress,
-    Emitted emitted,
+    OutputReader emitted,
     RandomGenerator random) {}

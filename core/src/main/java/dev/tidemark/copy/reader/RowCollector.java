@@ -2,7 +2,7 @@ package dev.tidemark.copy.reader;
 
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.Tally;
+import dev.tidemark.model.row.RowMultiset;
 import java.util.function.Consumer;
 
 /** Adds a source's rows to a tally, while it keeps to the rate cap and watches for cancelling. */
@@ -10,19 +10,19 @@ final class RowCollector implements Consumer<Slice>, AutoCloseable {
   private static final int BATCH_BYTES = 64 << 10;
 
   private final JobContext context;
-  private final Tally tally;
+  private final RowMultiset multiset;
   private long rows;
   private long bytes;
   private long bytesSinceBeat;
 
-  RowCollector(JobContext context, Tally tally) {
+  RowCollector(JobContext context, RowMultiset multiset) {
     this.context = context;
-    this.tally = tally;
+    this.multiset = multiset;
   }
 
   @Override
   public void accept(Slice image) {
-    tally.add(image, 1);
+    multiset.add(image, 1);
     rows++;
     bytes += image.length() + 1;
     if (bytes >= BATCH_BYTES) {

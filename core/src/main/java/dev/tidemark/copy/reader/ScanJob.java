@@ -11,15 +11,15 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
 import dev.tidemark.model.row.Digest;
-import dev.tidemark.model.row.Tally;
+import dev.tidemark.model.row.RowMultiset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One slot's part in a scan. It stays from piece to piece, with the snapshot if that is shared, so
- * the scan survives as long as any of its tasks does, and a single task can finish it alone.
+ * One reader's part in a scan. It stays from piece to piece, with the snapshot if that is shared,
+ * so the scan survives as long as any of its tasks does, and a single task can finish it alone.
  */
 final class ScanJob implements Job {
   private static final int NONE = -1;
@@ -32,13 +32,13 @@ final class ScanJob implements Job {
   private String shared = "";
   private Work.@Nullable Scan answered;
   private int reading = NONE;
-  private Tally tally;
-  private @Nullable Subtraction subtraction;
+  private RowMultiset multiset;
+  private @Nullable OutputSubtractor subtractor;
 
   ScanJob(JobContext context) {
     this.context = context;
     source = new ScanSource(context);
-    tally = context.limits().newTally(context.capture());
+    multiset = context.limits().newTally(context.capture());
   }
 
   @Override
@@ -72,7 +72,7 @@ final class ScanJob implements Job {
 
   @Override
   public void close() {
-    tally.close();
+    multiset.close();
     source.close();
   }
 
@@ -99,30 +99,30 @@ final class ScanJob implements Job {
     int parts = work.layout().sourcePieces();
     Digest emitted = Digest.EMPTY;
     if (reading < parts) {
-      try (RowCollector rowCollector = new RowCollector(context, tally)) {
+      try (RowCollector rowCollector = new RowCollector(context, multiset)) {
         source.read(requireNonNull(opened), reading, parts, rowCollector);
       }
     } else {
-      if (subtraction == null) {
+      if (subtractor == null) {
         List<Repair.Records> lanes = requireNonNull(work.repair()).lanes();
-        subtraction =
-            new Subtraction(
+        subtractor =
+            new OutputSubtractor(
                 context,
-                tally,
+                multiset,
                 lanes.stream().map(lane -> lane.part(reading - parts, parts)).toList());
       }
-      TaskRunner.Step step = subtraction.step(nowMillis);
+      TaskRunner.Step step = subtractor.step(nowMillis);
       if (step != TaskRunner.Step.IDLE) {
         return step;
       }
-      emitted = subtraction.digest();
-      subtraction = null;
+      emitted = subtractor.digest();
+      subtractor = null;
     }
     RunAddress run =
-        new RunWriter(context, reading).write(tally.sorted(), work.layout().stretches());
+        new RunWriter(context, reading).write(multiset.sorted(), work.layout().stretches());
     done.put(reading, new Piece(reading, run, emitted));
-    tally.close();
-    tally = context.limits().newTally(context.capture());
+    multiset.close();
+    multiset = context.limits().newTally(context.capture());
     reading = NONE;
     publish(work);
     context.report();

@@ -13,8 +13,8 @@ import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.row.Segment;
-import dev.tidemark.model.row.Tally;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ final class SmallRead {
   private long bytes;
   private long readBytes;
   private boolean subtracted;
-  private @Nullable Tally tally;
+  private @Nullable RowMultiset multiset;
   private @Nullable RowCollector rowCollector;
   private @Nullable Token token;
 
@@ -66,15 +66,15 @@ final class SmallRead {
   boolean subtract() {
     context.localTask().checkCancelled();
     Repair earlier = requireNonNull(repair);
-    try (Tally emitted = newTally()) {
-      Subtraction subtraction = new Subtraction(context, emitted, earlier.lanes());
+    try (RowMultiset emitted = newTally()) {
+      OutputSubtractor subtractor = new OutputSubtractor(context, emitted, earlier.lanes());
       TaskRunner.Step step = TaskRunner.Step.BUSY;
       while (step == TaskRunner.Step.BUSY) {
-        step = subtraction.step(0);
+        step = subtractor.step(0);
       }
       if (step != TaskRunner.Step.IDLE
           || emitted.spilled()
-          || !earlier.digest().equals(subtraction.digest())) {
+          || !earlier.digest().equals(subtractor.digest())) {
         return false;
       }
       pack(emitted);
@@ -95,11 +95,11 @@ final class SmallRead {
 
   void finish(Token seen) {
     rowCollector().close();
-    try (Tally rows = requireNonNull(tally)) {
+    try (RowMultiset rows = requireNonNull(multiset)) {
       lanes.forEach(lane -> lane.forEach(segment -> segment.forEach(rows::add)));
       pack(rows);
     }
-    tally = null;
+    multiset = null;
     rowCollector = null;
     token = seen;
   }
@@ -126,28 +126,29 @@ final class SmallRead {
   }
 
   void dropRows() {
-    if (tally != null) {
-      tally.close();
+    if (multiset != null) {
+      multiset.close();
     }
-    tally = null;
+    multiset = null;
     rowCollector = null;
     lanes = List.of();
   }
 
   private RowCollector rowCollector() {
     if (rowCollector == null) {
-      tally = context.limits().newTally(context.capture());
-      rowCollector = new RowCollector(context, tally);
+      multiset = context.limits().newTally(context.capture());
+      rowCollector = new RowCollector(context, multiset);
     }
     return rowCollector;
   }
 
-  private Tally newTally() {
+  private RowMultiset newTally() {
     RowHasher hasher = new RowHasher(context.capture().shape().key());
-    return new Tally(hasher, context.limits().chunkBytes() / 2, context.limits().spillDirectory());
+    return new RowMultiset(
+        hasher, context.limits().chunkBytes() / 2, context.limits().spillDirectory());
   }
 
-  private void pack(Tally rows) {
+  private void pack(RowMultiset rows) {
     LaneSegments packed = new LaneSegments(context.capture(), context.placement().lanes());
     for (RowCursor cursor = rows.sorted(); cursor.next(); ) {
       packed.add(cursor);

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * A node's tasks: it queues them, hands them to slots and reports on them to each shard's present
+ * A node's tasks: it queues them, hands them to readers and reports on them to each shard's present
  * owner. Safe to share between threads.
  */
 public final class TaskQueue {

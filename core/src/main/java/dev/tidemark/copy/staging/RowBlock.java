@@ -8,7 +8,7 @@ import dev.tidemark.bytes.Zstandard;
 
 /**
  * The rows of a segment, compressed. A column's values resemble one another far more than they do
- * their neighbours in a row, so they are first dealt out into {@link Streams}.
+ * their neighbours in a row, so they are first dealt out into {@link ColumnStreams}.
  *
  * <pre>
  * block = varint plain length | varint streams | varint length of each | Zstandard frames
@@ -34,8 +34,8 @@ public final class RowBlock {
         zstandard.compress(rows, out);
         return;
       }
-      int[] lengths = Streams.measure(rows);
-      byte[] dealt = Streams.deal(rows, lengths);
+      int[] lengths = ColumnStreams.measure(rows);
+      byte[] dealt = ColumnStreams.deal(rows, lengths);
       out.writeVarLong(lengths.length);
       for (int length : lengths) {
         out.writeVarLong(length);
@@ -60,6 +60,6 @@ public final class RowBlock {
       lengths[stream] = Math.toIntExact(in.readVarLong());
     }
     byte[] plain = Zstandard.decompress(in.rest(), plainBytes);
-    return Slice.of(lengths.length == 0 ? plain : Streams.gather(plain, lengths));
+    return Slice.of(lengths.length == 0 ? plain : ColumnStreams.gather(plain, lengths));
   }
 }

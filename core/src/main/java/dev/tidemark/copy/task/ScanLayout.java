@@ -17,11 +17,12 @@ public record ScanLayout(int sourcePieces, boolean repair, int stretches) {
    * A fold fetches one block from each piece. Letting both counts grow as the square root of the
    * size keeps those blocks near a sixteenth of a chunk.
    */
-  public static ScanLayout of(long chunks, int slots, boolean repair) {
-    long pieces = Math.max((long) Math.sqrt(4.0 * chunks), Math.min(2L * slots, chunks));
-    // A last round of a few pieces would leave the other slots idle, and the output waiting.
-    // More pieces rather than fewer, as one that outgrows its slot's memory is sorted on disk.
-    long inWholeRounds = pieces > slots ? Math.ceilDiv(pieces, slots) * slots : pieces;
+  public static ScanLayout of(long chunks, int readerCount, boolean repair) {
+    long pieces = Math.max((long) Math.sqrt(4.0 * chunks), Math.min(2L * readerCount, chunks));
+    // A last round of a few pieces would leave the other readers idle, and the output waiting.
+    // More pieces rather than fewer, as one that outgrows its reader's memory is sorted on disk.
+    long inWholeRounds =
+        pieces > readerCount ? Math.ceilDiv(pieces, readerCount) * readerCount : pieces;
     int sourcePieces = Math.clamp(inWholeRounds, 1, MAX_PIECES);
     int stretches = Math.clamp(chunks, 1, 4 * sourcePieces);
     return new ScanLayout(sourcePieces, repair, Integer.highestOneBit(stretches));

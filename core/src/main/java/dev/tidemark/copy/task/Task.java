@@ -3,7 +3,7 @@ package dev.tidemark.copy.task;
 import dev.tidemark.model.table.Capture;
 
 /**
- * Work for one reader slot.
+ * Work for one reader.
  *
  * @param id random, so that a shard's next planner can adopt the task
  * @param leftBytes about how much of the table each of its lanes has yet to emit

@@ -1,5 +1,6 @@
 package dev.tidemark.copy.task;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Where a task stands. It holds all that a new planner needs to adopt the task.
  *
  * @param read the window that the task uses; zero if there is none yet
- * @param claim what the task will cover; a read narrows it once it has found its upper bound
+ * @param chunk what the task will cover; a read narrows it once it has found its upper bound
  * @param beats rises while the task gets on, or waits by design
  * @param pos what writing the task's last mark returned, or zero
  * @param rows read from the source so far, as are {@code bytes}
@@ -22,7 +23,7 @@ public record TaskStatus(
     Kind kind,
     Phase phase,
     long read,
-    Chunk claim,
+    @JsonProperty("claim") Chunk chunk,
     long beats,
     long pos,
     long rows,
@@ -61,9 +62,9 @@ public record TaskStatus(
     };
   }
 
-  private static TaskStatus queued(Task task, Kind kind, long read, Chunk claim) {
+  private static TaskStatus queued(Task task, Kind kind, long read, Chunk chunk) {
     TableName table = task.capture().name();
     return new TaskStatus(
-        task.id(), table, task.generation(), kind, Phase.QUEUED, read, claim, 0, 0, 0, 0, null);
+        task.id(), table, task.generation(), kind, Phase.QUEUED, read, chunk, 0, 0, 0, 0, null);
   }
 }

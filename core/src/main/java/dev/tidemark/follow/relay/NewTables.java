@@ -21,12 +21,12 @@ final class NewTables implements LogListener {
   private static final int BATCH_TABLES = 200;
 
   private final LogListener next;
-  private final Admission admission;
+  private final NewTableFilter admission;
   private final List<Created> waiting = new ArrayList<>();
 
   private record Created(Shape shape, boolean late) {}
 
-  NewTables(LogListener next, Admission admission) {
+  NewTables(LogListener next, NewTableFilter admission) {
     this.next = next;
     this.admission = admission;
   }
@@ -77,10 +77,10 @@ final class NewTables implements LogListener {
   }
 
   private void admit() {
-    Map<Long, Admission.Admitted> admitted =
+    Map<Long, NewTableFilter.Admitted> admitted =
         admission.admit(waiting.stream().map(Created::shape).toList());
     for (Created table : waiting) {
-      Admission.Admitted found = admitted.get(table.shape().relation());
+      NewTableFilter.Admitted found = admitted.get(table.shape().relation());
       if (found == null) {
         next.created(table.shape(), table.late());
       } else {

@@ -45,7 +45,7 @@ public final class Relay implements AutoCloseable {
       String owner,
       JournalWriter journal,
       Catalog catalog,
-      Admission admission,
+      NewTableFilter admission,
       Path spillDirectory) {
     this(source, owner, journal, catalog, admission, spillDirectory, SPLIT_BYTES);
   }
@@ -56,7 +56,7 @@ public final class Relay implements AutoCloseable {
       String owner,
       JournalWriter journal,
       Catalog catalog,
-      Admission admission,
+      NewTableFilter admission,
       Path spillDirectory,
       int splitBytes) {
     outbox = new Outbox(journal, spillDirectory);

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Decides whether an owner's records go as plain batches or into its transaction, and orders its
  * commits after them. For one thread.
  *
- * <p>A partition refuses an old epoch only while it remembers a later one, and it forgets when
- * producer ids expire or its records are deleted. So plain batches also need a lease: a commit that
- * succeeds proves that there was no successor when it was asked for, and none leaves long after.
+ * <p>A partition refuses an old producer epoch only while it remembers a later one, and it forgets
+ * when producer ids expire or its records are deleted. So plain batches also need a lease: a commit
+ * that succeeds proves that there was no successor when it was asked for, and none leaves long
+ * after.
  */
 public final class Delivery {
   /** Records that are ready to go, and perhaps a commit of all records up to their end. */
@@ -99,7 +100,7 @@ public final class Delivery {
     return nowMillis.getAsLong();
   }
 
-  /** This long after an owner has lost its epoch, its last plain batch has arrived. */
+  /** This long after an owner has lost its producer epoch, its last plain batch has arrived. */
   long lingerMillis() {
     return 2 * leaseMillis;
   }

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 /** One partition's tail, as it is read up to a successor's own marker. */
 public final class TailScan {
   private final long ownProducerId;
-  private final int ownEpoch;
+  private final int ownProducerEpoch;
   private final List<Long> producers;
   private final Map<String, Tails.Last> tables = new TreeMap<>();
   private int topicId;
@@ -16,9 +16,9 @@ public final class TailScan {
   private boolean whole = true;
   private boolean fenced;
 
-  TailScan(long ownProducerId, int ownEpoch, List<Long> producers, Offsets.Next saved) {
+  TailScan(long ownProducerId, int ownProducerEpoch, List<Long> producers, Offsets.Next saved) {
     this.ownProducerId = ownProducerId;
-    this.ownEpoch = ownEpoch;
+    this.ownProducerEpoch = ownProducerEpoch;
     this.producers = producers;
     topicId = saved.topicId();
     next = saved.offset();
@@ -49,9 +49,9 @@ public final class TailScan {
         (last, one) -> last.seq() == seq ? new Tails.Last(seq, pos, last.records() + 1) : one);
   }
 
-  public void marker(long offset, long producerId, int epoch) {
+  public void marker(long offset, long producerId, int producerEpoch) {
     next = offset + 1;
-    fenced |= producerId == ownProducerId && epoch == ownEpoch;
+    fenced |= producerId == ownProducerId && producerEpoch == ownProducerEpoch;
   }
 
   /** Whether the own marker has been read. No earlier owner's batch can follow it. */

@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shuts earlier owners out of a shard's partitions, and then reads their tails.
  *
- * <p>A new epoch is known only to the transaction coordinator, which plain batches never pass. A
- * partition learns it from the marker of a commit. Kafka skips the marker of a partition that has
- * no leader just then, so only a marker that has been read counts.
+ * <p>A new producer epoch is known only to the transaction coordinator, which plain batches never
+ * pass. A partition learns it from the marker of a commit. Kafka skips the marker of a partition
+ * that has no leader just then, so only a marker that has been read counts.
  */
 public final class Takeover {
-  /** A shard's partitions of output, for an owner that has just been given its epoch. */
+  /** A shard's partitions of output, for an owner that has just been given its producer epoch. */
   public interface Partitions {
     long producerId();
 
-    int epoch();
+    int producerEpoch();
 
     /** All that an earlier owner can have written to. */
     Set<Destination> destinations();
@@ -70,7 +70,8 @@ public final class Takeover {
     List<Long> producers = new ArrayList<>(saved == null ? List.of() : saved.producers());
     if (!producers.contains(own)) {
       if (!producers.isEmpty()) {
-        // The id changes when it expires or runs out of epochs, and no marker can fence another id.
+        // The id changes when it expires or runs out of producer epochs, and no marker can fence
+        // another id.
         partitions.pause(delivery.lingerMillis());
       }
       producers.add(own);
@@ -80,7 +81,7 @@ public final class Takeover {
     SortedMap<Destination, TailScan> scans = new TreeMap<>();
     for (Destination one : all) {
       Offsets.Next from = start.next().getOrDefault(one, Offsets.Next.START);
-      scans.put(one, new TailScan(own, partitions.epoch(), producers, from));
+      scans.put(one, new TailScan(own, partitions.producerEpoch(), producers, from));
     }
     // The same offsets are saved again: until the tails are made anew, a successor needs them too.
     fenceAndRead(scans, hasCheckpoint ? start : null);

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One lane of one table. Its state changes only here, by a {@link Transition}, and {@link #check}
- * says what must hold in each. {@link Lifecycle} decides which move a mark calls for, {@link
- * Follower} merges rows, and {@link Following} accounts for the changes that have no event.
+ * says what must hold in each. {@link LaneLifecycle} decides which move a mark calls for, {@link
+ * LaneMerger} merges rows, and {@link EventContinuity} accounts for the changes that have no event.
  */
 final class LaneState {
   /** Why the lane's output has to be emptied before anything else happens to it. */
@@ -52,8 +53,8 @@ final class LaneState {
       Damage damage,
       @Nullable Failure failure,
       LaneProgress.@Nullable Gap gap,
-      Ledger.Saved ledger,
-      Copy.@Nullable Saved copy,
+      @JsonProperty("ledger") LaneEmitter.Saved emitter,
+      LaneCopy.@Nullable Saved copy,
       @Nullable Fingerprint fingerprint,
       @Nullable Watch watch,
       long refusedMillis,
@@ -76,7 +77,7 @@ final class LaneState {
           Damage.NONE,
           null,
           null,
-          Ledger.Saved.NEW,
+          LaneEmitter.Saved.NEW,
           null,
           null,
           null,
@@ -85,11 +86,11 @@ final class LaneState {
     }
   }
 
-  final Shard shard;
+  final ShardContext shard;
   final Placement placement;
   final int index;
-  Ledger ledger;
-  private final Following following;
+  LaneEmitter emitter;
+  private final EventContinuity following;
 
   /** Whether any lane may have emitted rows. Set by marks alone, so that lanes agree on it. */
   boolean written;
@@ -117,7 +118,7 @@ final class LaneState {
   private long freshSeq;
   private Damage damage;
   private @Nullable Failure failure;
-  private @Nullable Copy copy;
+  private @Nullable LaneCopy copy;
   private @Nullable Next next;
   private @Nullable Watch watch;
   private @Nullable Lane lane;
@@ -125,14 +126,14 @@ final class LaneState {
   /** Whether it has its capture from a {@code Mark.Created} alone, and so may have no topic. */
   private boolean unstarted;
 
-  LaneState(Shard shard, Saved saved) {
+  LaneState(ShardContext shard, Saved saved) {
     this.shard = shard;
     placement = saved.placement();
     index = placement.shards().indexOf(shard.index);
-    ledger = new Ledger(shard, saved.ledger());
+    emitter = new LaneEmitter(shard, saved.emitter());
     state = saved.state();
     generation = saved.generation();
-    following = new Following(saved);
+    following = new EventContinuity(saved);
     watch = saved.watch();
     unstarted = saved.unstarted();
     refusedMillis = saved.refusedMillis();
@@ -166,7 +167,7 @@ final class LaneState {
     return damage;
   }
 
-  @Nullable Copy copy() {
+  @Nullable LaneCopy copy() {
     return copy;
   }
 
@@ -299,7 +300,7 @@ final class LaneState {
         damage,
         failure,
         following.gap(),
-        ledger.save(),
+        emitter.save(),
         copy == null ? null : copy.save(),
         fingerprint,
         watch,
@@ -310,7 +311,7 @@ final class LaneState {
   LaneProgress report() {
     unreported = false;
     following.reported();
-    Ledger.Saved emitted = ledger.save();
+    LaneEmitter.Saved emitted = emitter.save();
     return new LaneProgress(
         placement,
         index,
@@ -411,28 +412,29 @@ final class LaneState {
     }
   }
 
-  void beginCopy(Copy.Mode mode, long estimatedBytes, long estimatedRows) {
-    move(mode == Copy.Mode.FRESH ? Transition.COPY : Transition.REPAIR);
+  void beginCopy(LaneCopy.Mode mode, long estimatedBytes, long estimatedRows) {
+    move(mode == LaneCopy.Mode.FRESH ? Transition.COPY : Transition.REPAIR);
     fingerprint = null;
     LaneProgress.Frozen frozen =
-        new LaneProgress.Frozen(ledger.save().seq(), ledger.save().digest());
-    Copy.Terms terms = new Copy.Terms(generation, mode, frozen, estimatedBytes, estimatedRows);
-    setCopy(Copy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
+        new LaneProgress.Frozen(emitter.save().seq(), emitter.save().digest());
+    LaneCopy.Terms terms =
+        new LaneCopy.Terms(generation, mode, frozen, estimatedBytes, estimatedRows);
+    setCopy(LaneCopy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
   }
 
   /** Empties the output with a truncate record, if it has rows and its format has one. */
   void tryToEmpty() {
     if (written && canTruncate()) {
-      ledger.truncate(lane(), false);
+      emitter.truncate(lane(), false);
       written = false;
     }
   }
 
   /** Counts from nothing again, and leaves what was emitted standing. */
   void abandonOutput() {
-    ledger.emptied();
+    emitter.emptied();
     written = false;
-    freshSeq = ledger.save().firstSeq();
+    freshSeq = emitter.save().firstSeq();
     setCapture(capture());
   }
 
@@ -447,8 +449,8 @@ final class LaneState {
     return isFollowing() && capture().shape().relation() == relation;
   }
 
-  private void setCopy(Copy.Saved saved, Windows windows) {
-    copy = new Copy(shard, capture(), saved, windows);
+  private void setCopy(LaneCopy.Saved saved, Windows windows) {
+    copy = new LaneCopy(shard, capture(), saved, windows);
     copy.setPaused(paused);
   }
 }

@@ -14,12 +14,12 @@ import java.util.stream.Stream;
 
 /** One shard's lanes, by name and by the relation that they follow. */
 final class Lanes {
-  private final Shard shard;
+  private final ShardContext shard;
   private final Map<TableName, LaneState> byName = new TreeMap<>();
   private final Map<Long, List<LaneState>> byRelation = new HashMap<>();
   private boolean indexed;
 
-  Lanes(Shard shard, List<LaneState.Saved> saved) {
+  Lanes(ShardContext shard, List<LaneState.Saved> saved) {
     this.shard = shard;
     saved.forEach(lane -> byName.put(lane.placement().table(), new LaneState(shard, lane)));
   }
@@ -50,7 +50,7 @@ final class Lanes {
   List<CopyView> planned() {
     List<CopyView> copies = new ArrayList<>();
     for (LaneState lane : all()) {
-      Copy copy = lane.copy();
+      LaneCopy copy = lane.copy();
       if (copy != null && (lane.index == 0 || copy.retracting())) {
         copies.add(copy);
       }
@@ -80,7 +80,7 @@ final class Lanes {
     }
   }
 
-  private Stream<Copy> copies() {
+  private Stream<LaneCopy> copies() {
     return all().stream().flatMap(lane -> Stream.ofNullable(lane.copy()));
   }
 

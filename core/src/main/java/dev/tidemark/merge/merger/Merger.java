@@ -11,8 +11,8 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public record Refusal(Predicate<Placement> tables, String reason, long pos) {}
 
   private final List<Refusal> refusals = new ArrayList<>();
-  private final Shard shard;
+  private final ShardContext shard;
   private final Lanes lanes;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
@@ -54,7 +54,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       long budgetBytes,
       Path spillDirectory,
       LongSupplier wallMillis) {
-    shard = new Shard(index, staging, new Spills(budgetBytes, spillDirectory), output, wallMillis);
+    shard =
+        new ShardContext(
+            index, staging, new SpillManager(budgetBytes, spillDirectory), output, wallMillis);
     shard.transaction = state.transaction();
     shard.emitted = state.emitted();
     shard.epoch = state.epoch();
@@ -82,7 +84,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     for (LaneState lane : lanes.all()) {
       if (brokenTables.contains(lane.placement.table().toString())) {
         events.broken(lane);
-        lane.ledger.release(Ending.LAST);
+        lane.emitter.release(RecordFlags.LAST);
         lane.interrupt(Math.max(0, Math.min(pos, shard.pos() - 1)), LaneState.Damage.LOST);
         damaged = true;
         // A replay would take the records that were dropped for sent.
@@ -106,7 +108,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       }
       case Entry.Row row -> {
         changes++;
-        apply(row.relation(), lane -> Follower.row(lane, row));
+        apply(row.relation(), lane -> LaneMerger.row(lane, row));
       }
       case Entry.Commit _ -> {
         // The next batch may be committed as a part, which has no report. It must not hold a
@@ -117,10 +119,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         release();
       }
       case Entry.Marked marked -> mark(marked.mark());
-      case Entry.Truncate truncate -> apply(truncate.relation(), Lifecycle::truncate);
+      case Entry.Truncate truncate -> apply(truncate.relation(), LaneLifecycle::truncate);
       case Entry.Altered altered -> {
         lanes.all().forEach(lane -> lane.unwatch(altered.relation()));
-        apply(altered.relation(), lane -> Lifecycle.altered(lane, altered));
+        apply(altered.relation(), lane -> LaneLifecycle.altered(lane, altered));
       }
     }
   }
@@ -132,7 +134,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     } else if (entry instanceof Entry.Row row) {
       for (LaneState lane : lanes.of(row.relation())) {
         if (lane.isFollowing()) {
-          Follower.restore(lane, row);
+          LaneMerger.restore(lane, row);
         }
       }
     }
@@ -196,7 +198,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   /** Lets go of the batch that has just been merged, as its transaction goes on. */
   public void parkHeldChanges() {
-    touched.forEach(lane -> lane.ledger.park());
+    touched.forEach(lane -> lane.emitter.park());
   }
 
   public MergerState save() {
@@ -282,7 +284,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         for (LaneState lane : lanes.all()) {
           // Resuming all also lifts the pauses of single tables.
           if (!pause.paused()) {
-            Lifecycle.mark(lane, new Mark.Pause(lane.placement, false));
+            LaneLifecycle.mark(lane, new Mark.Pause(lane.placement, false));
           }
           lane.unreported = true;
         }
@@ -303,7 +305,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       // Its early records could repeat seqs that were sent before the loss. Its start has a gap.
       return;
     }
-    apply(lane, same -> Lifecycle.mark(same, mark));
+    apply(lane, same -> LaneLifecycle.mark(same, mark));
     if (orphaned && !wasKnown && lane.isKnown()) {
       lane.interrupt(0, LaneState.Damage.LOST);
       damaged = true;
@@ -318,7 +320,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void heartbeat(Mark.Heartbeat heartbeat) {
     for (LaneState lane : lanes.all()) {
-      Copy copy = lane.copy();
+      LaneCopy copy = lane.copy();
       if (copy != null) {
         lane.unreported |= !copy.isPastBarrier();
         copy.heartbeat(heartbeat);
@@ -328,7 +330,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       }
     }
     for (Fingerprint now : heartbeat.fingerprints()) {
-      apply(now.relation(), lane -> Lifecycle.inspected(lane, now));
+      apply(now.relation(), lane -> LaneLifecycle.inspected(lane, now));
     }
   }
 
@@ -382,7 +384,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
           if (lane.isKnown() && lane.refusedMillis == 0 && refusal.tables().test(lane.placement)) {
             touch(lane);
             TableState before = lane.state();
-            Restarts.refuse(lane, refusal.reason());
+            LaneRestarter.refuse(lane, refusal.reason());
             events.moved(lane, before, false, merging);
             replayable = false;
             eventful = true;
@@ -402,7 +404,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       } else if (lane.damage() != LaneState.Damage.NONE) {
         touch(lane);
         replayable &= lane.damage() != LaneState.Damage.LOST;
-        Lifecycle.heal(lane);
+        LaneLifecycle.heal(lane);
         eventful = true;
         reshaped = true;
       }
@@ -412,7 +414,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private void release() {
     for (LaneState lane : touched) {
       boolean exact = lane.state() == TableState.LIVE && lane.lane().freshSeq() == 0;
-      lane.ledger.release(exact ? Ending.EXACT : Ending.LAST);
+      lane.emitter.release(exact ? RecordFlags.EXACT : RecordFlags.LAST);
       lane.touched = false;
     }
     touched.clear();

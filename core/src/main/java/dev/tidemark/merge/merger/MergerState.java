@@ -79,7 +79,7 @@ public record MergerState(
         LaneState.Damage.LOST,
         lane.error() == null ? null : new LaneState.Failure(lane.error(), lane.retry()),
         lane.gap(),
-        new Ledger.Saved(lane.seq(), lane.earlySeq(), lane.firstSeq(), lane.digest()),
+        new LaneEmitter.Saved(lane.seq(), lane.earlySeq(), lane.firstSeq(), lane.digest()),
         null,
         null,
         null,

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The events are taken at each commit, and a replay records none, so each is logged once.
  */
 final class TableEvents {
-  private final Shard shard;
+  private final ShardContext shard;
   private final List<TableEvent> events = new ArrayList<>();
   private boolean muted;
 
-  TableEvents(Shard shard) {
+  TableEvents(ShardContext shard) {
     this.shard = shard;
   }
 
@@ -56,7 +56,7 @@ final class TableEvents {
               "is live after its %s, with %d rows"
                   .formatted(
                       before == TableState.REPAIRING ? "repair" : "copy",
-                      lane.ledger.save().digest().rows());
+                      lane.emitter.save().digest().rows());
           case FAILED -> "has failed: " + Objects.requireNonNull(lane.save().failure()).reason();
           case RETIRED ->
               entry instanceof Entry.Marked(long _, Mark.Retire retire) && !retire.dropped()

@@ -17,20 +17,20 @@ final class Tombstones {
    * one goes to the schemas topic, which is kept.
    */
   static void forget(LaneState lane, Tombstone tombstone) {
-    Ledger.Saved emitted = lane.ledger.save();
+    LaneEmitter.Saved emitted = lane.emitter.save();
     boolean idle = lane.state() == TableState.RETIRED || !lane.hasCapture();
     if (!idle
         || !emitted.digest().equals(Digest.EMPTY)
         || !tombstone.raised(lane.index, emitted.seq(), emitted.earlySeq()).equals(tombstone)) {
       return;
     }
-    Shard shard = lane.shard;
+    ShardContext shard = lane.shard;
     if (lane.hasCapture()) {
       long micros = shard.transaction.commitMicros();
       ShardProgress last =
           new ShardProgress(
               shard.index, shard.epoch, shard.pos(), micros, 0, false, List.of(lane.report()));
-      lane.ledger.schema(new Lane(lane.capture(), lane.index, lane.lane().freshSeq(), last));
+      lane.emitter.schema(new Lane(lane.capture(), lane.index, lane.lane().freshSeq(), last));
     }
     shard.forgotten.add(lane.placement.table());
   }
@@ -38,10 +38,11 @@ final class Tombstones {
   /** A lane that was not forgotten is at or beyond the tombstone, and stays as it is. */
   static void revive(LaneState lane, Tombstone tombstone) {
     if (!lane.hasCapture() && lane.index < tombstone.seqs().size()) {
-      Ledger.Saved emitted = lane.ledger.save();
+      LaneEmitter.Saved emitted = lane.emitter.save();
       long seq = Math.max(emitted.seq(), tombstone.seqs().get(lane.index));
       long earlySeq = Math.max(emitted.earlySeq(), tombstone.earlySeqs().get(lane.index));
-      lane.ledger = new Ledger(lane.shard, new Ledger.Saved(seq, earlySeq, seq + 1, Digest.EMPTY));
+      lane.emitter =
+          new LaneEmitter(lane.shard, new LaneEmitter.Saved(seq, earlySeq, seq + 1, Digest.EMPTY));
     }
   }
 }

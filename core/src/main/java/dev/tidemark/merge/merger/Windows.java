@@ -7,7 +7,7 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.model.row.Tally;
+import dev.tidemark.model.row.RowMultiset;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -37,15 +37,15 @@ final class Windows implements AutoCloseable {
 
   private record Doubtful(long txid, long pos) {}
 
-  private final Shard shard;
-  private final Backlog backlog;
+  private final ShardContext shard;
+  private final WindowBuffer backlog;
   private final Map<Long, Window> open = new LinkedHashMap<>();
   private final Deque<Doubtful> doubtful = new ArrayDeque<>();
   private final long savedDoubtfulFrom;
 
-  Windows(Shard shard, Saved saved) {
+  Windows(ShardContext shard, Saved saved) {
     this.shard = shard;
-    this.backlog = new Backlog(shard.spills);
+    this.backlog = new WindowBuffer(shard.spills);
     this.savedDoubtfulFrom = saved.doubtfulFrom();
     saved.open().forEach(window -> open.put(window.read(), window));
   }
@@ -131,7 +131,7 @@ final class Windows implements AutoCloseable {
    * one before. As a keyed image comes and goes in turn, its sum is then never zero, and has the
    * sign of its last change.
    */
-  void fold(Mark.High high, Predicate<Slice> inRange, Tally tally) {
+  void fold(Mark.High high, Predicate<Slice> inRange, RowMultiset multiset) {
     long step = isByKey(high.read()) ? 1 : 0;
     long[] weight = {1};
     backlog.scan(
@@ -139,7 +139,7 @@ final class Windows implements AutoCloseable {
         high.chunk(),
         (hash, txid, count, image) -> {
           if (high.chunk().hasHash(hash) && !high.token().sees(txid) && inRange.test(image)) {
-            tally.add(hash, image, count * weight[0]);
+            multiset.add(hash, image, count * weight[0]);
             weight[0] += step;
           }
         });

@@ -29,7 +29,7 @@ public final class CopyMap {
    * @param windows the ranges of the reads under way
    */
   public static String draw(
-      Plane plane, List<Point> bounds, List<Chunk> uncovered, Collection<Range> windows) {
+      ValueAxis axis, List<Point> bounds, List<Chunk> uncovered, Collection<Range> windows) {
     Set<List<String>> readFrom = new HashSet<>();
     windows.forEach(window -> readFrom.add(window.from()));
     boolean readingAll = windows.contains(Range.ALL);
@@ -37,7 +37,7 @@ public final class CopyMap {
     char[] cells = new char[CELLS];
     Arrays.fill(cells, COVERED);
     for (Chunk chunk : uncovered) {
-      int found = Collections.binarySearch(bounds, plane.from(chunk.range()));
+      int found = Collections.binarySearch(bounds, axis.from(chunk.range()));
       int region = Math.abs(found + 1);
       boolean fromStart = found >= 0 || chunk.range().from().isEmpty();
       boolean reading = readingAll || readFrom.contains(chunk.range().from());

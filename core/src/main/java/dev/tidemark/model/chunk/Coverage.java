@@ -18,17 +18,17 @@ import java.util.function.Function;
 public final class Coverage {
   private record Strip(List<String> from, HashSpans hashes) {}
 
-  private final Plane plane;
+  private final ValueAxis axis;
   private final NavigableMap<Point, Strip> strips = new TreeMap<>();
 
-  public Coverage(Plane plane, List<Chunk> covered) {
-    this.plane = plane;
+  public Coverage(ValueAxis axis, List<Chunk> covered) {
+    this.axis = axis;
     strips.put(Point.BOTTOM, new Strip(List.of(), HashSpans.NONE));
     covered.forEach(this::add);
   }
 
   public boolean contains(Slice image, long hash) {
-    Point point = strips.size() == 1 ? Point.BOTTOM : plane.of(image);
+    Point point = strips.size() == 1 ? Point.BOTTOM : axis.of(image);
     return stripAt(point).hashes().contains(hash);
   }
 
@@ -38,8 +38,8 @@ public final class Coverage {
 
   /** Whether the chunk has an area, and none of it is covered. */
   public boolean admits(Chunk chunk) {
-    Point from = plane.from(chunk.range());
-    Point to = plane.to(chunk.range());
+    Point from = axis.from(chunk.range());
+    Point to = axis.to(chunk.range());
     return chunk.fromHash() < chunk.toHash()
         && from.compareTo(to) < 0
         && strips.subMap(requireNonNull(strips.floorKey(from)), to).values().stream()
@@ -48,8 +48,8 @@ public final class Coverage {
 
   /** Covers a chunk that it {@linkplain #admits admits}. */
   public void add(Chunk chunk) {
-    Point from = plane.from(chunk.range());
-    Point to = plane.to(chunk.range());
+    Point from = axis.from(chunk.range());
+    Point to = axis.to(chunk.range());
     cut(strips, from, chunk.range().from());
     cut(strips, to, chunk.range().to());
     strips

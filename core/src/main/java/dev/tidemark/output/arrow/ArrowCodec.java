@@ -9,9 +9,9 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.ImageBuilder;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.Rows;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ public final class ArrowCodec implements Codec {
   }
 
   @Override
-  public void changes(List<Change> run, Ending ending, RecordSink sink) {
+  public void changes(List<Change> run, RecordFlags ending, RecordSink sink) {
     Vector[] vectors = vectors(run.size());
     Rows.of(run, ending, new RowVectors(vectors)::add);
     Change first = run.getFirst();
@@ -51,7 +51,7 @@ public final class ArrowCodec implements Codec {
 
   @Override
   public void rows(
-      long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink) {
+      long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink) {
     Vector[] vectors = vectors(rows.entries());
     Rows.of(firstSeq, pos, rows, repair, ending, new RowVectors(vectors)::add);
     write(rows.entries(), vectors, firstSeq, firstSeq + rows.entries() - 1, pos, sink);
@@ -73,7 +73,7 @@ public final class ArrowCodec implements Codec {
   }
 
   @Override
-  public Consumer<Slice> decoder(Consumer<Emission> sink) {
+  public Consumer<Slice> decoder(Consumer<OutputRow> sink) {
     Map<Integer, ArrowCodec> byColumns = new HashMap<>(Map.of(columns.size(), this));
     return value -> guarded(() -> read(new ByteReader(value), byColumns)).forEach(sink);
   }
@@ -91,7 +91,7 @@ public final class ArrowCodec implements Codec {
     }
   }
 
-  private List<Emission> read(ByteReader in, Map<Integer, ArrowCodec> byColumns) {
+  private List<OutputRow> read(ByteReader in, Map<Integer, ArrowCodec> byColumns) {
     Slice foundSchema = Messages.next(in);
     Messages.Layout layout = Messages.readBatch(Messages.next(in));
     ArrowCodec writer =
@@ -104,7 +104,7 @@ public final class ArrowCodec implements Codec {
     RowVectors found = new RowVectors(Vector.readAll(writer.flattened, layout, in));
     ImageBuilder image = new ImageBuilder();
     ByteWriter scratch = new ByteWriter(32);
-    List<Emission> rows = new ArrayList<>();
+    List<OutputRow> rows = new ArrayList<>();
     for (int row = 0; row < layout.rows(); row++) {
       rows.add(found.get(row, image, scratch));
     }

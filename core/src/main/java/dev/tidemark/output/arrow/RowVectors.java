@@ -4,10 +4,10 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.ImageBuilder;
 import dev.tidemark.output.Labels;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,7 @@ final class RowVectors {
     cells = new Cells(columns);
   }
 
-  void add(Emission emission, Ending ending) {
+  void add(OutputRow emission, RecordFlags ending) {
     int row = rows++;
     vectors[SEQ].setLong(row, emission.seq());
     vectors[POS].setLong(row, emission.pos());
@@ -62,13 +62,13 @@ final class RowVectors {
     if (why != null) {
       setLabel(origin, row, Labels.of(why));
     }
-    vectors[last].setBool(row, ending != Ending.MORE);
-    vectors[exact].setBool(row, ending == Ending.EXACT);
+    vectors[last].setBool(row, ending != RecordFlags.MORE);
+    vectors[exact].setBool(row, ending == RecordFlags.EXACT);
   }
 
-  /** A null number reads as zero, which is what {@link Emission} wants. */
-  Emission get(int row, ImageBuilder image, ByteWriter scratch) {
-    return new Emission(
+  /** A null number reads as zero, which is what {@link OutputRow} wants. */
+  OutputRow get(int row, ImageBuilder image, ByteWriter scratch) {
+    return new OutputRow(
         vectors[SEQ].longAt(row),
         vectors[POS].longAt(row),
         Labels.op(vectors[OP].textAt(row)),

@@ -11,10 +11,10 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Labels;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.Rows;
 import dev.tidemark.output.json.JsonObjects;
@@ -79,23 +79,23 @@ public final class DebeziumCodec implements Codec {
   }
 
   @Override
-  public void changes(List<Change> run, Ending ending, RecordSink sink) {
+  public void changes(List<Change> run, RecordFlags ending, RecordSink sink) {
     Rows.of(run, ending, new Writer(sink)::write);
   }
 
   @Override
   public void rows(
-      long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink) {
+      long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink) {
     Rows.of(firstSeq, pos, rows, repair, ending, new Writer(sink)::write);
   }
 
   @Override
-  public Consumer<Slice> decoder(Consumer<Emission> sink) {
+  public Consumer<Slice> decoder(Consumer<OutputRow> sink) {
     return new DebeziumDecoder(shape, row, sourceOpening, sink);
   }
 
   private static Slice opening(String schema) {
-    return Slice.utf8(Members.SCHEMA.text() + schema + Members.PAYLOAD.text());
+    return Slice.utf8(EnvelopeFields.SCHEMA.text() + schema + EnvelopeFields.PAYLOAD.text());
   }
 
   private final class Writer {
@@ -107,7 +107,7 @@ public final class DebeziumCodec implements Codec {
       this.sink = sink;
     }
 
-    void write(Emission emission, Ending ending) {
+    void write(OutputRow emission, RecordFlags ending) {
       if (emission.op() == Op.TRUNCATE || emission.count() != 1) {
         throw new IllegalStateException("the debezium format has neither truncates nor counts");
       }
@@ -115,7 +115,7 @@ public final class DebeziumCodec implements Codec {
       Slice before = emission.before();
       Slice after = emission.after();
       if (before != null && after != null && keysDiffer(before, after)) {
-        record(emission, before, null, Ending.MORE, keyOf(after));
+        record(emission, before, null, RecordFlags.MORE, keyOf(after));
         record(emission, null, after, ending, keyOf(before));
       } else {
         record(emission, before, after, ending, null);
@@ -130,27 +130,27 @@ public final class DebeziumCodec implements Codec {
 
     /** {@code otherKey} is that of the other half of a change of key. */
     private void record(
-        Emission emission,
+        OutputRow emission,
         @Nullable Slice before,
         @Nullable Slice after,
-        Ending ending,
+        RecordFlags ending,
         @Nullable Slice otherKey) {
       ByteWriter out = sink.value();
       out.write(valueOpening);
-      out.write(Members.BEFORE);
+      out.write(EnvelopeFields.BEFORE);
       boolean beforeIsExact = row.write(out, before, cells);
-      out.write(Members.AFTER);
+      out.write(EnvelopeFields.AFTER);
       boolean afterIsExact = row.write(out, after, cells);
       writeKey(sink.key());
       writeSource(out, emission);
       if (emission.op() == Op.UPDATE && (before == null || after == null)) {
-        out.write(Members.KEY_CHANGE);
+        out.write(EnvelopeFields.KEY_CHANGE);
       }
-      writeTexts(out, Members.BEFORE_TEXT, beforeIsExact ? null : before);
-      writeTexts(out, Members.AFTER_TEXT, afterIsExact ? null : after);
-      out.write(ending == Ending.MORE ? EMPTY : LAST);
-      out.write(ending == Ending.EXACT ? EXACT : EMPTY);
-      out.write(Members.OP);
+      writeTexts(out, EnvelopeFields.BEFORE_TEXT, beforeIsExact ? null : before);
+      writeTexts(out, EnvelopeFields.AFTER_TEXT, afterIsExact ? null : after);
+      out.write(ending == RecordFlags.MORE ? EMPTY : LAST);
+      out.write(ending == RecordFlags.EXACT ? EXACT : EMPTY);
+      out.write(EnvelopeFields.OP);
       out.writeByte(
           emission.op() == Op.READ ? 'r' : after == null ? 'd' : before == null ? 'c' : 'u');
       out.writeByte('"');
@@ -180,24 +180,24 @@ public final class DebeziumCodec implements Codec {
       }
     }
 
-    private void writeSource(ByteWriter out, Emission emission) {
-      out.write(Members.SOURCE);
+    private void writeSource(ByteWriter out, OutputRow emission) {
+      out.write(EnvelopeFields.SOURCE);
       out.write(sourceOpening);
       out.write(emission.op() == Op.READ ? SNAPSHOT : STREAMED);
       writeTimes(out, emission.commitMicros());
-      out.write(Members.TXID);
+      out.write(EnvelopeFields.TXID);
       if (emission.txid() == 0) {
         out.write(JsonText.NULL);
       } else {
         Decimal.write(out, emission.txid());
       }
-      out.write(Members.LSN);
+      out.write(EnvelopeFields.LSN);
       Decimal.write(out, emission.pos());
-      out.write(Members.SEQ);
+      out.write(EnvelopeFields.SEQ);
       Decimal.write(out, emission.seq());
       Change.Origin origin = emission.origin();
       if (origin != null) {
-        out.write(Members.ORIGIN);
+        out.write(EnvelopeFields.ORIGIN);
         JsonText.write(out, Labels.of(origin));
       }
     }
@@ -230,7 +230,7 @@ public final class DebeziumCodec implements Codec {
       return exact;
     }
 
-    private void finish(Emission emission, Slice keyHeader, @Nullable Slice otherKey) {
+    private void finish(OutputRow emission, Slice keyHeader, @Nullable Slice otherKey) {
       if (otherKey != null) {
         sink.header(keyHeader, otherKey);
       }
@@ -239,11 +239,11 @@ public final class DebeziumCodec implements Codec {
     }
 
     private static void writeTimes(ByteWriter out, long micros) {
-      out.write(Members.TS_MS);
+      out.write(EnvelopeFields.TS_MS);
       Decimal.write(out, micros / 1_000);
-      out.write(Members.TS_US);
+      out.write(EnvelopeFields.TS_US);
       Decimal.write(out, micros);
-      out.write(Members.TS_NS);
+      out.write(EnvelopeFields.TS_NS);
       Decimal.write(out, micros * 1_000);
     }
 

@@ -6,10 +6,10 @@ import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Emission;
 import dev.tidemark.output.ImageBuilder;
 import dev.tidemark.output.Labels;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.json.JsonObjects;
 import dev.tidemark.output.json.JsonScanner;
 import dev.tidemark.output.json.JsonText;
@@ -24,12 +24,12 @@ final class DebeziumDecoder implements Consumer<Slice> {
 
   private final JsonObjects row;
   private final Slice sourceOpening;
-  private final Consumer<Emission> sink;
+  private final Consumer<OutputRow> sink;
   private final Map<Slice, Integer> columnsByName = new HashMap<>();
   private final ImageBuilder image = new ImageBuilder();
-  private @Nullable Emission firstHalf;
+  private @Nullable OutputRow firstHalf;
 
-  DebeziumDecoder(Shape shape, JsonObjects row, Slice sourceOpening, Consumer<Emission> sink) {
+  DebeziumDecoder(Shape shape, JsonObjects row, Slice sourceOpening, Consumer<OutputRow> sink) {
     this.row = row;
     this.sourceOpening = sourceOpening;
     this.sink = sink;
@@ -41,34 +41,35 @@ final class DebeziumDecoder implements Consumer<Slice> {
   @Override
   public void accept(Slice value) {
     JsonScanner in = new JsonScanner(value);
-    if (in.take(Members.SCHEMA)) {
+    if (in.take(EnvelopeFields.SCHEMA)) {
       in.any();
-      in.expect(Members.PAYLOAD);
+      in.expect(EnvelopeFields.PAYLOAD);
     }
-    Slice beforeJson = member(in, Members.BEFORE);
-    Slice afterJson = member(in, Members.AFTER);
-    in.expect(Members.SOURCE);
+    Slice beforeJson = member(in, EnvelopeFields.BEFORE);
+    Slice afterJson = member(in, EnvelopeFields.AFTER);
+    in.expect(EnvelopeFields.SOURCE);
     in.expect(sourceOpening);
     member(in, SNAPSHOT);
-    member(in, Members.TS_MS);
-    long commitMicros = Decimal.parse(member(in, Members.TS_US));
-    member(in, Members.TS_NS);
-    in.expect(Members.TXID);
+    member(in, EnvelopeFields.TS_MS);
+    long commitMicros = Decimal.parse(member(in, EnvelopeFields.TS_US));
+    member(in, EnvelopeFields.TS_NS);
+    in.expect(EnvelopeFields.TXID);
     long txid = in.take(JsonText.NULL) ? 0 : in.number();
-    long pos = Decimal.parse(member(in, Members.LSN));
-    long seq = Decimal.parse(member(in, Members.SEQ));
-    Change.Origin origin = in.take(Members.ORIGIN) ? Labels.origin(in.string()) : null;
-    boolean keyChange = in.take(Members.KEY_CHANGE);
-    Slice before = row.read(new JsonScanner(beforeJson), texts(in, Members.BEFORE_TEXT), image);
-    Slice after = row.read(new JsonScanner(afterJson), texts(in, Members.AFTER_TEXT), image);
+    long pos = Decimal.parse(member(in, EnvelopeFields.LSN));
+    long seq = Decimal.parse(member(in, EnvelopeFields.SEQ));
+    Change.Origin origin = in.take(EnvelopeFields.ORIGIN) ? Labels.origin(in.string()) : null;
+    boolean keyChange = in.take(EnvelopeFields.KEY_CHANGE);
+    Slice before =
+        row.read(new JsonScanner(beforeJson), texts(in, EnvelopeFields.BEFORE_TEXT), image);
+    Slice after = row.read(new JsonScanner(afterJson), texts(in, EnvelopeFields.AFTER_TEXT), image);
     while (in.take(',')) {
       in.any();
     }
-    in.expect(Members.OP);
+    in.expect(EnvelopeFields.OP);
     JsonScanner.require(before != null || after != null);
     Op op =
         in.take('r') ? Op.READ : after == null ? Op.DELETE : before == null ? Op.INSERT : Op.UPDATE;
-    Emission emission = new Emission(seq, pos, op, 1, before, after, txid, commitMicros, origin);
+    OutputRow emission = new OutputRow(seq, pos, op, 1, before, after, txid, commitMicros, origin);
     if (!keyChange) {
       sink.accept(emission);
     } else if (after == null) {
@@ -76,7 +77,7 @@ final class DebeziumDecoder implements Consumer<Slice> {
     } else {
       JsonScanner.require(firstHalf != null && firstHalf.seq() == seq);
       Slice old = requireNonNull(firstHalf).before();
-      sink.accept(new Emission(seq, pos, Op.UPDATE, 1, old, after, txid, commitMicros, origin));
+      sink.accept(new OutputRow(seq, pos, Op.UPDATE, 1, old, after, txid, commitMicros, origin));
     }
   }
 

@@ -4,8 +4,8 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
-import dev.tidemark.output.Emission;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.TopicReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class LaneReplay {
   /** A change of key is several records with one seq. */
   private final boolean sharesSeqs;
 
-  private final Consumer<Emission> sink;
+  private final Consumer<OutputRow> sink;
   private final Consumer<Slice> decoder;
   private final List<String> flaws = new ArrayList<>();
   private boolean broken;
@@ -33,7 +33,7 @@ public final class LaneReplay {
   private long offset;
 
   /** The sink gets stray rows too, as a consumer would. A row's flaw is noted before it does. */
-  public LaneReplay(Capture capture, long firstSeq, Consumer<Emission> sink) {
+  public LaneReplay(Capture capture, long firstSeq, Consumer<OutputRow> sink) {
     this.firstSeq = firstSeq;
     this.sink = sink;
     sharesSeqs = capture.settings().format() == Format.DEBEZIUM;
@@ -95,7 +95,7 @@ public final class LaneReplay {
     return broken;
   }
 
-  private void emit(Emission emission) {
+  private void emit(OutputRow emission) {
     // A record of many rows may begin before the first that is wanted.
     if (emission.seq() < firstSeq && seq < firstSeq) {
       return;

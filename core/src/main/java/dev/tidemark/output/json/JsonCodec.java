@@ -8,11 +8,11 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.ImageBuilder;
 import dev.tidemark.output.Labels;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.Rows;
 import java.util.List;
@@ -47,13 +47,13 @@ public final class JsonCodec implements Codec {
   }
 
   @Override
-  public void changes(List<Change> run, Ending ending, RecordSink sink) {
+  public void changes(List<Change> run, RecordFlags ending, RecordSink sink) {
     Rows.of(run, ending, new Writer(sink)::write);
   }
 
   @Override
   public void rows(
-      long firstSeq, long pos, Segment rows, boolean repair, Ending ending, RecordSink sink) {
+      long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink) {
     Rows.of(firstSeq, pos, rows, repair, ending, new Writer(sink)::write);
   }
 
@@ -72,7 +72,7 @@ public final class JsonCodec implements Codec {
       this.sink = sink;
     }
 
-    private Slice middleOf(Emission emission) {
+    private Slice middleOf(OutputRow emission) {
       if (emission.op() != op || emission.pos() != pos || emission.count() != count) {
         op = emission.op();
         pos = emission.pos();
@@ -89,7 +89,7 @@ public final class JsonCodec implements Codec {
       return middle.slice();
     }
 
-    void write(Emission emission, Ending ending) {
+    void write(OutputRow emission, RecordFlags ending) {
       ByteWriter out = sink.value();
       out.write(SEQ);
       Decimal.write(out, emission.seq());
@@ -122,12 +122,12 @@ public final class JsonCodec implements Codec {
   }
 
   @Override
-  public Consumer<Slice> decoder(Consumer<Emission> sink) {
+  public Consumer<Slice> decoder(Consumer<OutputRow> sink) {
     ImageBuilder image = new ImageBuilder();
     return value -> sink.accept(read(new JsonScanner(value), image));
   }
 
-  private Emission read(JsonScanner in, ImageBuilder image) {
+  private OutputRow read(JsonScanner in, ImageBuilder image) {
     in.expect(SEQ);
     long seq = in.number();
     in.expect(POS);
@@ -144,6 +144,6 @@ public final class JsonCodec implements Codec {
     long commitMicros = in.take(TS) ? in.number() : 0;
     Change.Origin origin = in.take(ORIGIN) ? Labels.origin(in.string()) : null;
     JsonScanner.require(in.take(MORE) || in.take(LAST) || in.take(EXACT));
-    return new Emission(seq, pos, op, count, before, after, txid, commitMicros, origin);
+    return new OutputRow(seq, pos, op, count, before, after, txid, commitMicros, origin);
   }
 }

@@ -28,7 +28,7 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One slot is given tables 0 to 4, which are all thought to be tiny. */
+/** One reader is given tables 0 to 4, which are all thought to be tiny. */
 class BatchJobTest {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final Slice ROW = Image.of(List.of("1", "x".repeat(1000)));
@@ -88,8 +88,8 @@ class BatchJobTest {
         new ReadingPorts(
             fake(Source.class), node, crew.copy, crew, crew.copy, crew.copy, new Random(1));
     Limits limits = new Limits(CHUNK_BYTES, 16 * CHUNK_BYTES, spills);
-    try (TaskRunner slot = new TaskRunner(ports, queue, () -> limits, _ -> {}, Runnable::run)) {
-      for (int steps = 0; slot.step(0) != TaskRunner.Step.IDLE; steps++) {
+    try (TaskRunner runner = new TaskRunner(ports, queue, () -> limits, _ -> {}, Runnable::run)) {
+      for (int steps = 0; runner.step(0) != TaskRunner.Step.IDLE; steps++) {
         assertThat(steps).isLessThan(100);
       }
     }

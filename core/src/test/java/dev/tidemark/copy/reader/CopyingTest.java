@@ -37,9 +37,9 @@ class CopyingTest {
   }
 
   @Test
-  void aSlotReadsOnWhileItsLastChunkIsStaged() {
+  void aReaderReadsOnWhileItsLastChunkIsStaged() {
     Crew crew = crew(BY_ID, BYTES, row -> (long) row);
-    crew.runUntil(() -> crew.copy.windows().size() > crew.nodes.size() * Crew.SLOTS);
+    crew.runUntil(() -> crew.copy.windows().size() > crew.nodes.size() * Crew.READERS);
     finish(crew);
     assertThat(crew.table.rowsRead).isEqualTo(ROWS);
   }
@@ -61,12 +61,12 @@ class CopyingTest {
   }
 
   @Test
-  void aChunkThatCannotBeStagedIsRacedAndItsSlotTakesNoMore() {
+  void aChunkThatCannotBeStagedIsRacedAndItsReaderTakesNoMore() {
     Crew crew = crew(BY_ID, BYTES, row -> (long) row);
     Crew.Node cutOff = crew.nodes.get("a");
     cutOff.aside = _ -> {};
     finish(crew);
-    assertThat(cutOff.taskQueue.bytesRead()).isBetween(1L, 2 * Crew.SLOTS * Crew.CHUNK_BYTES);
+    assertThat(cutOff.taskQueue.bytesRead()).isBetween(1L, 2 * Crew.READERS * Crew.CHUNK_BYTES);
   }
 
   /** As happens when the next read is of a large tie, and takes seconds. */
@@ -74,15 +74,15 @@ class CopyingTest {
   void aChunkThatIsTakenBackLeavesTheNextReadAlone() {
     Crew crew = crew(BY_ID, BYTES, row -> (long) row);
     Crew.Node node = crew.nodes.get("a");
-    TaskRunner slot = node.slots.getFirst();
+    TaskRunner runner = node.runners.getFirst();
     order(crew, node, 1);
     order(crew, node, 2);
     while (crew.copy.windows().size() < 2) {
-      slot.step(0);
+      runner.step(0);
     }
     node.taskQueue.accept(0, new Message.Release(List.of(1L)), 0);
-    while (slot.stake() > 0) {
-      slot.step(0);
+    while (runner.stake() > 0) {
+      runner.step(0);
     }
     assertThat(crew.copy.output.keySet())
         .containsExactlyInAnyOrderElementsOf(
@@ -90,16 +90,16 @@ class CopyingTest {
   }
 
   @Test
-  void aSlotThatIsTakenAwayClosesItsConnectionWhileItsChunkCannotBeStaged() {
+  void aReaderThatIsTakenAwayClosesItsConnectionWhileItsChunkCannotBeStaged() {
     Crew crew = crew(BY_ID, BYTES, row -> (long) row);
     Crew.Node node = crew.nodes.get("a");
-    TaskRunner slot = node.slots.getFirst();
+    TaskRunner runner = node.runners.getFirst();
     node.aside = _ -> node.aside = Runnable::run;
     order(crew, node, 1);
-    while (slot.step(0) == TaskRunner.Step.BUSY) {
+    while (runner.step(0) == TaskRunner.Step.BUSY) {
       assertThat(crew.closed).isEmpty();
     }
-    slot.abort();
+    runner.abort();
     assertThat(crew.closed).hasSize(1);
   }
 

@@ -6,7 +6,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.copy.planner.Planner;
-import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.task.Message;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
@@ -34,9 +34,9 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /** A planner and three reader nodes on one thread and one clock, copying one table. */
-final class Crew implements Runs {
+final class Crew implements RunStore {
   static final long CHUNK_BYTES = 4096;
-  static final int SLOTS = 2;
+  static final int READERS = 2;
   private static final int TICK_MILLIS = 10;
 
   final FakeTable table = new FakeTable();
@@ -72,7 +72,7 @@ final class Crew implements Runs {
   }
 
   void kill(String node) {
-    nodes.remove(node).slots.forEach(TaskRunner::close);
+    nodes.remove(node).runners.forEach(TaskRunner::close);
   }
 
   void runUntil(BooleanSupplier done) {
@@ -86,7 +86,7 @@ final class Crew implements Runs {
       for (Node node : nodes.values()) {
         node.taskQueue.tick(nowMillis);
         if (!node.stuck) {
-          node.slots.forEach(slot -> slot.step(nowMillis));
+          node.runners.forEach(runner -> runner.step(nowMillis));
         }
       }
     }
@@ -158,12 +158,12 @@ final class Crew implements Runs {
     return copy.apply(mark);
   }
 
-  /** A stuck node still reports, but its slots stand still. */
+  /** A stuck node still reports, but its readers stand still. */
   final class Node implements Mailbox {
     final TaskQueue taskQueue = new TaskQueue(this);
     boolean stuck;
     Executor aside = Runnable::run;
-    final List<TaskRunner> slots = new ArrayList<>();
+    final List<TaskRunner> runners = new ArrayList<>();
     private final String name;
 
     Node(String name) {
@@ -171,8 +171,8 @@ final class Crew implements Runs {
       ReadingPorts ports =
           new ReadingPorts(only(Source.class), this, copy, Crew.this, copy, copy, random);
       Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
-      while (slots.size() < SLOTS) {
-        slots.add(
+      while (runners.size() < READERS) {
+        runners.add(
             new TaskRunner(ports, taskQueue, () -> limits, _ -> {}, work -> aside.execute(work)));
       }
     }
@@ -197,7 +197,7 @@ final class Crew implements Runs {
     @Override
     public Optional<Assignment> assignment() {
       Map<String, Integer> readers = new TreeMap<>();
-      nodes.keySet().forEach(node -> readers.put(node, SLOTS));
+      nodes.keySet().forEach(node -> readers.put(node, READERS));
       return Optional.of(new Assignment("planner", "planner", List.of("planner"), readers, 0));
     }
   }

@@ -7,9 +7,9 @@ import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Coverage;
-import dev.tidemark.model.chunk.Plane;
 import dev.tidemark.model.chunk.Point;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.LaneProgress;
@@ -23,10 +23,10 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Emitted;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputReader;
+import dev.tidemark.output.OutputRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,7 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Stands in for a merger on a table that has no changes to merge: it takes marks at once. */
-final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
+final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputReader {
   static final long GENERATION = 1;
 
   final Map<Slice, Long> output = new HashMap<>();
@@ -52,7 +52,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
   long pos = GENERATION;
 
   private final Capture capture;
-  private final Plane plane;
+  private final ValueAxis axis;
   private final Coverage coverage;
   private final Map<Long, Range> windows = new LinkedHashMap<>();
   private final List<Mark.Scanned> scans = new ArrayList<>();
@@ -68,8 +68,8 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
             placement,
             new Settings(Format.JSON, false, false, false, false),
             chunkColumns);
-    plane = new Plane(FakeTable.SHAPE, chunkColumns);
-    coverage = new Coverage(plane, List.of());
+    axis = new ValueAxis(FakeTable.SHAPE, chunkColumns);
+    coverage = new Coverage(axis, List.of());
   }
 
   boolean complete() {
@@ -85,7 +85,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
       case Mark.Scanned scan -> scans.add(scan);
       case Mark.Regions cut when regions == null -> {
         regions = cut.bounds();
-        regions.forEach(bound -> regionPoints.put(plane.at(bound), bound));
+        regions.forEach(bound -> regionPoints.put(axis.at(bound), bound));
       }
       case Mark.High high -> high(high);
       default -> {}
@@ -100,7 +100,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
       List<Segment> segments = staged.get((int) high.staged().getFirst().offset());
       chunkSizes.add(segments.stream().mapToLong(segment -> segment.rows().length()).sum());
       RowHasher hasher = new RowHasher(List.of());
-      Predicate<Slice> within = plane.within(high.chunk().range());
+      Predicate<Slice> within = axis.within(high.chunk().range());
       for (Segment segment : segments) {
         segment.forEach((image, count) -> {
           assertThat(within.test(image) && high.chunk().hasHash(hasher.hash(image))).isTrue();
@@ -120,10 +120,10 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, Emitted {
   }
 
   @Override
-  public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<Emission> sink) {
+  public long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
     long seq = firstSeq;
     for (; seq > earlierLost && seq <= Math.min(lastSeq, earlier.size()); seq++) {
-      sink.accept(new Emission(seq, 0, Op.READ, 1, null, earlier.get((int) seq - 1), 0, 0, null));
+      sink.accept(new OutputRow(seq, 0, Op.READ, 1, null, earlier.get((int) seq - 1), 0, 0, null));
     }
     return seq - 1;
   }

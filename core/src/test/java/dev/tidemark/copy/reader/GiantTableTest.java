@@ -31,14 +31,14 @@ import org.junit.jupiter.api.Test;
  */
 class GiantTableTest implements Mailbox {
   private static final long CHUNK_BYTES = 4 << 20;
-  private static final int SLOTS = 64;
+  private static final int READERS = 64;
 
   private final FakeCopy copy = new FakeCopy(List.of(0));
   private final List<Task> tasks = new ArrayList<>();
   private final Random random = new Random(1);
 
   @Test
-  void stateFollowsTheSlotsAndNotTheChunks() {
+  void stateFollowsTheReadersAndNotTheChunks() {
     plan(20_000);
   }
 
@@ -78,7 +78,7 @@ class GiantTableTest implements Mailbox {
   private TaskStatus run(Task task, long chunks) {
     Placement placement = task.capture().placement();
     TaskStatus queued = TaskStatus.queued(task);
-    Range range = queued.claim().range();
+    Range range = queued.chunk().range();
     long read = 0;
     if (task.work() instanceof Work.Survey(int parts)) {
       List<List<String>> bounds =
@@ -135,6 +135,6 @@ class GiantTableTest implements Mailbox {
   @Override
   public Optional<Assignment> assignment() {
     return Optional.of(
-        new Assignment("planner", "planner", List.of("planner"), Map.of("node", SLOTS), 0));
+        new Assignment("planner", "planner", List.of("planner"), Map.of("node", READERS), 0));
   }
 }

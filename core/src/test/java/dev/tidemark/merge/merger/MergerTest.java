@@ -16,8 +16,8 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.row.Segment;
-import dev.tidemark.model.row.Tally;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
@@ -26,9 +26,9 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,17 +62,17 @@ class MergerTest {
     final Map<Slice, Long> counts = new HashMap<>();
     final List<Segment> segments = new ArrayList<>();
     final List<Change> changes = new ArrayList<>();
-    Ending ending;
+    RecordFlags ending;
     int early;
 
     @Override
-    public void change(Lane lane, Change change, Ending end) {
+    public void change(Lane lane, Change change, RecordFlags end) {
       changes.add(change);
       ending = end;
     }
 
     @Override
-    public void rows(Lane lane, long seq, long pos, Segment rows, boolean repair, Ending end) {
+    public void rows(Lane lane, long seq, long pos, Segment rows, boolean repair, RecordFlags end) {
       rows.forEach((image, count) -> counts.merge(image, count, Long::sum));
       segments.add(rows);
       ending = end;
@@ -111,7 +111,7 @@ class MergerTest {
     high(token, Chunk.of(Range.ALL), Map.of(row(7, 0), 199_999L));
 
     assertThat(mirror.counts).isEqualTo(Map.of(row(7, 0), 199_998L));
-    assertThat(mirror.ending).isEqualTo(Ending.EXACT);
+    assertThat(mirror.ending).isEqualTo(RecordFlags.EXACT);
     assertThat(mirror.early).isEqualTo(2);
   }
 
@@ -122,7 +122,7 @@ class MergerTest {
 
     assertThat(mirror.changes)
         .containsExactly(new Change(2, txid, row(1, 0), null, txid, 1, Change.Origin.BOUNDARY));
-    assertThat(mirror.ending).isEqualTo(Ending.LAST);
+    assertThat(mirror.ending).isEqualTo(RecordFlags.LAST);
   }
 
   @Test
@@ -142,7 +142,7 @@ class MergerTest {
 
     assertThat(merger.spilledBytes()).isGreaterThan(10L * BUDGET_BYTES);
     assertThat(mirror.counts.equals(expected)).isTrue();
-    assertThat(mirror.ending).isEqualTo(Ending.EXACT);
+    assertThat(mirror.ending).isEqualTo(RecordFlags.EXACT);
   }
 
   @Test
@@ -293,9 +293,9 @@ class MergerTest {
   private void high(Token token, Chunk chunk, Map<Slice, Long> rows) {
     List<Segment> segments = new ArrayList<>();
     Segment.Builder builder = new Segment.Builder(segments::add);
-    try (Tally tally = new Tally(hasher, 64 << 20, spills)) {
-      rows.forEach(tally::add);
-      for (RowCursor cursor = tally.sorted(); cursor.next(); ) {
+    try (RowMultiset multiset = new RowMultiset(hasher, 64 << 20, spills)) {
+      rows.forEach(multiset::add);
+      for (RowCursor cursor = multiset.sorted(); cursor.next(); ) {
         if (chunk.hasHash(cursor.hash())) {
           builder.add(cursor.hash(), cursor.image(), cursor.count());
         }

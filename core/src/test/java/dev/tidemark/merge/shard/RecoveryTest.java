@@ -20,7 +20,7 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
-import dev.tidemark.output.Ending;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,7 +52,7 @@ class RecoveryTest {
     heartbeat();
     shard.settle();
 
-    assertThat(shard.committed).containsExactly(new Sent(1, 51, "truncate", Ending.LAST));
+    assertThat(shard.committed).containsExactly(new Sent(1, 51, "truncate", RecordFlags.LAST));
   }
 
   @Test
@@ -171,7 +171,8 @@ class RecoveryTest {
     long pos = shard.cursor.pos();
     assertThat(shard.sent)
         .isEqualTo(shard.committed)
-        .containsExactly(new Sent(1, pos, "a", Ending.MORE), new Sent(2, pos, large, Ending.EXACT));
+        .containsExactly(
+            new Sent(1, pos, "a", RecordFlags.MORE), new Sent(2, pos, large, RecordFlags.EXACT));
   }
 
   @Test

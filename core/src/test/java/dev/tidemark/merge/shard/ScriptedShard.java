@@ -13,9 +13,9 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordFlags;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 /** Shard 0 with a journal that a test writes, and owners that it starts. Ids equal positions. */
 final class ScriptedShard implements ShardLog, Output {
   /** {@code what} is the value of the row, or "truncate". */
-  record Sent(long seq, long pos, String what, Ending ending) {}
+  record Sent(long seq, long pos, String what, RecordFlags ending) {}
 
   final List<Sent> sent = new ArrayList<>();
   final List<Sent> committed = new ArrayList<>();
@@ -241,13 +241,14 @@ final class ScriptedShard implements ShardLog, Output {
   public void close() {}
 
   @Override
-  public void change(Lane lane, Change change, Ending ending) {
+  public void change(Lane lane, Change change, RecordFlags ending) {
     String what = change.after() == null ? "truncate" : value(change.after());
     send(new Sent(change.seq(), change.pos(), what, ending));
   }
 
   @Override
-  public void rows(Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending end) {
+  public void rows(
+      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags end) {
     rows.forEach((image, _) -> send(new Sent(firstSeq, pos, value(image), end)));
   }
 

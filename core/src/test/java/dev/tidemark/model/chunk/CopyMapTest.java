@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 class CopyMapTest {
   private static final Column ID =
       new Column("id", "bigint", Column.Kind.INTEGER, Column.Order.NUMBER, false, List.of());
-  private static final Plane PLANE =
-      new Plane(
+  private static final ValueAxis PLANE =
+      new ValueAxis(
           new Shape(new TableName("public", "t"), 1, 1, List.of(ID), List.of(), List.of()),
           List.of(0));
 

@@ -24,13 +24,13 @@ class CoverageTest {
   private static final int BUCKETS = 4;
   private static final long BUCKET = RowHasher.LIMIT / BUCKETS;
 
-  private final Plane plane = plane(Column.Order.NUMBER);
+  private final ValueAxis axis = axis(Column.Order.NUMBER);
 
   @Test
   void agreesWithAGridOfCells() {
     for (int seed = 0; seed < 300; seed++) {
       Random random = new Random(seed);
-      Coverage coverage = new Coverage(plane, List.of());
+      Coverage coverage = new Coverage(axis, List.of());
       Set<List<Integer>> covered = new HashSet<>();
       while (!coverage.isComplete()) {
         int from = random.nextInt(VALUES);
@@ -43,7 +43,7 @@ class CoverageTest {
         if (coverage.admits(chunk)) {
           coverage.add(chunk);
           covered.addAll(cells);
-          assertCovers(new Coverage(plane, coverage.covered()), covered);
+          assertCovers(new Coverage(axis, coverage.covered()), covered);
         }
       }
       assertThat(covered).hasSize(VALUES * BUCKETS);
@@ -53,7 +53,7 @@ class CoverageTest {
 
   @Test
   void aMillionChunksLeaveAsManyPiecesAsThereAreReaders() {
-    Coverage coverage = new Coverage(plane, List.of());
+    Coverage coverage = new Coverage(axis, List.of());
     int readers = 100;
     int each = 10_000;
     for (int step = 0; step < each - 1; step++) {
@@ -78,12 +78,12 @@ class CoverageTest {
         "2027-01-05 10:00:00.15+00",
         "10000-01-01 00:00:00+00",
         "infinity");
-    assertThat(plane.at(List.of("1.0"))).isEqualByComparingTo(plane.at(List.of("1.00")));
-    assertThatThrownBy(() -> plane.at(List.of("x"))).isInstanceOf(UnorderedValueException.class);
+    assertThat(axis.at(List.of("1.0"))).isEqualByComparingTo(axis.at(List.of("1.00")));
+    assertThatThrownBy(() -> axis.at(List.of("x"))).isInstanceOf(UnorderedValueException.class);
   }
 
   private static void assertRising(Column.Order order, String... values) {
-    List<Point> points = Arrays.stream(values).map(v -> plane(order).at(List.of(v))).toList();
+    List<Point> points = Arrays.stream(values).map(v -> axis(order).at(List.of(v))).toList();
     assertThat(new TreeSet<>(points)).containsExactlyElementsOf(points);
   }
 
@@ -109,9 +109,9 @@ class CoverageTest {
     return value == 0 || value == VALUES ? List.of() : List.of("" + value);
   }
 
-  private static Plane plane(Column.Order order) {
+  private static ValueAxis axis(Column.Order order) {
     Column column = new Column("c", "type", Column.Kind.TEXT, order, true, List.of());
     Shape shape = new Shape(new TableName("s", "t"), 1, 1, List.of(column), List.of(), List.of());
-    return new Plane(shape, List.of(0));
+    return new ValueAxis(shape, List.of(0));
   }
 }

@@ -7,7 +7,7 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Ending;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
 import java.io.ByteArrayInputStream;
@@ -30,10 +30,11 @@ class ArrowCodecTest {
 
   @Test
   void arrowsOwnLibraryReadsARunOfChanges() throws IOException {
-    out.framer.change(
-        new Change(4, 9, image("1", "a", "t"), image("1", null, "f"), 7, 8, null), Ending.MORE);
-    out.framer.change(new Change(5, 9, null, null, 0, 0, Change.Origin.REPAIR), Ending.MORE);
-    out.framer.change(new Change(6, 9, null, image("-2", "é"), 7, 8, null), Ending.EXACT);
+    out.splitter.change(
+        new Change(4, 9, image("1", "a", "t"), image("1", null, "f"), 7, 8, null),
+        RecordFlags.MORE);
+    out.splitter.change(new Change(5, 9, null, null, 0, 0, Change.Origin.REPAIR), RecordFlags.MORE);
+    out.splitter.change(new Change(6, 9, null, image("-2", "é"), 7, 8, null), RecordFlags.EXACT);
     Recorder.Written record = out.records.getFirst();
     assertThat(out.records).hasSize(1);
     assertThat(record.headers()).isEqualTo(Map.of("seq", 4L, "last_seq", 6L, "pos", 9L));
@@ -49,7 +50,7 @@ class ArrowCodecTest {
     List<Segment> segments = Samples.segments(3, Samples.images(5_000));
     long seq = 1;
     for (Segment segment : segments) {
-      out.framer.rows(seq, 9, segment, false, Ending.MORE);
+      out.splitter.rows(seq, 9, segment, false, RecordFlags.MORE);
       seq += segment.entries();
     }
     assertThat(out.records).hasSameSizeAs(segments);
@@ -65,12 +66,13 @@ class ArrowCodecTest {
   void aRecordPrintsAsTheJsonFormatsRecords() {
     Recorder json = new Recorder(Samples.capture(Samples.placement("p", "t", 0), Format.JSON));
     for (Recorder each : List.of(out, json)) {
-      each.framer.change(
+      each.splitter.change(
           new Change(4, 9, image("1", "\"é", "t"), image("-1", null, "f"), 7, 8, null),
-          Ending.MORE);
-      each.framer.change(new Change(5, 9, null, null, 0, 0, Change.Origin.REPAIR), Ending.EXACT);
-      each.framer.rows(
-          6, 10, Samples.segments(3, Samples.images(1_000)).getFirst(), false, Ending.LAST);
+          RecordFlags.MORE);
+      each.splitter.change(
+          new Change(5, 9, null, null, 0, 0, Change.Origin.REPAIR), RecordFlags.EXACT);
+      each.splitter.rows(
+          6, 10, Samples.segments(3, Samples.images(1_000)).getFirst(), false, RecordFlags.LAST);
     }
     List<String> lines = new ArrayList<>();
     out.records.forEach(record -> ArrowCodec.toJson(record.value(), lines::add));
@@ -80,9 +82,9 @@ class ArrowCodecTest {
   /** A resend must have the same bytes, also from another release. */
   @Test
   void theBytesStayTheSame() {
-    out.framer.change(Samples.insert(1, 9, image("1", "a", "t")), Ending.LAST);
-    out.framer.rows(
-        2, 9, Samples.segments(1, Samples.images(1_000)).getFirst(), false, Ending.LAST);
+    out.splitter.change(Samples.insert(1, 9, image("1", "a", "t")), RecordFlags.LAST);
+    out.splitter.rows(
+        2, 9, Samples.segments(1, Samples.images(1_000)).getFirst(), false, RecordFlags.LAST);
     assertThat(out.records)
         .extracting(record -> Digest.EMPTY.plus(record.value(), 1).hex())
         .containsExactly("b0235ef1e78597cff0bb35f7763604ee", "2fd40ddedd45b88811a8809edadc8043");

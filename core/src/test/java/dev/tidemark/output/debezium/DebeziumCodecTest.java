@@ -9,9 +9,9 @@ import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Emission;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Op;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
 import dev.tidemark.output.TopicReader;
@@ -77,14 +77,14 @@ class DebeziumCodecTest {
     Settings settings = new Settings(Format.DEBEZIUM, false, true, false, false);
     Recorder out =
         new Recorder(Samples.capture(TABLE, settings, List.of(column("v", type)), List.of()));
-    out.framer.change(new Change(1, 9, image(text), image(text), 5, 5, null), Ending.LAST);
+    out.splitter.change(new Change(1, 9, image(text), image(text), 5, 5, null), RecordFlags.LAST);
     String value = out.values().getFirst();
     assertThat(value).contains("\"after\":{\"v\":" + json + "}");
     assertThat(
             JsonMapper.shared().readTree(value).at("/payload/source/after_text/v").isMissingNode())
         .isEqualTo(needsNoText);
     assertThat(out.decode())
-        .extracting(Emission::before, Emission::after)
+        .extracting(OutputRow::before, OutputRow::after)
         .containsExactly(tuple(image(text), image(text)));
   }
 
@@ -93,7 +93,8 @@ class DebeziumCodecTest {
     Settings strings = new Settings(Format.DEBEZIUM, false, false, false, true);
     Recorder out =
         new Recorder(Samples.capture(TABLE, strings, List.of(column("sum", "numeric")), List.of()));
-    out.framer.change(new Change(3, 9, null, image("1.50"), 731, 2_000_500, null), Ending.EXACT);
+    out.splitter.change(
+        new Change(3, 9, null, image("1.50"), 731, 2_000_500, null), RecordFlags.EXACT);
     assertThat(out.values())
         .containsExactly(
             """
@@ -112,7 +113,7 @@ class DebeziumCodecTest {
     Recorder out =
         new Recorder(
             Samples.capture(TABLE, settings, List.of(column("id", "integer")), List.of(0)));
-    out.framer.change(new Change(3, 9, image("1"), image("2"), 5, 5, null), Ending.LAST);
+    out.splitter.change(new Change(3, 9, image("1"), image("2"), 5, 5, null), RecordFlags.LAST);
     assertThat(out.records)
         .extracting(
             Recorder.Written::key,
@@ -128,7 +129,7 @@ class DebeziumCodecTest {
             "1 __debezium.newkey {\"id\":2}",
             "2 __debezium.oldkey {\"id\":1}");
     assertThat(out.decode())
-        .containsExactly(new Emission(3, 9, Op.UPDATE, 1, image("1"), image("2"), 5, 5, null));
+        .containsExactly(new OutputRow(3, 9, Op.UPDATE, 1, image("1"), image("2"), 5, 5, null));
 
     LaneReplay after =
         new LaneReplay(

@@ -24,7 +24,8 @@ public record EncodedBatch(ByteBuffer bytes, int records, CompressionType compre
         RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE, false);
   }
 
-  public MemoryRecords seal(long producerId, short epoch, int sequence, boolean transactional) {
+  public MemoryRecords seal(
+      long producerId, short producerEpoch, int sequence, boolean transactional) {
     long nowMillis = System.currentTimeMillis();
     DefaultRecordBatch.writeHeader(
         bytes.duplicate(),
@@ -37,7 +38,7 @@ public record EncodedBatch(ByteBuffer bytes, int records, CompressionType compre
         /* baseTimestamp= */ nowMillis,
         /* maxTimestamp= */ nowMillis,
         producerId,
-        epoch,
+        producerEpoch,
         sequence,
         transactional,
         /* isControlBatch= */ false,

@@ -2,7 +2,7 @@ package dev.tidemark.kafka.connection;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.batch.Batches;
+import dev.tidemark.kafka.batch.BatchSplitter;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,14 +36,15 @@ public final class Appends {
   private static final Set<Errors> OBJECTIONS =
       Set.of(Errors.MESSAGE_TOO_LARGE, Errors.RECORD_LIST_TOO_LARGE, Errors.INVALID_RECORD);
 
-  private final Link link;
+  private final BrokerClient brokerClient;
   private final @Nullable String transactionalId;
   private final Runnable recreateTopics;
   private Runnable guard = () -> {};
 
   /** Without a producer id, a batch whose answer was lost may be stored twice. */
-  public Appends(Link link, @Nullable String transactionalId, Runnable recreateTopics) {
-    this.link = link;
+  public Appends(
+      BrokerClient brokerClient, @Nullable String transactionalId, Runnable recreateTopics) {
+    this.brokerClient = brokerClient;
     this.transactionalId = transactionalId;
     this.recreateTopics = recreateTopics;
   }
@@ -63,11 +64,11 @@ public final class Appends {
     Map<TopicPartition, Long> offsets = new HashMap<>();
     Map<TopicPartition, Deque<MemoryRecords>> left = new LinkedHashMap<>();
     batches.forEach((partition, batch) -> left.put(partition, new ArrayDeque<>(List.of(batch))));
-    Attempts attempts = link.attempts("write to Kafka").ifTopicIsMissing(recreateTopics);
+    Retries retries = brokerClient.retries("write to Kafka").ifTopicIsMissing(recreateTopics);
     while (!left.isEmpty()) {
-      Errors error = round(left, offsets, attempts);
+      Errors error = round(left, offsets, retries);
       if (error != Errors.NONE) {
-        attempts.failed(error);
+        retries.failed(error);
       }
     }
     return offsets;
@@ -77,14 +78,14 @@ public final class Appends {
   private Errors round(
       Map<TopicPartition, Deque<MemoryRecords>> left,
       Map<TopicPartition, Long> offsets,
-      Attempts attempts) {
+      Retries retries) {
     Errors passing = Errors.NONE;
-    Map<TopicPartition, Node> leaders = link.leaders(left.keySet());
+    Map<TopicPartition, Node> leaders = brokerClient.leaders(left.keySet());
     Map<Node, Request> requests = new HashMap<>();
     for (Map.Entry<TopicPartition, Deque<MemoryRecords>> batch : left.entrySet()) {
       Node leader = leaders.get(batch.getKey());
       if (leader == null) {
-        passing = link.absence(batch.getKey());
+        passing = brokerClient.absence(batch.getKey());
         refuseIfDenied(batch.getKey(), passing);
       } else {
         requests
@@ -95,7 +96,7 @@ public final class Appends {
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
     requests.forEach((leader, request) -> builders.put(leader, request.builder()));
     guard.run();
-    Map<Node, AbstractResponse> answers = link.call(builders);
+    Map<Node, AbstractResponse> answers = brokerClient.call(builders);
     for (AbstractResponse answer : answers.values()) {
       for (var topic : ((ProduceResponse) answer).data().responses()) {
         for (var result : topic.partitionResponses()) {
@@ -109,13 +110,13 @@ public final class Appends {
               left.remove(partition);
             }
             offsets.putIfAbsent(partition, result.baseOffset());
-            attempts.progressed();
-          } else if (Attempts.passes(error)) {
+            retries.progressed();
+          } else if (Retries.passes(error)) {
             passing = error;
           } else if (OBJECTIONS.contains(error)) {
             narrow(partition, parts, error);
           } else {
-            throw link.attempts("write to " + partition).fatal(error);
+            throw brokerClient.retries("write to " + partition).fatal(error);
           }
         }
       }
@@ -131,27 +132,28 @@ public final class Appends {
 
   private void narrow(TopicPartition partition, Deque<MemoryRecords> parts, Errors error) {
     MemoryRecords refused = parts.getFirst();
-    if (Batches.records(refused) == 1) {
-      throw new RefusedWriteException(partition.topic(), Batches.table(refused), error);
+    if (BatchSplitter.records(refused) == 1) {
+      throw new RefusedWriteException(partition.topic(), BatchSplitter.table(refused), error);
     }
     if (error != Errors.INVALID_RECORD) {
-      link.refusedBytes().merge(partition.topic(), refused.sizeInBytes(), Math::min);
+      brokerClient.refusedBytes().merge(partition.topic(), refused.sizeInBytes(), Math::min);
     }
     cutFirst(parts, 2);
   }
 
   /** The next part to send, which is smaller than any that the topic has refused, if it can be. */
   private MemoryRecords fitting(TopicPartition partition, Deque<MemoryRecords> parts) {
-    int refusedBytes = link.refusedBytes().getOrDefault(partition.topic(), Integer.MAX_VALUE);
+    int refusedBytes =
+        brokerClient.refusedBytes().getOrDefault(partition.topic(), Integer.MAX_VALUE);
     while (parts.getFirst().sizeInBytes() >= refusedBytes
-        && Batches.records(parts.getFirst()) > 1) {
+        && BatchSplitter.records(parts.getFirst()) > 1) {
       cutFirst(parts, parts.getFirst().sizeInBytes() / refusedBytes + 1);
     }
     return parts.getFirst();
   }
 
   private static void cutFirst(Deque<MemoryRecords> parts, int into) {
-    Batches.cut(parts.removeFirst(), into).reversed().forEach(parts::addFirst);
+    BatchSplitter.cut(parts.removeFirst(), into).reversed().forEach(parts::addFirst);
   }
 
   private final class Request {

@@ -20,16 +20,16 @@ import org.slf4j.LoggerFactory;
  * Knows, for all of a process's clients, which brokers Kafka has given up. Safe to share between
  * threads.
  *
- * <p>A broker whose machine has died closes no connection. A {@link Link} that waits cannot ask
- * about that itself: its connections to the living brokers may all be taken, and the dead one's is
- * then the only one that seems free. So while any link waits, a thread asks over one of its own.
+ * <p>A broker whose machine has died closes no connection. A {@link BrokerClient} that waits cannot
+ * ask about that itself: its connections to the living brokers may all be taken, and the dead one's
+ * is then the only one that seems free. So while any link waits, a thread asks over one of its own.
  */
 final class BrokerMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMonitor.class);
   private static final long WATCH_MILLIS = 2000;
   private static final long INTERVAL_MILLIS = 100;
 
-  private final Supplier<Link> connect;
+  private final Supplier<BrokerClient> connect;
   private final Set<String> lost = new HashSet<>();
   private Set<String> living = Set.of();
   private @Nullable Thread thread;
@@ -40,7 +40,7 @@ final class BrokerMonitor implements AutoCloseable {
   /** The first answer that lacked a broker, less its topics, and when it came. */
   record Loss(MetadataResponse brokersOnly, long millis) {}
 
-  BrokerMonitor(Supplier<Link> connect) {
+  BrokerMonitor(Supplier<BrokerClient> connect) {
     this.connect = connect;
   }
 
@@ -89,10 +89,10 @@ final class BrokerMonitor implements AutoCloseable {
   }
 
   private void ask() {
-    try (Link link = connect.get()) {
+    try (BrokerClient brokerClient = connect.get()) {
       while (isWanted()) {
-        link.refresh();
-        link.pause(INTERVAL_MILLIS);
+        brokerClient.refresh();
+        brokerClient.pause(INTERVAL_MILLIS);
       }
     } catch (PipelineException | KafkaException e) {
       LOG.debug("the lookout has stopped", e);
@@ -100,7 +100,7 @@ final class BrokerMonitor implements AutoCloseable {
   }
 
   private synchronized boolean isWanted() {
-    return !closed && SteadyTime.CLOCK.milliseconds() < watchUntilMillis;
+    return !closed && MonotonicTime.CLOCK.milliseconds() < watchUntilMillis;
   }
 
   @Override

@@ -24,9 +24,9 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 public final class Clients implements AutoCloseable {
   private final String bootstrap;
   private final ClientSettings settings;
-  private final Buffers buffers = new Buffers(Runtime.getRuntime().maxMemory());
-  private final BrokerMonitor brokerMonitor = new BrokerMonitor(() -> link("lookout"));
-  private final Links links = new Links(() -> link("shared"));
+  private final MemoryLimits buffers = new MemoryLimits(Runtime.getRuntime().maxMemory());
+  private final BrokerMonitor brokerMonitor = new BrokerMonitor(() -> brokerClient("lookout"));
+  private final BrokerClientPool brokerClients = new BrokerClientPool(() -> brokerClient("shared"));
   private final ExecutorService encoders =
       pool("encoder-", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
   private final ExecutorService fetchers =
@@ -63,9 +63,10 @@ public final class Clients implements AutoCloseable {
     return admins.computeIfAbsent(role, _ -> connect(() -> Admin.create(properties.apply(role))));
   }
 
-  public Link link(String role) {
+  public BrokerClient brokerClient(String role) {
     return connect(() ->
-        new Link(avoidingLost(settings.forLink(role)), settings.requestMillis(), brokerMonitor));
+        new BrokerClient(
+            avoidingLost(settings.forLink(role)), settings.requestMillis(), brokerMonitor));
   }
 
   /**
@@ -94,11 +95,11 @@ public final class Clients implements AutoCloseable {
     }
   }
 
-  public Links links() {
-    return links;
+  public BrokerClientPool brokerClients() {
+    return brokerClients;
   }
 
-  public Buffers buffers() {
+  public MemoryLimits buffers() {
     return buffers;
   }
 
@@ -117,7 +118,7 @@ public final class Clients implements AutoCloseable {
     encoders.shutdown();
     fetchers.shutdownNow();
     brokerMonitor.close();
-    links.close();
+    brokerClients.close();
     admins.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 

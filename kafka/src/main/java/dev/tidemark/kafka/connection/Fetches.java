@@ -49,14 +49,14 @@ public final class Fetches {
   private static final int BULK_BYTES = OPENED_BYTES / 8;
   private static final int SETTLE_MILLIS = 50;
 
-  private final Link link;
+  private final BrokerClient brokerClient;
   private final Runnable recreateTopics;
 
   /** A transaction's marker has an empty value. */
   public record Fetched(long offset, Slice value) {}
 
-  public Fetches(Link link, Runnable recreateTopics) {
-    this.link = link;
+  public Fetches(BrokerClient brokerClient, Runnable recreateTopics) {
+    this.brokerClient = brokerClient;
     this.recreateTopics = recreateTopics;
   }
 
@@ -87,26 +87,27 @@ public final class Fetches {
   /** As {@link #end}, with one request to each leader. */
   public Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
     return offsets(
-        partitions, ListOffsetsRequest.LATEST_TIMESTAMP, link.attempts("read the ends of topics"));
+        partitions,
+        ListOffsetsRequest.LATEST_TIMESTAMP,
+        brokerClient.retries("read the ends of topics"));
   }
 
   private long offset(TopicPartition partition, long timestamp) {
-    return requireNonNull(
-        offsets(Set.of(partition), timestamp, attempts(partition)).get(partition));
+    return requireNonNull(offsets(Set.of(partition), timestamp, retries(partition)).get(partition));
   }
 
   private Map<TopicPartition, Long> offsets(
-      Set<TopicPartition> partitions, long timestamp, Attempts attempts) {
+      Set<TopicPartition> partitions, long timestamp, Retries retries) {
     Map<TopicPartition, Long> found = new HashMap<>();
     Set<TopicPartition> left = new HashSet<>(partitions);
     while (!left.isEmpty()) {
       Errors error = Errors.NETWORK_EXCEPTION;
-      Map<TopicPartition, Node> leaders = link.leaders(left);
+      Map<TopicPartition, Node> leaders = brokerClient.leaders(left);
       Map<Node, List<ListOffsetsRequestData.ListOffsetsTopic>> questions = new HashMap<>();
       for (TopicPartition partition : left) {
         Node leader = leaders.get(partition);
         if (leader == null) {
-          error = link.absence(partition);
+          error = brokerClient.absence(partition);
           continue;
         }
         var wanted =
@@ -126,7 +127,7 @@ public final class Fetches {
               leader,
               ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
                   .setTargetTimes(topics)));
-      for (AbstractResponse answer : link.call(requests).values()) {
+      for (AbstractResponse answer : brokerClient.call(requests).values()) {
         for (var topic : ((ListOffsetsResponse) answer).topics()) {
           var result = topic.partitions().getFirst();
           TopicPartition partition = new TopicPartition(topic.name(), result.partitionIndex());
@@ -139,7 +140,7 @@ public final class Fetches {
         }
       }
       if (!left.isEmpty()) {
-        attempts.failed(error);
+        retries.failed(error);
       }
     }
     return found;
@@ -152,9 +153,9 @@ public final class Fetches {
    * @throws DamagedDataException if what is stored there fails Kafka's checksum
    */
   public List<Fetched> from(TopicPartition partition, long offset, int maxBytes) {
-    Attempts attempts = attempts(partition);
+    Retries retries = retries(partition);
     while (true) {
-      var answer = fetch(partition, offset, maxBytes, IsolationLevel.READ_UNCOMMITTED, attempts);
+      var answer = fetch(partition, offset, maxBytes, IsolationLevel.READ_UNCOMMITTED, retries);
       if (answer.isEmpty()) {
         return List.of();
       }
@@ -163,7 +164,7 @@ public final class Fetches {
       if (!records.isEmpty() || offset >= end(partition)) {
         return records;
       }
-      attempts.failed(Errors.OFFSET_NOT_AVAILABLE);
+      retries.failed(Errors.OFFSET_NOT_AVAILABLE);
     }
   }
 
@@ -173,7 +174,7 @@ public final class Fetches {
    */
   public Optional<FetchResponseData.PartitionData> settled(
       TopicPartition partition, long offset, int maxBytes) {
-    return fetch(partition, offset, maxBytes, IsolationLevel.READ_COMMITTED, attempts(partition));
+    return fetch(partition, offset, maxBytes, IsolationLevel.READ_COMMITTED, retries(partition));
   }
 
   private Optional<FetchResponseData.PartitionData> fetch(
@@ -181,7 +182,7 @@ public final class Fetches {
       long offset,
       int maxBytes,
       IsolationLevel isolation,
-      Attempts attempts) {
+      Retries retries) {
     var wanted =
         new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, maxBytes, Optional.empty());
     int waitMillis = isolation == IsolationLevel.READ_COMMITTED ? SETTLE_MILLIS : 0;
@@ -189,7 +190,7 @@ public final class Fetches {
       var request =
           FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, Map.of(partition, wanted))
               .isolationLevel(isolation);
-      FetchResponse response = (FetchResponse) call(partition, request, attempts);
+      FetchResponse response = (FetchResponse) call(partition, request, retries);
       Errors error = response.error();
       if (error == Errors.NONE) {
         var result = response.data().responses().getFirst().partitions().getFirst();
@@ -198,7 +199,7 @@ public final class Fetches {
           return error == Errors.NONE ? Optional.of(result) : Optional.empty();
         }
       }
-      attempts.failed(error);
+      retries.failed(error);
     }
   }
 
@@ -213,19 +214,19 @@ public final class Fetches {
     }
   }
 
-  private Attempts attempts(TopicPartition partition) {
-    return link.attempts("read " + partition).ifTopicIsMissing(recreateTopics);
+  private Retries retries(TopicPartition partition) {
+    return brokerClient.retries("read " + partition).ifTopicIsMissing(recreateTopics);
   }
 
   private AbstractResponse call(
-      TopicPartition partition, AbstractRequest.Builder<?> request, Attempts attempts) {
+      TopicPartition partition, AbstractRequest.Builder<?> request, Retries retries) {
     while (true) {
-      Node leader = link.leaders(List.of(partition)).get(partition);
-      AbstractResponse response = link.call(leader, request);
+      Node leader = brokerClient.leaders(List.of(partition)).get(partition);
+      AbstractResponse response = brokerClient.call(leader, request);
       if (response != null) {
         return response;
       }
-      attempts.failed(leader == null ? link.absence(partition) : Errors.NETWORK_EXCEPTION);
+      retries.failed(leader == null ? brokerClient.absence(partition) : Errors.NETWORK_EXCEPTION);
     }
   }
 

@@ -16,27 +16,28 @@ public final class TopicMetadata {
   private TopicMetadata() {}
 
   /** Any one broker's, which may be out of date. */
-  public static MetadataResponse.TopicMetadata describe(Link link, String topic) {
-    Attempts attempts = link.attempts("look up " + topic);
+  public static MetadataResponse.TopicMetadata describe(BrokerClient brokerClient, String topic) {
+    Retries retries = brokerClient.retries("look up " + topic);
     while (true) {
-      if (link.call(link.anyBroker(), about(List.of(topic))) instanceof MetadataResponse answer) {
+      if (brokerClient.call(brokerClient.anyBroker(), about(List.of(topic)))
+          instanceof MetadataResponse answer) {
         return answer.topicMetadata().iterator().next();
       }
-      attempts.failed(Errors.NETWORK_EXCEPTION);
+      retries.failed(Errors.NETWORK_EXCEPTION);
     }
   }
 
   /** A broker that has been cut off does not know the topics that were made meanwhile. */
-  public static boolean exists(Link link, String topic) {
-    return describe(link, topic).error() != Errors.UNKNOWN_TOPIC_OR_PARTITION
-        || missing(link, List.of(topic)).isEmpty();
+  public static boolean exists(BrokerClient brokerClient, String topic) {
+    return describe(brokerClient, topic).error() != Errors.UNKNOWN_TOPIC_OR_PARTITION
+        || missing(brokerClient, List.of(topic)).isEmpty();
   }
 
   /** Those of these topics that neither of two brokers knows. */
-  public static Set<String> missing(Link link, List<String> topics) {
+  public static Set<String> missing(BrokerClient brokerClient, List<String> topics) {
     Set<String> missing = new HashSet<>(topics);
     if (!missing.isEmpty()) {
-      for (MetadataResponse answer : ofTwo(link, topics)) {
+      for (MetadataResponse answer : ofTwo(brokerClient, topics)) {
         missing.retainAll(answer.topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
       }
     }
@@ -44,25 +45,25 @@ public final class TopicMetadata {
   }
 
   /** Two brokers', or the only one's. A broker that is cut off with this node is not enough. */
-  static List<MetadataResponse> ofTwo(Link link, List<String> topics) {
-    Attempts attempts = link.attempts("ask two brokers about " + topics.getFirst());
+  static List<MetadataResponse> ofTwo(BrokerClient brokerClient, List<String> topics) {
+    Retries retries = brokerClient.retries("ask two brokers about " + topics.getFirst());
     while (true) {
-      Node first = link.anyBroker();
+      Node first = brokerClient.anyBroker();
       // An address to bootstrap from has no id, and may stand for any broker.
       if (first != null
           && first.id() >= 0
-          && link.call(first, about(topics)) instanceof MetadataResponse one) {
+          && brokerClient.call(first, about(topics)) instanceof MetadataResponse one) {
         List<Node> others = one.brokers().stream().filter(it -> it.id() != first.id()).toList();
         if (others.isEmpty()) {
           return List.of(one);
         }
         for (Node second : others) {
-          if (link.call(second, about(topics)) instanceof MetadataResponse two) {
+          if (brokerClient.call(second, about(topics)) instanceof MetadataResponse two) {
             return List.of(one, two);
           }
         }
       }
-      attempts.failed(Errors.NETWORK_EXCEPTION);
+      retries.failed(Errors.NETWORK_EXCEPTION);
     }
   }
 

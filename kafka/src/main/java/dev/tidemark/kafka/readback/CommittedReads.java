@@ -2,8 +2,8 @@ package dev.tidemark.kafka.readback;
 
 import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
 import java.time.Duration;
@@ -30,11 +30,11 @@ public final class CommittedReads {
   private static final int FETCH_BYTES = 2 << 20;
   private static final long STOPPED = Long.MAX_VALUE;
 
-  private final Links links;
+  private final BrokerClientPool brokerClients;
   private final Topics topics;
 
-  public CommittedReads(Links links, Topics topics) {
-    this.links = links;
+  public CommittedReads(BrokerClientPool brokerClients, Topics topics) {
+    this.brokerClients = brokerClients;
     this.topics = topics;
   }
 
@@ -72,8 +72,8 @@ public final class CommittedReads {
     Optional<FetchResponseData.PartitionData> answer =
         stalled
             ? Optional.empty()
-            : links.use(
-                link -> new Fetches(link, () -> {}).settled(partition, offset, FETCH_BYTES));
+            : brokerClients.use(brokerClient ->
+                new Fetches(brokerClient, () -> {}).settled(partition, offset, FETCH_BYTES));
     return answer
         .or(() ->
             topics.fromLeader(

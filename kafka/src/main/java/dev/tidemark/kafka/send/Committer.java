@@ -3,8 +3,8 @@ package dev.tidemark.kafka.send;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.connection.Appends;
-import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -24,12 +24,15 @@ public final class Committer implements Sender.Worker {
 
   /** Takes over the link, which is that of the transactions. */
   public Committer(
-      Link link, Links spareLinks, Transactions transactions, Runnable recreateTopics) {
+      BrokerClient brokerClient,
+      BrokerClientPool spareLinks,
+      Transactions transactions,
+      Runnable recreateTopics) {
     this.transactions = transactions;
     this.recreateTopics = recreateTopics;
     writes =
         new Writes(
-            link,
+            brokerClient,
             spareLinks,
             on -> new Appends(on, transactions.id(), recreateTopics),
             transactions::number);

@@ -1,8 +1,8 @@
 package dev.tidemark.kafka.send;
 
 import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
@@ -34,7 +34,7 @@ public final class Dispatcher implements Sender.Worker {
   private final Bookkeeping bookkeeping;
   private final Committer committer;
   private final Sender commits;
-  private final Link link;
+  private final BrokerClient brokerClient;
   private final Writes writes;
   private volatile Runnable guard = () -> {};
 
@@ -44,18 +44,18 @@ public final class Dispatcher implements Sender.Worker {
       Bookkeeping bookkeeping,
       Committer committer,
       Transactions transactions,
-      Link link,
+      BrokerClient brokerClient,
       Clients clients,
       Runnable recreateTopics) {
     this.delivery = delivery;
     this.bookkeeping = bookkeeping;
     this.committer = committer;
-    this.link = link;
+    this.brokerClient = brokerClient;
     commits = new Sender("committer", committer, clients.buffers());
     writes =
         new Writes(
-            link,
-            clients.links(),
+            brokerClient,
+            clients.brokerClients(),
             on -> new Appends(on, null, recreateTopics).guardedBy(() -> guard.run()),
             transactions::numberPlain);
   }
@@ -86,7 +86,7 @@ public final class Dispatcher implements Sender.Worker {
       if (!bookkeeping.partitions().contains(partition)) {
         next.put(
             new Destination(partition.topic(), partition.partition()),
-            new Offsets.Next(link.topicId(partition.topic()), end));
+            new Offsets.Next(brokerClient.topicId(partition.topic()), end));
       }
     });
     return next;

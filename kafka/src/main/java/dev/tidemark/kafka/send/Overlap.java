@@ -2,8 +2,8 @@ package dev.tidemark.kafka.send;
 
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Appends;
-import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -35,13 +35,13 @@ final class Overlap implements AutoCloseable {
 
   private static final int WIDTH = 2;
 
-  private final Links links;
-  private final Function<Link, Appends> appends;
+  private final BrokerClientPool brokerClients;
+  private final Function<BrokerClient, Appends> appends;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
 
-  Overlap(Links links, Function<Link, Appends> appends) {
-    this.links = links;
+  Overlap(BrokerClientPool brokerClients, Function<BrokerClient, Appends> appends) {
+    this.brokerClients = brokerClients;
     this.appends = appends;
   }
 
@@ -84,6 +84,10 @@ final class Overlap implements AutoCloseable {
 
   private long append(TopicPartition partition, Batch batch) {
     Map<TopicPartition, MemoryRecords> one = Map.of(partition, batch.records());
-    return links.use(link -> appends.apply(link).append(one)).values().iterator().next();
+    return brokerClients
+        .use(brokerClient -> appends.apply(brokerClient).append(one))
+        .values()
+        .iterator()
+        .next();
   }
 }

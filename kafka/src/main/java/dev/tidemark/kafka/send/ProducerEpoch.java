@@ -1,4 +1,5 @@
 package dev.tidemark.kafka.send;
 
-/** What a {@link Fence} grants: the sole right to write under a transactional id. */
-record ProducerEpoch(String id, TransactionCoordinator coordinator, long producerId, short epoch) {}
+/** What a {@link ProducerFencer} grants: the sole right to write under a transactional id. */
+record ProducerEpoch(
+    String id, TransactionCoordinator coordinator, long producerId, short producerEpoch) {}

@@ -1,7 +1,7 @@
 package dev.tidemark.kafka.send;
 
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.Buffers;
+import dev.tidemark.kafka.connection.MemoryLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -58,7 +58,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   private record Commit(Runnable then) implements Job {}
 
   private final Worker worker;
-  private final Buffers buffers;
+  private final MemoryLimits buffers;
   private final Thread thread;
   private final Deque<Job> jobs = new ArrayDeque<>();
 
@@ -67,7 +67,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   private boolean working;
   private @Nullable Throwable failure;
 
-  public Sender(String name, Worker worker, Buffers buffers) {
+  public Sender(String name, Worker worker, MemoryLimits buffers) {
     this.worker = worker;
     this.buffers = buffers;
     thread = Thread.ofPlatform().name(name).daemon().start(this::run);

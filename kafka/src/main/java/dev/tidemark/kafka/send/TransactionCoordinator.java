@@ -2,8 +2,8 @@ package dev.tidemark.kafka.send;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.connection.Attempts;
-import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.Retries;
 import java.util.List;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The broker that keeps the state of one transactional id, wherever it moves. */
 final class TransactionCoordinator {
-  private final Link link;
+  private final BrokerClient brokerClient;
   private final String id;
   private @Nullable Node broker;
 
-  TransactionCoordinator(Link link, String id) {
-    this.link = link;
+  TransactionCoordinator(BrokerClient brokerClient, String id) {
+    this.brokerClient = brokerClient;
     this.id = id;
   }
 
@@ -35,49 +35,49 @@ final class TransactionCoordinator {
   }
 
   /** Sends the request until it succeeds, or fails with {@code accepted}. */
-  AbstractResponse insist(AbstractRequest.Builder<?> request, Errors accepted, Attempts attempts) {
+  AbstractResponse insist(AbstractRequest.Builder<?> request, Errors accepted, Retries retries) {
     while (true) {
-      AbstractResponse response = ask(request, attempts);
-      Errors error = Attempts.cause(response);
+      AbstractResponse response = ask(request, retries);
+      Errors error = Retries.cause(response);
       if (error == Errors.NONE || error == accepted) {
         return requireNonNull(response);
       }
-      failed(error, attempts);
+      failed(error, retries);
     }
   }
 
   /** Sends the request once, when there is a connection. Null if no answer came. */
-  @Nullable AbstractResponse ask(AbstractRequest.Builder<?> request, Attempts attempts) {
-    while (broker == null || !link.reaches(broker)) {
+  @Nullable AbstractResponse ask(AbstractRequest.Builder<?> request, Retries retries) {
+    while (broker == null || !brokerClient.reaches(broker)) {
       if (broker != null) {
-        failed(Errors.NETWORK_EXCEPTION, attempts);
+        failed(Errors.NETWORK_EXCEPTION, retries);
       }
       FindCoordinatorRequestData query =
           new FindCoordinatorRequestData()
               .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
               .setKey(id);
       AbstractResponse response =
-          link.call(link.anyBroker(), new FindCoordinatorRequest.Builder(query));
-      Errors error = Attempts.cause(response);
+          brokerClient.call(brokerClient.anyBroker(), new FindCoordinatorRequest.Builder(query));
+      Errors error = Retries.cause(response);
       if (error == Errors.NONE) {
         var found = ((FindCoordinatorResponse) requireNonNull(response)).coordinators().getFirst();
         broker = new Node(found.nodeId(), found.host(), found.port());
       } else {
-        attempts.failed(error);
+        retries.failed(error);
       }
     }
-    return link.call(broker, request);
+    return brokerClient.call(broker, request);
   }
 
   /** Waits while the coordinator is sending markers. */
   DescribeTransactionsResponseData.TransactionState state() {
-    Attempts attempts = link.attempts("look up " + id);
+    Retries retries = brokerClient.retries("look up " + id);
     while (true) {
       var state = presentState();
       if (!state.transactionState().startsWith("Prepare")) {
         return state;
       }
-      attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+      retries.failed(Errors.CONCURRENT_TRANSACTIONS);
     }
   }
 
@@ -88,14 +88,14 @@ final class TransactionCoordinator {
             insist(
                 new DescribeTransactionsRequest.Builder(request),
                 Errors.TRANSACTIONAL_ID_NOT_FOUND,
-                link.attempts("look up " + id));
+                brokerClient.retries("look up " + id));
     return response.data().transactionStates().getFirst();
   }
 
-  void failed(Errors error, Attempts attempts) {
+  void failed(Errors error, Retries retries) {
     if (error != Errors.CONCURRENT_TRANSACTIONS) {
       broker = null;
     }
-    attempts.failed(error);
+    retries.failed(error);
   }
 }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.connection.Appends;
-import dev.tidemark.kafka.connection.Attempts;
-import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.Retries;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,10 +31,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It speaks the protocol in which the client names its partitions. There, a late copy of a
  * commit request could commit the next transaction half way. So a commit request that got no answer
- * is never sent again: the epoch ends, and the next one learns from the checkpoint what happened.
+ * is never sent again: the producer epoch ends, and the next one learns from the checkpoint what
+ * happened.
  *
- * <p>Kafka can lose {@link Markers}. No transaction begins before the last has all of its markers,
- * so only the last can lack any, and the next epoch's {@link Fence} writes them.
+ * <p>Kafka can lose {@link TransactionMarkers}. No transaction begins before the last has all of
+ * its markers, so only the last can lack any, and the next producer epoch's {@link ProducerFencer}
+ * writes them.
  *
  * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. So
  * there is a spare id, and the owner writes the markers itself and goes on under that. Every owner
@@ -46,8 +48,8 @@ public final class Transactions {
   private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
-   * A partition forgets an epoch that has been idle there for a day, and the coordinator forgets
-   * the spare id after a week. A new run renews both.
+   * A partition forgets an producer epoch that has been idle there for a day, and the coordinator
+   * forgets the spare id after a week. A new run renews both.
    */
   private static final Duration RUN = Duration.ofHours(12);
 
@@ -57,12 +59,12 @@ public final class Transactions {
   private static final int STUCK_LOOKS = 3;
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
 
-  private final Link link;
-  private final Markers markers;
+  private final BrokerClient brokerClient;
+  private final TransactionMarkers markers;
   private final Set<TopicPartition> joined = new HashSet<>();
   private final ProducerEpoch main;
-  private final Numbering mainNumbering;
-  private Numbering numbering;
+  private final SequenceNumbers mainNumbering;
+  private SequenceNumbers sequenceNumbers;
   private volatile ProducerEpoch own;
   private @Nullable ProducerEpoch spare;
   private long renewNanos = System.nanoTime() + RUN.toNanos();
@@ -78,14 +80,15 @@ public final class Transactions {
   private long markerMillis;
 
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
-  public Transactions(Link link, String id, int timeoutMillis, Fence.Past past) {
-    this.link = link;
-    markers = new Markers(link);
-    main = new Fence(link, id, past).raise(timeoutMillis);
+  public Transactions(
+      BrokerClient brokerClient, String id, int timeoutMillis, ProducerFencer.Past past) {
+    this.brokerClient = brokerClient;
+    markers = new TransactionMarkers(brokerClient);
+    main = new ProducerFencer(brokerClient, id, past).raise(timeoutMillis);
     own = main;
-    mainNumbering = new Numbering(main);
-    numbering = mainNumbering;
-    spare = new Fence(link, id + SPARE, past).raise(timeoutMillis);
+    mainNumbering = new SequenceNumbers(main);
+    sequenceNumbers = mainNumbering;
+    spare = new ProducerFencer(brokerClient, id + SPARE, past).raise(timeoutMillis);
   }
 
   /** It changes only between transactions. May be called from any thread. */
@@ -94,10 +97,10 @@ public final class Transactions {
   }
 
   /** Whether nobody has fenced it. May be called from any thread, with a link of that thread's. */
-  public boolean isCurrent(Link other) {
+  public boolean isCurrent(BrokerClient other) {
     ProducerEpoch mine = own;
     var state = new TransactionCoordinator(other, mine.id()).presentState();
-    return state.producerId() == mine.producerId() && state.producerEpoch() == mine.epoch();
+    return state.producerId() == mine.producerId() && state.producerEpoch() == mine.producerEpoch();
   }
 
   /** Brings partitions into the open transaction, or opens one. */
@@ -107,11 +110,12 @@ public final class Transactions {
       throw new PipelineException("it is time to renew " + id() + ", which is no fault");
     }
     List<TopicPartition> fresh = partitions.stream().filter(one -> !joined.contains(one)).toList();
-    Attempts attempts = link.attempts("write for " + id()).ifTopicIsMissing(recreateTopics);
+    Retries retries = brokerClient.retries("write for " + id()).ifTopicIsMissing(recreateTopics);
     while (!fresh.isEmpty()) {
       var request =
-          AddPartitionsToTxnRequest.Builder.forClient(id(), own.producerId(), own.epoch(), fresh);
-      AbstractResponse response = own.coordinator().ask(request, attempts);
+          AddPartitionsToTxnRequest.Builder.forClient(
+              id(), own.producerId(), own.producerEpoch(), fresh);
+      AbstractResponse response = own.coordinator().ask(request, retries);
       if (response instanceof AddPartitionsToTxnResponse answer) {
         // If the internal topics are denied too, no table is to blame.
         answer.errors().values().stream()
@@ -119,13 +123,13 @@ public final class Transactions {
             .sorted(Comparator.comparing(error -> !error.getKey().topic().contains("._")))
             .forEach(error -> Appends.refuseIfDenied(error.getKey(), error.getValue()));
       }
-      Errors error = Attempts.cause(response);
+      Errors error = Retries.cause(response);
       if (error == Errors.NONE) {
         joined.addAll(fresh);
         lastWasCommit = false;
         return;
       }
-      own.coordinator().failed(error, attempts);
+      own.coordinator().failed(error, retries);
       if (error == Errors.CONCURRENT_TRANSACTIONS && isStuck()) {
         changeOver(Set.of());
       }
@@ -134,7 +138,7 @@ public final class Transactions {
 
   /** For a batch of the open transaction. */
   MemoryRecords number(TopicPartition partition, EncodedBatch batch) {
-    return numbering.number(partition, batch, true);
+    return sequenceNumbers.number(partition, batch, true);
   }
 
   /**
@@ -149,8 +153,8 @@ public final class Transactions {
     return main.producerId();
   }
 
-  public int mainEpoch() {
-    return main.epoch();
+  public int mainProducerEpoch() {
+    return main.producerEpoch();
   }
 
   boolean isOnSpare() {
@@ -163,15 +167,15 @@ public final class Transactions {
         new EndTxnRequestData()
             .setTransactionalId(id())
             .setProducerId(own.producerId())
-            .setProducerEpoch(own.epoch())
+            .setProducerEpoch(own.producerEpoch())
             .setCommitted(true);
-    Attempts attempts = link.attempts("commit for " + id());
+    Retries retries = brokerClient.retries("commit for " + id());
     while (!joined.isEmpty()) {
       AbstractResponse response =
-          own.coordinator().ask(new EndTxnRequest.Builder(request, false), attempts);
-      Errors error = Attempts.cause(response);
+          own.coordinator().ask(new EndTxnRequest.Builder(request, false), retries);
+      Errors error = Retries.cause(response);
       if (response == null) {
-        throw attempts.fatal(error);
+        throw retries.fatal(error);
       } else if (error == Errors.NONE) {
         unsettled = List.copyOf(joined);
         committedNanos = System.nanoTime();
@@ -179,7 +183,7 @@ public final class Transactions {
         overdueLooks = 0;
         joined.clear();
       } else {
-        own.coordinator().failed(error, attempts);
+        own.coordinator().failed(error, retries);
       }
     }
   }
@@ -187,9 +191,9 @@ public final class Transactions {
   /** Returns once the coordinator would let the next transaction begin. */
   void awaitCompletion() {
     settle();
-    Attempts attempts = link.attempts("complete a commit for " + id());
+    Retries retries = brokerClient.retries("complete a commit for " + id());
     while (isCompleting()) {
-      attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+      retries.failed(Errors.CONCURRENT_TRANSACTIONS);
       if (isStuck()) {
         changeOver(Set.of());
       }
@@ -198,20 +202,20 @@ public final class Transactions {
 
   /** Returns once the last commit has reached all its partitions. */
   void settle() {
-    Attempts attempts = link.attempts("complete a commit for " + id());
+    Retries retries = brokerClient.retries("complete a commit for " + id());
     long startNanos = System.nanoTime();
     if (!unsettled.isEmpty()) {
-      link.pause(markerMillis - (startNanos - committedNanos) / 1_000_000);
+      brokerClient.pause(markerMillis - (startNanos - committedNanos) / 1_000_000);
       markerMillis = markerMillis * 3 / 4;
     }
     while (!unsettled.isEmpty()) {
-      Set<Markers.Open> open = markers.missing(unsettled, own.producerId());
-      open.removeIf(one -> one.epoch() != own.epoch());
-      unsettled = open.stream().map(Markers.Open::partition).toList();
+      Set<TransactionMarkers.Open> open = markers.missing(unsettled, own.producerId());
+      open.removeIf(one -> one.producerEpoch() != own.producerEpoch());
+      unsettled = open.stream().map(TransactionMarkers.Open::partition).toList();
       if (!open.isEmpty()) {
         markerMillis =
             Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
-        attempts.failed(Errors.CONCURRENT_TRANSACTIONS);
+        retries.failed(Errors.CONCURRENT_TRANSACTIONS);
         if (System.nanoTime() - startNanos > OVERDUE_NANOS && areLost(open)) {
           throw new PipelineException("Kafka lost part of a commit for " + id());
         } else if (isStuck()) {
@@ -222,7 +226,7 @@ public final class Transactions {
   }
 
   /** What is still open after the coordinator has sent all its markers will get none. */
-  private boolean areLost(Set<Markers.Open> before) {
+  private boolean areLost(Set<TransactionMarkers.Open> before) {
     return !isCompleting()
         && !Collections.disjoint(before, markers.missing(unsettled, own.producerId()));
   }
@@ -236,17 +240,17 @@ public final class Transactions {
     return lastWasCommit
         && spare != null
         && System.nanoTime() - committedNanos > OVERDUE_NANOS
-        && link.missesBroker()
+        && brokerClient.missesBroker()
         && ++overdueLooks > STUCK_LOOKS;
   }
 
-  private void changeOver(Set<Markers.Open> open) {
+  private void changeOver(Set<TransactionMarkers.Open> open) {
     LOG.warn("A commit for {} waits for a dead broker; going on under its spare id", id());
     open.forEach(one -> markers.write(one, true));
     own = requireNonNull(spare);
     spare = null;
     unsettled = List.of();
-    numbering = new Numbering(own);
+    sequenceNumbers = new SequenceNumbers(own);
     renewNanos = System.nanoTime() + RUN_ON_SPARE.toNanos();
   }
 }

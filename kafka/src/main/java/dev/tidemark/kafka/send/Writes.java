@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.connection.Appends;
-import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,25 +27,25 @@ import org.jspecify.annotations.Nullable;
 public final class Writes implements Sender.Worker {
   private static final long HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
 
-  private final Link link;
-  private final Function<Link, Appends> appends;
+  private final BrokerClient brokerClient;
+  private final Function<BrokerClient, Appends> appends;
   private final BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal;
   private final @Nullable Overlap overlap;
 
   /** For batches that may be stored twice. Takes over the link. */
-  public Writes(Link link, Runnable recreateTopics) {
-    this.link = link;
+  public Writes(BrokerClient brokerClient, Runnable recreateTopics) {
+    this.brokerClient = brokerClient;
     appends = on -> new Appends(on, null, recreateTopics);
     seal = (_, batch) -> batch.seal();
     overlap = null;
   }
 
   Writes(
-      Link link,
-      Links spareLinks,
-      Function<Link, Appends> appends,
+      BrokerClient brokerClient,
+      BrokerClientPool spareLinks,
+      Function<BrokerClient, Appends> appends,
       BiFunction<TopicPartition, EncodedBatch, MemoryRecords> number) {
-    this.link = link;
+    this.brokerClient = brokerClient;
     this.appends = appends;
     seal = number;
     overlap = new Overlap(spareLinks, appends);
@@ -84,7 +84,7 @@ public final class Writes implements Sender.Worker {
     if (overlap != null) {
       overlap.close();
     }
-    link.close();
+    brokerClient.close();
   }
 
   private void sendHeads(
@@ -99,7 +99,7 @@ public final class Writes implements Sender.Worker {
         pendingBatch -> batches.put(pendingBatch.partition(), sealed(pendingBatch, release, ends)));
     batches.forEach((partition, batch) -> records.put(partition, batch.records()));
     appends
-        .apply(link)
+        .apply(brokerClient)
         .append(records)
         .forEach(
             (partition, offset) -> requireNonNull(batches.get(partition)).stored().accept(offset));

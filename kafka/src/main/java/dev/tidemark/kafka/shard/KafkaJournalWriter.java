@@ -4,9 +4,9 @@ import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.send.PendingBatch;
 import dev.tidemark.kafka.send.Sender;
 import dev.tidemark.kafka.send.Writes;
@@ -26,7 +26,7 @@ public final class KafkaJournalWriter implements JournalWriter {
   private static final int PLAIN_ABOVE_BYTES = 1 << 20;
 
   private final Topics topics;
-  private final Links links;
+  private final BrokerClientPool brokerClients;
   private final Compression compression;
   private final Executor encoders;
   private final int shards;
@@ -35,14 +35,14 @@ public final class KafkaJournalWriter implements JournalWriter {
 
   public KafkaJournalWriter(Clients clients, Topics topics) {
     this.topics = topics;
-    links = clients.links();
+    brokerClients = clients.brokerClients();
     compression = clients.settings().compression();
     encoders = clients.encoders();
     shards = topics.shards();
     sender =
         new Sender(
             "sender-journal",
-            new Writes(clients.link("relay"), topics::createFixed),
+            new Writes(clients.brokerClient("relay"), topics::createFixed),
             clients.buffers());
   }
 
@@ -59,7 +59,8 @@ public final class KafkaJournalWriter implements JournalWriter {
   @Override
   public Optional<Slice> last(int shard) {
     TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
-    return links.use(link -> new Fetches(link, topics::createFixed).last(partition));
+    return brokerClients.use(
+        brokerClient -> new Fetches(brokerClient, topics::createFixed).last(partition));
   }
 
   @Override

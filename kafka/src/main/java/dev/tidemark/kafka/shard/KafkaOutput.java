@@ -13,13 +13,13 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.encoding.Codecs;
-import dev.tidemark.output.encoding.Framer;
+import dev.tidemark.output.encoding.OutputSplitter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class KafkaOutput implements Output {
   private final PendingBatches pendingBatches;
   private final TopicPartition early;
   private final TopicPartition schemas;
-  private final Set<Framer> holding = new HashSet<>();
+  private final Set<OutputSplitter> holding = new HashSet<>();
 
   /** Also read by the sender's thread, when a topic has gone missing. */
   private final Map<TableName, Writer> writers = new ConcurrentHashMap<>();
@@ -46,7 +46,8 @@ final class KafkaOutput implements Output {
   private Tails tails = Tails.none();
   private boolean muted;
 
-  private record Writer(Lane lane, Headers.Fixed headers, Framer framer, Codec earlyCodec) {}
+  private record Writer(
+      Lane lane, Headers.Fixed headers, OutputSplitter splitter, Codec earlyCodec) {}
 
   KafkaOutput(PendingBatches pendingBatches, TopicPartition early, TopicPartition schemas) {
     this.pendingBatches = pendingBatches;
@@ -64,18 +65,18 @@ final class KafkaOutput implements Output {
   }
 
   @Override
-  public void change(Lane lane, Change change, Ending ending) {
-    Framer framer = writer(lane).framer();
-    framer.change(change, ending);
-    note(framer);
+  public void change(Lane lane, Change change, RecordFlags ending) {
+    OutputSplitter splitter = writer(lane).splitter();
+    splitter.change(change, ending);
+    note(splitter);
   }
 
   @Override
   public void rows(
-      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, Ending ending) {
-    Framer framer = writer(lane).framer();
-    framer.rows(firstSeq, pos, rows, repair, ending);
-    note(framer);
+      Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending) {
+    OutputSplitter splitter = writer(lane).splitter();
+    splitter.rows(firstSeq, pos, rows, repair, ending);
+    note(splitter);
   }
 
   @Override
@@ -86,12 +87,12 @@ final class KafkaOutput implements Output {
     }
     add(
         early,
-        writer.framer().weightOf(change),
+        writer.splitter().weightOf(change),
         true,
         batch ->
             writer
                 .earlyCodec()
-                .changes(List.of(change), Ending.MORE, batch.about(writer.headers())));
+                .changes(List.of(change), RecordFlags.MORE, batch.about(writer.headers())));
   }
 
   @Override
@@ -110,7 +111,7 @@ final class KafkaOutput implements Output {
   public Output muted() {
     return new Output() {
       @Override
-      public void change(Lane lane, Change change, Ending ending) {
+      public void change(Lane lane, Change change, RecordFlags ending) {
         silently(() -> KafkaOutput.this.change(lane, change, ending));
       }
 
@@ -120,7 +121,8 @@ final class KafkaOutput implements Output {
       }
 
       @Override
-      public void rows(Lane lane, long seq, long pos, Segment rows, boolean repair, Ending end) {}
+      public void rows(
+          Lane lane, long seq, long pos, Segment rows, boolean repair, RecordFlags end) {}
 
       @Override
       public void schema(Lane lane, long seq, long pos) {}
@@ -160,11 +162,11 @@ final class KafkaOutput implements Output {
     return new Destination(partition.topic(), partition.partition());
   }
 
-  private void note(Framer framer) {
-    if (framer.isHolding()) {
-      holding.add(framer);
+  private void note(OutputSplitter splitter) {
+    if (splitter.isHolding()) {
+      holding.add(splitter);
     } else if (!holding.isEmpty()) {
-      holding.remove(framer);
+      holding.remove(splitter);
     }
   }
 
@@ -175,8 +177,8 @@ final class KafkaOutput implements Output {
       if (known.lane().equals(lane)) {
         return known;
       }
-      known.framer().finish();
-      note(known.framer());
+      known.splitter().finish();
+      note(known.splitter());
     }
     Capture capture = lane.capture();
     Placement placement = capture.placement();
@@ -185,14 +187,14 @@ final class KafkaOutput implements Output {
     Headers.Fixed headers = Headers.of(lane);
     Destination destination = destination(partition);
     boolean packs = capture.settings().format() == Format.ARROW;
-    Framer framer =
-        new Framer(
+    OutputSplitter splitter =
+        new OutputSplitter(
             capture,
             (bytes, whole) -> {
               Consumer<RecordSink> piece =
                   muted || !tails.open(destination, lane)
                       ? whole
-                      : LeftOut.trim(
+                      : SkippingSink.trim(
                           whole, (seq, pos) -> tails.admits(destination, lane, seq, pos));
               if (piece != null) {
                 add(
@@ -202,7 +204,7 @@ final class KafkaOutput implements Output {
                     batch -> piece.accept(batch.about(headers)));
               }
             });
-    Writer writer = new Writer(lane, headers, framer, Codecs.early(capture.shape()));
+    Writer writer = new Writer(lane, headers, splitter, Codecs.early(capture.shape()));
     writers.put(capture.name(), writer);
     return writer;
   }

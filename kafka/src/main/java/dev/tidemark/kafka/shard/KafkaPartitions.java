@@ -3,8 +3,8 @@ package dev.tidemark.kafka.shard;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.kafka.connection.TopicMetadata;
 import dev.tidemark.kafka.send.Committer;
 import dev.tidemark.kafka.send.PendingBatch;
@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * @param save makes the pending batch that saves offsets with the last commit's place
  */
 record KafkaPartitions(
-    Link link,
+    BrokerClient brokerClient,
     Topics topics,
     Transactions transactions,
     Committer committer,
@@ -48,8 +48,8 @@ record KafkaPartitions(
   }
 
   @Override
-  public int epoch() {
-    return transactions.mainEpoch();
+  public int producerEpoch() {
+    return transactions.mainProducerEpoch();
   }
 
   @Override
@@ -59,15 +59,16 @@ record KafkaPartitions(
 
   @Override
   public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
-    link.leaders(partitions(destinations));
-    link.refresh();
-    return destinations.stream().collect(toMap(one -> one, one -> link.topicId(one.topic())));
+    brokerClient.leaders(partitions(destinations));
+    brokerClient.refresh();
+    return destinations.stream()
+        .collect(toMap(one -> one, one -> brokerClient.topicId(one.topic())));
   }
 
   @Override
   public Map<Destination, Long> ends(Set<Destination> destinations) {
     Map<Destination, Long> ends = new HashMap<>();
-    new Fetches(link, () -> {})
+    new Fetches(brokerClient, () -> {})
         .ends(existing(destinations))
         .forEach((partition, end) -> ends.put(KafkaOutput.destination(partition), end));
     return ends;
@@ -83,7 +84,7 @@ record KafkaPartitions(
   public void read(Map<Destination, TailScan> scans) {
     Map<TopicPartition, TailScan> byPartition = new HashMap<>();
     scans.forEach((destination, scan) -> byPartition.put(partition(destination), scan));
-    new TailReader(link, topics, byPartition).read();
+    new TailReader(brokerClient, topics, byPartition).read();
   }
 
   @Override
@@ -97,20 +98,21 @@ record KafkaPartitions(
         "Shard {} has a new producer id, and waits {} s for the last one's batches",
         journal.partition(),
         millis / 1000);
-    link.pause(millis);
+    brokerClient.pause(millis);
   }
 
   /** One broker may not have heard of a fresh topic, so a missing one takes the word of two. */
   private Set<TopicPartition> existing(Set<Destination> destinations) {
     Set<TopicPartition> found = partitions(destinations);
     Set<TopicPartition> absent = new HashSet<>(found);
-    absent.removeAll(link.leaders(found).keySet());
+    absent.removeAll(brokerClient.leaders(found).keySet());
     Set<String> missing =
-        TopicMetadata.missing(link, absent.stream().map(TopicPartition::topic).distinct().toList());
+        TopicMetadata.missing(
+            brokerClient, absent.stream().map(TopicPartition::topic).distinct().toList());
     found.removeIf(partition ->
         missing.contains(partition.topic())
             || (absent.contains(partition)
-                && link.absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED));
+                && brokerClient.absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED));
     return found;
   }
 

@@ -7,17 +7,17 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
-import dev.tidemark.kafka.connection.Brand;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.BrokerClientPool;
+import dev.tidemark.kafka.connection.BrokerProduct;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.readback.CommittedReads;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.send.Committer;
 import dev.tidemark.kafka.send.Dispatcher;
-import dev.tidemark.kafka.send.Fence;
 import dev.tidemark.kafka.send.PendingBatch;
 import dev.tidemark.kafka.send.PendingBatches;
+import dev.tidemark.kafka.send.ProducerFencer;
 import dev.tidemark.kafka.send.Sender;
 import dev.tidemark.kafka.send.Transactions;
 import dev.tidemark.kafka.staging.KafkaStaging;
@@ -50,7 +50,10 @@ import org.jspecify.annotations.Nullable;
 /** One owner's hold on a shard: its senders, and readers of its journal and staging. */
 public final class KafkaShardLog implements ShardLog {
 
-  /** Outlasts a broker's failover, and is far below the day after which Kafka forgets an epoch. */
+  /**
+   * Outlasts a broker's failover, and is far below the day after which Kafka forgets an producer
+   * epoch.
+   */
   private static final long LEASE_MILLIS = 30_000;
 
   private final int shard;
@@ -58,10 +61,10 @@ public final class KafkaShardLog implements ShardLog {
   private final Topics topics;
   private final TableTopicSet tables;
   private final CommittedReads reads;
-  private final Links links;
+  private final BrokerClientPool brokerClients;
   private final Transactions transactions;
   private final Clients clients;
-  private final Link link;
+  private final BrokerClient brokerClient;
   private final Committer committer;
   private final Delivery delivery = new Delivery(() -> System.nanoTime() / 1_000_000, LEASE_MILLIS);
   private final Sender sender;
@@ -86,21 +89,21 @@ public final class KafkaShardLog implements ShardLog {
     this.tables = tables;
     this.topics = topics;
     this.reads = reads;
-    links = clients.links();
+    brokerClients = clients.brokerClients();
     patienceMillis = clients.settings().transactionTimeoutMillis() / 4;
     this.clients = clients;
-    link = clients.link(node);
-    Link outputLink = clients.link(node);
+    brokerClient = clients.brokerClient(node);
+    BrokerClient outputLink = clients.brokerClient(node);
     try {
       transactions =
           new Transactions(
-              link,
+              brokerClient,
               topics.names().transactionalId(shard),
               clients.settings().transactionTimeoutMillis(),
-              new Fence.Past(
+              new ProducerFencer.Past(
                   () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
-      committer = new Committer(link, links, transactions, this::recreateTopics);
+      committer = new Committer(brokerClient, brokerClients, transactions, this::recreateTopics);
       var bookkeeping =
           new Dispatcher.Bookkeeping(
               partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
@@ -116,7 +119,7 @@ public final class KafkaShardLog implements ShardLog {
               this::recreateTopics);
       sender = new Sender("sender-" + shard, dispatcher, clients.buffers());
     } catch (RuntimeException e) {
-      link.close();
+      brokerClient.close();
       outputLink.close();
       throw PipelineException.of("open shard " + shard, e);
     }
@@ -160,10 +163,10 @@ public final class KafkaShardLog implements ShardLog {
           return pendingBatch;
         };
     try {
-      plain = clients.settings().allowsPlainBatches() && Brand.isApacheKafka(link);
+      plain = clients.settings().allowsPlainBatches() && BrokerProduct.isApacheKafka(brokerClient);
       var partitions =
           new KafkaPartitions(
-              link,
+              brokerClient,
               topics,
               transactions,
               committer,
@@ -257,13 +260,13 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public List<Stored> poll(int waitMillis) {
     sender.check();
-    staging.dropUnclaimed();
+    staging.dropUnused();
     return journal.poll(waitMillis);
   }
 
   @Override
   public void checkOwner() {
-    if (!links.use(transactions::isCurrent)) {
+    if (!brokerClients.use(transactions::isCurrent)) {
       throw new PipelineException("another node has taken shard " + shard);
     }
   }

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.bytes.Decimal;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.batch.Headers;
-import dev.tidemark.kafka.connection.Attempts;
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.Retries;
 import dev.tidemark.kafka.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.TailScan;
@@ -33,26 +33,26 @@ final class TailReader {
   private static final int PARTITION_BYTES = 1 << 20;
   private static final int ANSWER_BYTES = 2 << 20;
 
-  private final Link link;
+  private final BrokerClient brokerClient;
   private final Topics topics;
   private final Map<TopicPartition, TailScan> scans;
 
   /** The next offset of each partition that is still being read. */
   private final Map<TopicPartition, Long> left = new LinkedHashMap<>();
 
-  TailReader(Link link, Topics topics, Map<TopicPartition, TailScan> scans) {
-    this.link = link;
+  TailReader(BrokerClient brokerClient, Topics topics, Map<TopicPartition, TailScan> scans) {
+    this.brokerClient = brokerClient;
     this.topics = topics;
     this.scans = scans;
     scans.forEach((partition, scan) -> left.put(partition, scan.from()));
   }
 
   void read() {
-    Attempts attempts = link.attempts("read the latest output");
+    Retries retries = brokerClient.retries("read the latest output");
     while (!left.isEmpty()) {
       Map<TopicPartition, Long> before = Map.copyOf(left);
       Errors error = Errors.NETWORK_EXCEPTION;
-      for (AbstractResponse answer : link.call(requests()).values()) {
+      for (AbstractResponse answer : brokerClient.call(requests()).values()) {
         for (var topic : ((FetchResponse) answer).data().responses()) {
           for (var result : topic.partitions()) {
             take(new TopicPartition(topic.topic(), result.partitionIndex()), result);
@@ -61,16 +61,17 @@ final class TailReader {
         }
       }
       if (left.equals(before)) {
-        attempts.failed(error == Errors.OFFSET_OUT_OF_RANGE ? Errors.OFFSET_NOT_AVAILABLE : error);
+        retries.failed(error == Errors.OFFSET_OUT_OF_RANGE ? Errors.OFFSET_NOT_AVAILABLE : error);
       } else {
-        attempts.progressed();
+        retries.progressed();
       }
     }
   }
 
   private Map<Node, AbstractRequest.Builder<?>> requests() {
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> wishes = new HashMap<>();
-    link.leaders(left.keySet())
+    brokerClient
+        .leaders(left.keySet())
         .forEach((partition, leader) -> {
           long offset = requireNonNull(left.get(partition));
           wishes
@@ -97,7 +98,7 @@ final class TailReader {
       left.remove(partition);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       // A deposed leader gives the same answer.
-      link.confirmLeaders(List.of(partition));
+      brokerClient.confirmLeaders(List.of(partition));
       Topics.Extent extent = topics.extent(partition);
       long nearest = Math.clamp(offset, Math.min(extent.start(), extent.end()), extent.end());
       if (nearest != offset) {

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.Attempts;
-import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.BrokerClientPool;
+import dev.tidemark.kafka.connection.Retries;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.Staged;
 import java.util.ArrayList;
@@ -46,15 +46,15 @@ final class ChunkCopies {
   /** So a small pipeline never gets the topic, and one that is refused it seldom asks. */
   private static final long TRY_AFTER_BYTES = 8 << 20;
 
-  private final Links links;
+  private final BrokerClientPool brokerClients;
   private final Topics topics;
   private final String topic;
   private final AtomicLong declinedBytes = new AtomicLong();
   private final AtomicBoolean opening = new AtomicBoolean();
   private volatile boolean open;
 
-  ChunkCopies(Links links, Topics topics) {
-    this.links = links;
+  ChunkCopies(BrokerClientPool brokerClients, Topics topics) {
+    this.brokerClients = brokerClients;
     this.topics = topics;
     topic = topics.names().chunks();
   }
@@ -68,7 +68,7 @@ final class ChunkCopies {
       }
       return List.of();
     }
-    List<Staged.Copy> copies = links.use(link -> write(link, shard, batch));
+    List<Staged.Copy> copies = brokerClients.use(brokerClient -> write(brokerClient, shard, batch));
     if (copies.isEmpty()) {
       open = false;
     }
@@ -80,16 +80,16 @@ final class ChunkCopies {
    * and then throws, as a loss costs the table a fresh copy.
    */
   Optional<Slice> read(List<Staged.Copy> copies, Predicate<Slice> isIntact) {
-    return links.use(link -> {
+    return brokerClients.use(brokerClient -> {
       List<Staged.Copy> left = new ArrayList<>(copies);
-      Attempts attempts =
-          link.attempts("read " + topic).ifTopicIsMissing(() -> forgetIfDeleted(left));
+      Retries retries =
+          brokerClient.retries("read " + topic).ifTopicIsMissing(() -> forgetIfDeleted(left));
       while (!left.isEmpty()) {
         Errors passing = Errors.NONE;
         for (Staged.Copy copy : List.copyOf(left)) {
           SingleRequests.Answer answer =
               SingleRequests.fetch(
-                  link, new TopicPartition(topic, copy.partition()), copy.offset());
+                  brokerClient, new TopicPartition(topic, copy.partition()), copy.offset());
           if (answer.value().filter(isIntact).isPresent()) {
             return answer.value();
           } else if (answer.error() == Errors.NONE) {
@@ -99,7 +99,7 @@ final class ChunkCopies {
           }
         }
         if (passing != Errors.NONE) {
-          attempts.failed(passing);
+          retries.failed(passing);
         }
       }
       return Optional.empty();
@@ -126,10 +126,10 @@ final class ChunkCopies {
   }
 
   /** A link may not have heard of the topic yet, or of a broker's loss, so it tries twice. */
-  private List<Staged.Copy> write(Link link, int shard, MemoryRecords batch) {
+  private List<Staged.Copy> write(BrokerClient brokerClient, int shard, MemoryRecords batch) {
     for (int attempt = 0; attempt < 2; attempt++) {
-      Map<TopicPartition, Node> pair = pair(link, shard);
-      Map<TopicPartition, Long> offsets = SingleRequests.produce(link, pair, batch);
+      Map<TopicPartition, Node> pair = pair(brokerClient, shard);
+      Map<TopicPartition, Long> offsets = SingleRequests.produce(brokerClient, pair, batch);
       if (offsets.size() == 2) {
         List<Staged.Copy> copies = new ArrayList<>();
         offsets.forEach((where, offset) -> copies.add(new Staged.Copy(where.partition(), offset)));
@@ -137,15 +137,15 @@ final class ChunkCopies {
         Collections.shuffle(copies);
         return List.copyOf(copies);
       }
-      link.refresh();
+      brokerClient.refresh();
     }
     return List.of();
   }
 
   /** Two of the shard's partitions on different brokers, and racks if it can be; or else none. */
-  private Map<TopicPartition, Node> pair(Link link, int shard) {
+  private Map<TopicPartition, Node> pair(BrokerClient brokerClient, int shard) {
     Map<TopicPartition, Node> leaders =
-        link.leaders(
+        brokerClient.leaders(
             IntStream.range(0, PARTITIONS_PER_SHARD)
                 .mapToObj(index -> new TopicPartition(topic, shard * PARTITIONS_PER_SHARD + index))
                 .toList());

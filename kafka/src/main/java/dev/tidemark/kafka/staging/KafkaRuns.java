@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.copy.staging.Runs;
+import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.common.RefusedWriteException;
@@ -29,7 +29,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 /**
  * Keeps scans' runs in the topic {@code _runs}, one block per batch so that each is fetched alone.
  */
-public final class KafkaRuns implements Runs {
+public final class KafkaRuns implements RunStore {
   private static final int PARTITIONS_PER_SHARD = 4;
 
   /** Not flushed to disk: a run that is lost is only read again, and a chunk has a second copy. */
@@ -79,8 +79,9 @@ public final class KafkaRuns implements Runs {
     TopicPartition partition = new TopicPartition(topic, address.partition());
     try {
       return clients
-          .links()
-          .use(link -> new Fetches(link, this::create).from(partition, address.offset(), 1))
+          .brokerClients()
+          .use(brokerClient ->
+              new Fetches(brokerClient, this::create).from(partition, address.offset(), 1))
           .stream()
           .findFirst()
           .map(Fetches.Fetched::value)
@@ -111,7 +112,9 @@ public final class KafkaRuns implements Runs {
 
   private Map<TopicPartition, Long> append(Map<TopicPartition, MemoryRecords> batches) {
     try {
-      return clients.links().use(link -> new Appends(link, null, this::create).append(batches));
+      return clients
+          .brokerClients()
+          .use(brokerClient -> new Appends(brokerClient, null, this::create).append(batches));
     } catch (RefusedWriteException e) {
       throw e.whileCopying();
     }

@@ -11,9 +11,9 @@ import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.Segment;
@@ -47,13 +47,13 @@ public final class KafkaStaging implements StagingWriter {
   private final RecentChunks recent =
       new RecentChunks(Runtime.getRuntime().maxMemory() / 64, System::nanoTime);
   private final ChunkCopies copies;
-  private final Links links;
+  private final BrokerClientPool brokerClients;
   private final Topics topics;
 
-  public KafkaStaging(Links links, Topics topics) {
-    this.links = links;
+  public KafkaStaging(BrokerClientPool brokerClients, Topics topics) {
+    this.brokerClients = brokerClients;
     this.topics = topics;
-    copies = new ChunkCopies(links, topics);
+    copies = new ChunkCopies(brokerClients, topics);
   }
 
   @Override
@@ -138,7 +138,9 @@ public final class KafkaStaging implements StagingWriter {
     if (!staged.copies().isEmpty()) {
       return copies.read(staged.copies(), record -> Bundles.holds(record, staged));
     }
-    return links.use(link -> fetch(link, partition(shard), staged.offset())).stream()
+    return brokerClients
+        .use(brokerClient -> fetch(brokerClient, partition(shard), staged.offset()))
+        .stream()
         .findFirst()
         .map(Fetches.Fetched::value);
   }
@@ -151,7 +153,8 @@ public final class KafkaStaging implements StagingWriter {
       throw PipelineException.of("stage a chunk", e);
     }
     try {
-      return links.use(link -> new Appends(link, null, topics::createFixed).append(batches));
+      return brokerClients.use(
+          brokerClient -> new Appends(brokerClient, null, topics::createFixed).append(batches));
     } catch (RefusedWriteException e) {
       throw e.whileCopying();
     } finally {
@@ -163,14 +166,15 @@ public final class KafkaStaging implements StagingWriter {
    * A lost chunk costs its table a fresh copy. A deposed leader lacks the latest ones and still
    * answers reads, but it can take no write, so a write finds the broker that is to be believed.
    */
-  private List<Fetches.Fetched> fetch(Link link, TopicPartition partition, long offset) {
-    Fetches fetches = new Fetches(link, topics::createFixed);
+  private List<Fetches.Fetched> fetch(
+      BrokerClient brokerClient, TopicPartition partition, long offset) {
+    Fetches fetches = new Fetches(brokerClient, topics::createFixed);
     List<Fetches.Fetched> found = fetches.from(partition, offset, 1);
     if (!found.isEmpty()) {
       return found;
     }
     MemoryRecords nothing = EncodedBatch.of(Slice.utf8("")).seal();
-    new Appends(link, null, topics::createFixed).append(Map.of(partition, nothing));
+    new Appends(brokerClient, null, topics::createFixed).append(Map.of(partition, nothing));
     return fetches.from(partition, offset, 1);
   }
 

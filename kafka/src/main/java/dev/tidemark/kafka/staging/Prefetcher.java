@@ -22,7 +22,7 @@ import java.util.function.Function;
 public final class Prefetcher implements StagingReader, AutoCloseable {
   private static final int MAX_AHEAD = 6;
   private static final int MAX_EXPECTED = 1024;
-  private static final long UNCLAIMED_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long UNUSED_NANOS = Duration.ofSeconds(2).toNanos();
 
   private sealed interface Ahead {}
 
@@ -79,8 +79,8 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
   }
 
   /** Gives back the memory of chunks that the merger turned out not to want. */
-  public void dropUnclaimed() {
-    if (System.nanoTime() - usedNanos > UNCLAIMED_NANOS) {
+  public void dropUnused() {
+    if (System.nanoTime() - usedNanos > UNUSED_NANOS) {
       close();
     }
   }

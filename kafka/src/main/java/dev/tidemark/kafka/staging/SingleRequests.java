@@ -2,7 +2,7 @@ package dev.tidemark.kafka.staging;
 
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.connection.Link;
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.StoredRecords;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class SingleRequests {
 
   /** Sends the batch to these partitions' leaders, which all differ. Returns what they stored. */
   static Map<TopicPartition, Long> produce(
-      Link link, Map<TopicPartition, Node> leaders, MemoryRecords batch) {
+      BrokerClient brokerClient, Map<TopicPartition, Node> leaders, MemoryRecords batch) {
     Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
     leaders.forEach((partition, leader) -> {
       var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(WRITE_MILLIS);
@@ -56,7 +56,7 @@ final class SingleRequests {
                   .setPartitionData(List.of(records)));
       requests.put(leader, ProduceRequest.builder(data, true));
     });
-    var answers = link.call(requests);
+    var answers = brokerClient.call(requests);
     Map<TopicPartition, Long> offsets = new HashMap<>();
     leaders.forEach((partition, leader) -> {
       if (answers.get(leader) instanceof ProduceResponse answer) {
@@ -70,12 +70,12 @@ final class SingleRequests {
   }
 
   /** For a record that is alone in its batch. */
-  static Answer fetch(Link link, TopicPartition partition, long offset) {
-    Node leader = link.leaders(List.of(partition)).get(partition);
+  static Answer fetch(BrokerClient brokerClient, TopicPartition partition, long offset) {
+    Node leader = brokerClient.leaders(List.of(partition)).get(partition);
     var wanted = new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, 1, Optional.empty());
     var request = FetchRequest.Builder.forConsumer(FETCH_VERSION, 0, 1, Map.of(partition, wanted));
-    if (!(link.call(leader, request) instanceof FetchResponse answer)) {
-      return failure(leader == null ? link.absence(partition) : Errors.NETWORK_EXCEPTION);
+    if (!(brokerClient.call(leader, request) instanceof FetchResponse answer)) {
+      return failure(leader == null ? brokerClient.absence(partition) : Errors.NETWORK_EXCEPTION);
     }
     if (answer.error() != Errors.NONE) {
       return failure(answer.error());

@@ -3,6 +3,7 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
@@ -14,8 +15,8 @@ import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -43,26 +44,27 @@ public final class KafkaCatalog implements Catalog {
   private static final int ROUTES_PER_RECORD = 2_000;
 
   /**
-   * @param claims the ids of topics that the pipeline has taken, by name. Null in version 1 and
-   *     after a loss, where the routes' topics may have been written to without one.
+   * @param ownedTopics the ids of topics that the pipeline has taken, by name. Null in version 1
+   *     and after a loss, where the routes' topics may have been written to without one.
    */
   private record Addition(
       @Nullable Binding binding,
       List<Route> routes,
-      @Nullable Map<String, String> claims,
+      @JsonProperty("claims") @Nullable Map<String, String> ownedTopics,
       @Nullable List<Tombstone> tombstones) {
-    Addition(@Nullable Binding binding, List<Route> routes, @Nullable Map<String, String> claims) {
-      this(binding, routes, claims, null);
+    Addition(
+        @Nullable Binding binding, List<Route> routes, @Nullable Map<String, String> ownedTopics) {
+      this(binding, routes, ownedTopics, null);
     }
   }
 
-  private final Links links;
+  private final BrokerClientPool brokerClients;
   private final TopicPartition partition;
   private final Topics topics;
   private final Map<TableName, Placement> placements = new HashMap<>();
   private final Set<String> takenTopics = new HashSet<>();
   private final Set<Route> routes = new LinkedHashSet<>();
-  private final Map<String, Uuid> claims = new HashMap<>();
+  private final Map<String, Uuid> ownedTopics = new HashMap<>();
   private final Map<TableName, Tombstone> tombstones = new HashMap<>();
 
   /** Made when it is asked for, and kept until they change. */
@@ -72,9 +74,9 @@ public final class KafkaCatalog implements Catalog {
   private Fetches.@Nullable Fetched last;
   private boolean lost;
 
-  public KafkaCatalog(Links links, Topics topics) {
+  public KafkaCatalog(BrokerClientPool brokerClients, Topics topics) {
     this.topics = topics;
-    this.links = links;
+    this.brokerClients = brokerClients;
     partition = topics.names().partition(Topic.CATALOG, 0);
   }
 
@@ -131,14 +133,14 @@ public final class KafkaCatalog implements Catalog {
   }
 
   /** The ids of the topics that the pipeline may have written to; zero where it is not known. */
-  synchronized Map<String, Uuid> claims() {
+  synchronized Map<String, Uuid> ownedTopics() {
     catchUp();
-    return Map.copyOf(claims);
+    return Map.copyOf(ownedTopics);
   }
 
-  synchronized void claim(Map<String, Uuid> ids) {
+  synchronized void recordOwned(Map<String, Uuid> ids) {
     ids.entrySet().stream()
-        .filter(id -> !id.getValue().equals(claims.get(id.getKey())))
+        .filter(id -> !id.getValue().equals(ownedTopics.get(id.getKey())))
         .gather(Gatherers.windowFixed(ROUTES_PER_RECORD))
         .toList()
         .forEach(some -> {
@@ -176,7 +178,8 @@ public final class KafkaCatalog implements Catalog {
 
   private void append(Addition addition) {
     MemoryRecords batch = EncodedBatch.of(Slice.of(Envelope.sealJson(VERSION, addition))).seal();
-    links.use(link -> new Appends(link, null, this::missing).append(Map.of(partition, batch)));
+    brokerClients.use(brokerClient ->
+        new Appends(brokerClient, null, this::missing).append(Map.of(partition, batch)));
     catchUp();
   }
 
@@ -215,7 +218,7 @@ public final class KafkaCatalog implements Catalog {
     placements.clear();
     takenTopics.clear();
     routes.clear();
-    claims.clear();
+    ownedTopics.clear();
     tombstones.clear();
     tombstonesCopy = null;
     binding = null;
@@ -223,11 +226,13 @@ public final class KafkaCatalog implements Catalog {
   }
 
   private List<Fetches.Fetched> fetch(long offset, int maxBytes) {
-    return links.use(link -> new Fetches(link, this::missing).from(partition, offset, maxBytes));
+    return brokerClients.use(
+        brokerClient -> new Fetches(brokerClient, this::missing).from(partition, offset, maxBytes));
   }
 
   private long end() {
-    return links.use(link -> new Fetches(link, this::missing).end(partition));
+    return brokerClients.use(
+        brokerClient -> new Fetches(brokerClient, this::missing).end(partition));
   }
 
   private void apply(Addition addition) {
@@ -237,28 +242,28 @@ public final class KafkaCatalog implements Catalog {
       lost &= !offered.isUnknown();
     }
     for (Route route : addition.routes()) {
-      placements.computeIfAbsent(route.placement().table(), _ -> claimTopic(route.placement()));
+      placements.computeIfAbsent(route.placement().table(), _ -> reserveTopic(route.placement()));
       routes.add(inForce(route));
-      if (addition.claims() == null) {
-        claims.putIfAbsent(inForce(route).placement().topic(), Uuid.ZERO_UUID);
+      if (addition.ownedTopics() == null) {
+        ownedTopics.putIfAbsent(inForce(route).placement().topic(), Uuid.ZERO_UUID);
       }
     }
     for (Tombstone dead : requireNonNullElse(addition.tombstones(), List.<Tombstone>of())) {
       Placement placement =
-          placements.computeIfAbsent(dead.placement().table(), _ -> claimTopic(dead.placement()));
+          placements.computeIfAbsent(dead.placement().table(), _ -> reserveTopic(dead.placement()));
       Route.of(dead).map(this::inForce).forEach(routes::remove);
       tombstones.merge(
           placement.table(), Tombstone.of(placement, List.of()).and(dead), Tombstone::and);
       tombstonesCopy = null;
-      claims.putIfAbsent(placement.topic(), Uuid.ZERO_UUID);
+      ownedTopics.putIfAbsent(placement.topic(), Uuid.ZERO_UUID);
     }
-    if (addition.claims() != null) {
-      addition.claims().forEach((topic, id) -> claims.put(topic, Uuid.fromString(id)));
+    if (addition.ownedTopics() != null) {
+      addition.ownedTopics().forEach((topic, id) -> ownedTopics.put(topic, Uuid.fromString(id)));
     }
   }
 
   /** Of two tables whose topics Kafka would confuse, the later one gets a suffix. */
-  private Placement claimTopic(Placement wanted) {
+  private Placement reserveTopic(Placement wanted) {
     String topic = wanted.topic();
     for (int attempt = 0;
         !takenTopics.add(TopicNames.asKafkaSees(topic)) && !wanted.shared();

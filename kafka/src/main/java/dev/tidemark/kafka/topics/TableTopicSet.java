@@ -6,9 +6,9 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import dev.tidemark.kafka.connection.Clients;
 import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Links;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.Collection;
@@ -36,19 +36,19 @@ import org.apache.kafka.common.Uuid;
 public final class TableTopicSet {
   static final String REMEDY = "give the pipeline another name, or delete that topic";
 
-  private final Links links;
+  private final BrokerClientPool brokerClients;
   private final Topics topics;
   private final KafkaCatalog catalog;
-  private final Authorship authorship;
-  private final Adoption adoption;
+  private final ForeignTopicCheck foreignTopicCheck;
+  private final TopicAdopter adopter;
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
 
   public TableTopicSet(Clients clients, Topics topics, KafkaCatalog catalog) {
-    links = clients.links();
+    brokerClients = clients.brokerClients();
     this.topics = topics;
     this.catalog = catalog;
-    authorship = new Authorship(clients);
-    adoption = new Adoption(clients, topics);
+    foreignTopicCheck = new ForeignTopicCheck(clients);
+    adopter = new TopicAdopter(clients, topics);
   }
 
   /** Why the topic must not be written to, as of the last look at it. */
@@ -68,11 +68,11 @@ public final class TableTopicSet {
     List<Integer> brokers = topics.brokers().stream().map(Node::id).sorted().toList();
     // Some hosted Kafkas let no client choose leaders. What is refused here is asked for as usual.
     Map<String, Uuid> led =
-        topics.maker().create(Leaders.choose(wanted, topicBytes, brokers)).created();
+        topics.maker().create(LeaderPlacement.choose(wanted, topicBytes, brokers)).created();
     TopicMaker.Outcome outcome =
         topics.maker().create(wanted.stream().filter(one -> !led.containsKey(one.name())).toList());
     outcome.created().putAll(led);
-    catalog.claim(outcome.created());
+    catalog.recordOwned(outcome.created());
     refusals.keySet().removeAll(outcome.created().keySet());
     refusals.putAll(outcome.refusals());
     vet(
@@ -88,7 +88,7 @@ public final class TableTopicSet {
   private void awaitLeaders(Set<String> created) {
     Set<TopicPartition> first =
         created.stream().map(name -> new TopicPartition(name, 0)).collect(Collectors.toSet());
-    links.use(link -> new Fetches(link, () -> {}).ends(first));
+    brokerClients.use(brokerClient -> new Fetches(brokerClient, () -> {}).ends(first));
   }
 
   /** Makes anew those that have been deleted. Throws if one of them must not be written to. */
@@ -115,10 +115,10 @@ public final class TableTopicSet {
    * cannot be made durable. One that is another program's is left for the coordinator to refuse.
    */
   public void upgrade() {
-    Map<String, Uuid> claims = catalog.claims();
+    Map<String, Uuid> ownedTopics = catalog.ownedTopics();
     List<Placement> unknown =
         placements().stream()
-            .filter(one -> Uuid.ZERO_UUID.equals(claims.get(one.topic())))
+            .filter(one -> Uuid.ZERO_UUID.equals(ownedTopics.get(one.topic())))
             .toList();
     review(unknown).values().stream()
         .findFirst()
@@ -133,7 +133,7 @@ public final class TableTopicSet {
         topics.maker().describe(names).values().stream()
             .collect(Collectors.partitioningBy(topic -> topics.names().isFixed(topic.name())));
     Set<String> foreign = new TreeSet<>(foreign(requireNonNull(byFixed.get(false))));
-    foreign.addAll(authorship.begunByOthers(requireNonNull(byFixed.get(true))));
+    foreign.addAll(foreignTopicCheck.begunByOthers(requireNonNull(byFixed.get(true))));
     return foreign.isEmpty()
         ? List.of()
         : List.of(
@@ -152,8 +152,8 @@ public final class TableTopicSet {
                 found.values().stream()
                     .filter(topic -> !topics.names().isFixed(topic.name()))
                     .toList()));
-    found.keySet().removeAll(authorship.begunByOthers(found.values()));
-    found.keySet().removeAll(authorship.continuedByOthers(found.values()));
+    found.keySet().removeAll(foreignTopicCheck.begunByOthers(found.values()));
+    found.keySet().removeAll(foreignTopicCheck.continuedByOthers(found.values()));
     return found.keySet();
   }
 
@@ -170,20 +170,20 @@ public final class TableTopicSet {
   /** Returns why, for each that is the pipeline's own and could not be mended. */
   private Map<String, String> vet(List<NewTopic> existing, Map<String, TopicDescription> found) {
     Set<String> foreign = foreign(found.values());
-    Map<String, Uuid> claims = catalog.claims();
+    Map<String, Uuid> ownedTopics = catalog.ownedTopics();
     List<NewTopic> unfit =
         existing.stream()
             .filter(topic -> !foreign.contains(topic.name()))
-            .filter(topic -> !isFit(topic, requireNonNull(found.get(topic.name())), claims))
+            .filter(topic -> !isFit(topic, requireNonNull(found.get(topic.name())), ownedTopics))
             .toList();
-    Map<String, String> unmended = adoption.adopt(unfit, found);
+    Map<String, String> unmended = adopter.adopt(unfit, found);
     Map<String, Uuid> ids = new TreeMap<>();
     topics
         .maker()
         .describe(TopicMaker.names(unfit))
         .forEach((name, topic) -> ids.put(name, topic.topicId()));
     ids.keySet().removeAll(unmended.keySet());
-    catalog.claim(ids);
+    catalog.recordOwned(ids);
     for (String name : found.keySet()) {
       refusals.compute(
           name,
@@ -193,8 +193,9 @@ public final class TableTopicSet {
     return unmended;
   }
 
-  private static boolean isFit(NewTopic wanted, TopicDescription found, Map<String, Uuid> claims) {
-    return found.topicId().equals(claims.get(found.name()))
+  private static boolean isFit(
+      NewTopic wanted, TopicDescription found, Map<String, Uuid> ownedTopics) {
+    return found.topicId().equals(ownedTopics.get(found.name()))
         && Replicas.of(found) >= wanted.replicationFactor()
         && found.partitions().size() >= wanted.numPartitions();
   }
@@ -203,23 +204,24 @@ public final class TableTopicSet {
     if (found.isEmpty()) {
       return Set.of();
     }
-    Map<String, Uuid> before = claims();
+    Map<String, Uuid> before = ownedTopics();
     List<TopicDescription> unknown =
         found.stream().filter(topic -> !topic.topicId().equals(before.get(topic.name()))).toList();
-    Set<String> foreign = authorship.written(unknown);
-    // Another node may have claimed one meanwhile, and a table may have written to it.
-    Map<String, Uuid> claims = foreign.isEmpty() ? before : claims();
+    Set<String> foreign = foreignTopicCheck.written(unknown);
+    // Another node may have recorded one as ours meanwhile, and a table may have written to it.
+    Map<String, Uuid> ownedTopics = foreign.isEmpty() ? before : ownedTopics();
     List<TopicDescription> plausible =
         unknown.stream()
-            .filter(topic -> foreign.contains(topic.name()) && claims.containsKey(topic.name()))
+            .filter(
+                topic -> foreign.contains(topic.name()) && ownedTopics.containsKey(topic.name()))
             .toList();
     plausible.forEach(topic -> foreign.remove(topic.name()));
-    foreign.addAll(authorship.begunByOthers(plausible));
+    foreign.addAll(foreignTopicCheck.begunByOthers(plausible));
     return foreign;
   }
 
-  private Map<String, Uuid> claims() {
-    return topics.exists(topics.names().of(Topic.CATALOG)) ? catalog.claims() : Map.of();
+  private Map<String, Uuid> ownedTopics() {
+    return topics.exists(topics.names().of(Topic.CATALOG)) ? catalog.ownedTopics() : Map.of();
   }
 
   static String foreignness(String topic) {

@@ -70,7 +70,7 @@ public final class Topics {
     this.options = options;
     this.clients = clients;
     names = new TopicNames(options.name());
-    trimmer = new Trimmer(clients.links());
+    trimmer = new Trimmer(clients.brokerClients());
     policy = new TopicPolicy(clients, names.internal("trial"));
     Runnable fixed = this::createFixed;
     Arrays.stream(Topic.values()).forEach(topic -> makers.put(names.of(topic), fixed));
@@ -86,7 +86,7 @@ public final class Topics {
   }
 
   public boolean exists(String topic) {
-    return clients.links().use(link -> TopicMetadata.exists(link, topic));
+    return clients.brokerClients().use(brokerClient -> TopicMetadata.exists(brokerClient, topic));
   }
 
   public void createFixed() {
@@ -151,14 +151,14 @@ public final class Topics {
     TopicMaker.Outcome outcome = maker().create(wanted);
     List<NewTopic> existing = outcome.existing();
     Map<String, TopicDescription> found = maker().awaitAll(TopicMaker.names(existing), _ -> true);
-    Adoption adoption = new Adoption(clients, this);
+    TopicAdopter adopter = new TopicAdopter(clients, this);
     List<TopicDescription> strange =
-        adoption.changes(existing).keySet().stream().map(found::get).toList();
-    for (String name : new Authorship(clients).begunByOthers(strange)) {
+        adopter.changes(existing).keySet().stream().map(found::get).toList();
+    for (String name : new ForeignTopicCheck(clients).begunByOthers(strange)) {
       outcome.refusals().put(name, TableTopicSet.foreignness(name) + "; " + TableTopicSet.REMEDY);
     }
     Map<String, String> refusals =
-        outcome.refusals().isEmpty() ? adoption.adopt(existing, found) : outcome.refusals();
+        outcome.refusals().isEmpty() ? adopter.adopt(existing, found) : outcome.refusals();
     if (!refusals.isEmpty()) {
       throw new PipelineException(refusals.values().iterator().next());
     }
@@ -168,7 +168,8 @@ public final class Topics {
 
   /** The id of a fixed topic, which is created anew if it has been deleted. */
   public Uuid id(String topic) {
-    var found = clients.links().use(link -> TopicMetadata.describe(link, topic));
+    var found =
+        clients.brokerClients().use(brokerClient -> TopicMetadata.describe(brokerClient, topic));
     if (found.error() == Errors.NONE
         && found.partitionMetadata().size()
             >= (topic.equals(names.of(Topic.CATALOG)) ? 1 : shards())) {
@@ -205,10 +206,10 @@ public final class Topics {
           throw new PipelineException("the topic " + partition.topic() + " does not exist");
         };
     return clients
-        .links()
-        .use(link -> {
-          link.confirmLeaders(List.of(partition));
-          return read.apply(new Fetches(link, missing));
+        .brokerClients()
+        .use(brokerClient -> {
+          brokerClient.confirmLeaders(List.of(partition));
+          return read.apply(new Fetches(brokerClient, missing));
         });
   }
 
@@ -226,7 +227,7 @@ public final class Topics {
 
   /** Whether any partition of a fixed topic has ever held a record. */
   public boolean isWritten(Topic topic) {
-    return !new Authorship(clients)
+    return !new ForeignTopicCheck(clients)
         .written(maker().describe(List.of(names.of(topic))).values())
         .isEmpty();
   }

@@ -3,8 +3,8 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.Link;
-import dev.tidemark.kafka.connection.Links;
+import dev.tidemark.kafka.connection.BrokerClient;
+import dev.tidemark.kafka.connection.BrokerClientPool;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +39,7 @@ final class Trimmer {
   /** A shard trims every few seconds, so a refusal that is older has been remedied. */
   private static final Duration REFUSAL_LASTS = Duration.ofSeconds(10);
 
-  private final Links links;
+  private final BrokerClientPool brokerClients;
   private final Map<TopicPartition, Long> due = new HashMap<>();
 
   /** None of these is repeated, as in a topic made anew it would delete other records. */
@@ -52,8 +52,8 @@ final class Trimmer {
 
   private record Refusal(String reason, long nanos) {}
 
-  Trimmer(Links links) {
-    this.links = links;
+  Trimmer(BrokerClientPool brokerClients) {
+    this.brokerClients = brokerClients;
   }
 
   synchronized void trim(Map<TopicPartition, Long> below) {
@@ -83,10 +83,10 @@ final class Trimmer {
     for (var next = take(); !next.isEmpty(); next = take()) {
       Map<TopicPartition, Long> below = next;
       try {
-        links.use(link -> {
-          if (!send(link, below)) {
-            link.confirmLeaders(below.keySet());
-            send(link, below);
+        brokerClients.use(brokerClient -> {
+          if (!send(brokerClient, below)) {
+            brokerClient.confirmLeaders(below.keySet());
+            send(brokerClient, below);
           }
           return below;
         });
@@ -97,9 +97,10 @@ final class Trimmer {
   }
 
   /** Takes out of {@code below} what is done, and returns whether that is all. */
-  private boolean send(Link link, Map<TopicPartition, Long> below) {
+  private boolean send(BrokerClient brokerClient, Map<TopicPartition, Long> below) {
     Map<Node, DeleteRecordsRequestData> wishes = new HashMap<>();
-    link.leaders(below.keySet())
+    brokerClient
+        .leaders(below.keySet())
         .forEach((partition, leader) -> {
           var wish =
               new DeleteRecordsPartition()
@@ -114,7 +115,7 @@ final class Trimmer {
         });
     Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
     wishes.forEach((leader, data) -> requests.put(leader, new DeleteRecordsRequest.Builder(data)));
-    link.call(requests).values().forEach(answer -> note(answer, below));
+    brokerClient.call(requests).values().forEach(answer -> note(answer, below));
     return below.isEmpty();
   }
 

@@ -25,14 +25,14 @@ final class Execution {
   private final Engine engine;
   private final HeldLocks heldLocks;
   private final LogEntries entries = new LogEntries();
-  private final Definer definer;
+  private final CatalogEditor catalogEditor;
   private final Map<Long, OwnRows> byStorage = new HashMap<>();
   private long changedRows;
 
   Execution(Engine engine, HeldLocks heldLocks) {
     this.engine = engine;
     this.heldLocks = heldLocks;
-    definer = new Definer(engine, heldLocks, entries);
+    catalogEditor = new CatalogEditor(engine, heldLocks, entries);
   }
 
   PendingCommit run(long txid, Slice transaction) throws InterruptedException {
@@ -47,7 +47,7 @@ final class Execution {
           }
           entries.message(channel, content);
         }
-        case Operation.Define define -> definer.run(define);
+        case Operation.Define define -> catalogEditor.run(define);
       }
     }
     return new PendingCommit(txid, changedRows, heldLocks, entries.blocks());
@@ -61,7 +61,7 @@ final class Execution {
 
   private OwnRows rows(long relation) {
     heldLocks.share(relation);
-    Table table = definer.table(relation);
+    Table table = catalogEditor.table(relation);
     OwnRows own =
         byStorage.computeIfAbsent(
             table.definition().storage(), _ -> new OwnRows(table, engine.rows(), heldLocks));

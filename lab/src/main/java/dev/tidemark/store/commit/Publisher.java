@@ -2,8 +2,8 @@ package dev.tidemark.store.commit;
 
 import dev.tidemark.store.rows.Applier;
 import dev.tidemark.store.rows.Checkpoint;
+import dev.tidemark.store.rows.PinnedView;
 import dev.tidemark.store.rows.RowStore;
-import dev.tidemark.store.rows.Sighting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -118,7 +118,7 @@ public final class Publisher {
       }
       // A transaction that has rewritten a table goes on to search its new rows in the view.
       show(List.of());
-      try (Sighting now = transactions.sighting()) {
+      try (PinnedView now = transactions.pinnedView()) {
         flushingPos = now.view().replayPos();
         rows.startFlush(Checkpoint.of(now.visibility(), flushingPos, now.view().tables()));
       }

@@ -1,7 +1,7 @@
 package dev.tidemark.store.commit;
 
 import dev.tidemark.store.protocol.Visibility;
-import dev.tidemark.store.rows.Sighting;
+import dev.tidemark.store.rows.PinnedView;
 import dev.tidemark.store.rows.Tables;
 import dev.tidemark.store.rows.View;
 import java.util.LinkedHashSet;
@@ -47,8 +47,8 @@ public final class Transactions implements AutoCloseable {
     return new Visibility(nextId, List.copyOf(running));
   }
 
-  public synchronized Sighting sighting() {
-    return new Sighting(view(), visibility());
+  public synchronized PinnedView pinnedView() {
+    return new PinnedView(view(), visibility());
   }
 
   /** An id that nothing in this store has had. Tables take theirs from here too. */

@@ -13,9 +13,9 @@ import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.rows.Applier;
 import dev.tidemark.store.rows.Checkpoint;
+import dev.tidemark.store.rows.PinnedView;
 import dev.tidemark.store.rows.Replay;
 import dev.tidemark.store.rows.RowStore;
-import dev.tidemark.store.rows.Sighting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,12 +91,12 @@ final class Primary implements Role {
   }
 
   @Override
-  public Sighting open(long relation, Reply.@Nullable Sight atLeast) throws InterruptedException {
+  public PinnedView open(long relation, Reply.@Nullable Sight atLeast) throws InterruptedException {
     if (atLeast != null && !atLeast.run().equals(run)) {
       throw new StoreException(StoreException.Reason.BEHIND, "this is no replica of that store");
     }
     engine.locks().awaitUnowned(relation);
-    return engine.transactions().sighting();
+    return engine.transactions().pinnedView();
   }
 
   /** The log's end is read second, so that it is past every commit that is seen. */

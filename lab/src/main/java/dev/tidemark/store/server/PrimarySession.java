@@ -11,7 +11,7 @@ import dev.tidemark.store.protocol.Request;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.protocol.Wire;
 import dev.tidemark.store.rows.Checkpoint;
-import dev.tidemark.store.rows.Sighting;
+import dev.tidemark.store.rows.PinnedView;
 import dev.tidemark.store.rows.Statistics;
 import dev.tidemark.store.rows.Table;
 import dev.tidemark.store.rows.Tables;
@@ -28,14 +28,14 @@ final class PrimarySession implements AutoCloseable {
 
   private final Primary primary;
   private final Engine engine;
-  private final Answers answers;
+  private final ReplyQueue answers;
   private final Runnable disconnect;
   private String cursor = "";
   private @Nullable PendingCommit open;
   private boolean openIsLogged;
   private volatile CompletableFuture<Commit> lastWrite = CompletableFuture.completedFuture(null);
 
-  PrimarySession(Primary primary, Answers answers, Runnable disconnect) {
+  PrimarySession(Primary primary, ReplyQueue answers, Runnable disconnect) {
     this.primary = primary;
     this.engine = primary.engine();
     this.answers = answers;
@@ -160,7 +160,7 @@ final class PrimarySession implements AutoCloseable {
   }
 
   private void copyAll() {
-    try (Sighting now = engine.transactions().sighting()) {
+    try (PinnedView now = engine.transactions().pinnedView()) {
       View view = now.view();
       view.copyEntries(frame -> answers.send(Wire.Kind.DATA, frame));
       Checkpoint checkpoint = Checkpoint.of(now.visibility(), view.replayPos(), view.tables());

@@ -8,9 +8,9 @@ import dev.tidemark.store.protocol.Request;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.rows.Applier;
 import dev.tidemark.store.rows.Checkpoint;
+import dev.tidemark.store.rows.PinnedView;
 import dev.tidemark.store.rows.Replay;
 import dev.tidemark.store.rows.RowStore;
-import dev.tidemark.store.rows.Sighting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -39,7 +39,7 @@ final class Replica implements Role {
   private @Nullable Copy copy;
   private boolean troubled;
 
-  private @Nullable Sighting shown;
+  private @Nullable PinnedView shown;
   private String shownRun = "";
   private boolean wanted;
 
@@ -55,7 +55,7 @@ final class Replica implements Role {
   }
 
   @Override
-  public synchronized Sighting open(long relation, Reply.@Nullable Sight atLeast)
+  public synchronized PinnedView open(long relation, Reply.@Nullable Sight atLeast)
       throws InterruptedException {
     if (atLeast == null) {
       throw StoreException.invalid("a read on a replica must say what the primary has shown");
@@ -123,10 +123,10 @@ final class Replica implements Role {
     }
     Supplier<Slice> pieces = open.replicate(copy.replay().pos(), target.logEnd());
     copy.replay().advance(target.visibility(), target.logEnd(), _ -> pieces.get());
-    show(target.run(), new Sighting(copy.applier().view(0), target.visibility()));
+    show(target.run(), new PinnedView(copy.applier().view(0), target.visibility()));
   }
 
-  private synchronized void show(String run, @Nullable Sighting next) {
+  private synchronized void show(String run, @Nullable PinnedView next) {
     if (shown != null) {
       shown.close();
     }

@@ -1,7 +1,7 @@
 package dev.tidemark.store.server;
 
 import dev.tidemark.store.protocol.Reply;
-import dev.tidemark.store.rows.Sighting;
+import dev.tidemark.store.rows.PinnedView;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +10,7 @@ sealed interface Role extends AutoCloseable permits Primary, Replica {
   String identity();
 
   /** A view for a read of the relation, or of any table if that is zero. */
-  Sighting open(long relation, Reply.@Nullable Sight atLeast) throws InterruptedException;
+  PinnedView open(long relation, Reply.@Nullable Sight atLeast) throws InterruptedException;
 
   /** All connections must have ended. */
   @Override

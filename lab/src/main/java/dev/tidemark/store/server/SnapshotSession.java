@@ -6,7 +6,7 @@ import dev.tidemark.store.protocol.Request;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.protocol.Wire;
 import dev.tidemark.store.rows.IndexRange;
-import dev.tidemark.store.rows.Sighting;
+import dev.tidemark.store.rows.PinnedView;
 import dev.tidemark.store.rows.Table;
 import dev.tidemark.store.rows.Tables;
 import dev.tidemark.store.rows.View;
@@ -28,13 +28,13 @@ final class SnapshotSession implements AutoCloseable {
   private static final Reply.Done DONE = new Reply.Done(true);
 
   private final Role role;
-  private final Answers answers;
-  private final ConcurrentMap<String, Sighting> shared;
-  private @Nullable Sighting open;
+  private final ReplyQueue answers;
+  private final ConcurrentMap<String, PinnedView> shared;
+  private @Nullable PinnedView open;
   private String id = "";
 
   /** {@code shared} holds every open snapshot of the server. */
-  SnapshotSession(Role role, Answers answers, ConcurrentMap<String, Sighting> shared) {
+  SnapshotSession(Role role, ReplyQueue answers, ConcurrentMap<String, PinnedView> shared) {
     this.role = role;
     this.answers = answers;
     this.shared = shared;
@@ -45,7 +45,7 @@ final class SnapshotSession implements AutoCloseable {
       case Request.OpenSnapshot snapshot ->
           begin(role.open(snapshot.relation(), snapshot.atLeast()), snapshot.relation());
       case Request.JoinSnapshot(long relation, String other) -> {
-        Sighting joined = shared.computeIfPresent(other, (_, sighting) -> sighting.retain());
+        PinnedView joined = shared.computeIfPresent(other, (_, pinnedView) -> pinnedView.retain());
         if (joined == null) {
           throw new StoreException(StoreException.Reason.EXPIRED, "the snapshot has been closed");
         }
@@ -76,19 +76,19 @@ final class SnapshotSession implements AutoCloseable {
     }
   }
 
-  private void begin(Sighting sighting, long relation) {
+  private void begin(PinnedView pinnedView, long relation) {
     close();
-    Table table = sighting.view().tables().find(relation).orElse(null);
+    Table table = pinnedView.view().tables().find(relation).orElse(null);
     if (table == null && relation != 0) {
-      sighting.close();
+      pinnedView.close();
       throw Tables.noSuchTable(relation);
     }
-    open = sighting;
+    open = pinnedView;
     id = UUID.randomUUID().toString();
-    shared.put(id, sighting);
+    shared.put(id, pinnedView);
     answers.json(
         new Reply.Opened(
-            sighting.visibility(),
+            pinnedView.visibility(),
             id,
             table == null ? null : table.definition(),
             table == null ? 0 : table.statistics().figures().rows()));

@@ -26,7 +26,7 @@ public final class StoreServer implements AutoCloseable {
 
   private final FileChannel folderLock;
   private final ServerSocket listener;
-  private final Conversation.Context context;
+  private final ClientConnection.Context context;
   private final Worker acceptor;
   private final CompletableFuture<Throwable> failure;
 
@@ -41,7 +41,7 @@ public final class StoreServer implements AutoCloseable {
     this.listener = listener;
     this.failure = failure;
     context =
-        new Conversation.Context(
+        new ClientConnection.Context(
             role, secret, trusted, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     acceptor = new Worker("store-listener", failure::complete, this::accept);
   }
@@ -117,9 +117,9 @@ public final class StoreServer implements AutoCloseable {
       acceptor.stop();
       listener.close();
       acceptor.close();
-      context.conversations().forEach(Conversation::disconnect);
+      context.conversations().forEach(ClientConnection::disconnect);
       if (!failure.isDone()) {
-        context.conversations().forEach(Conversation::awaitEnd);
+        context.conversations().forEach(ClientConnection::awaitEnd);
         context.role().close();
       }
     } catch (IOException e) {
@@ -130,7 +130,7 @@ public final class StoreServer implements AutoCloseable {
   private void accept() throws IOException {
     Socket socket = listener.accept();
     if (context.conversations().size() < MAX_CONNECTIONS) {
-      new Conversation(socket, context).start();
+      new ClientConnection(socket, context).start();
     } else {
       socket.close();
     }

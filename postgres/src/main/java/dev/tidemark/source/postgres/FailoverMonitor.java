@@ -1,6 +1,6 @@
 package dev.tidemark.source.postgres;
 
-import dev.tidemark.source.FailoverOutlook;
+import dev.tidemark.source.FailoverReadiness;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
@@ -17,8 +17,8 @@ final class FailoverMonitor {
 
   private final Connector connector;
   private final String owner;
-  private Optional<FailoverOutlook> latest = Optional.empty();
-  private CompletableFuture<Optional<FailoverOutlook>> next =
+  private Optional<FailoverReadiness> latest = Optional.empty();
+  private CompletableFuture<Optional<FailoverReadiness>> next =
       CompletableFuture.completedFuture(latest);
   private long dueNanos = System.nanoTime();
 
@@ -27,7 +27,7 @@ final class FailoverMonitor {
     this.owner = owner;
   }
 
-  Optional<FailoverOutlook> latest(Database primary) {
+  Optional<FailoverReadiness> latest(Database primary) {
     boolean answered = next.isDone();
     latest = next.getNow(latest);
     if (answered && System.nanoTime() - dueNanos >= 0) {

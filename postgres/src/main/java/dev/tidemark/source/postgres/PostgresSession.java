@@ -6,7 +6,7 @@ import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
-import dev.tidemark.source.FailoverOutlook;
+import dev.tidemark.source.FailoverReadiness;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
@@ -137,7 +137,7 @@ final class PostgresSession implements Session {
   }
 
   @Override
-  public Optional<FailoverOutlook> failoverOutlook() {
+  public Optional<FailoverReadiness> failoverOutlook() {
     return failover.latest(database);
   }
 

@@ -36,22 +36,23 @@ class BrokerMonitorIT {
     List<Broker> brokers = Broker.startCluster(directory, 3);
     String bootstrap = brokers.getFirst().bootstrap();
     try (Clients clients = new Clients(new KafkaOptions("p", bootstrap, Map.of(), 1, false));
-        Link link = clients.link("test")) {
+        BrokerClient brokerClient = clients.brokerClient("test")) {
       NewTopic topic = new NewTopic("t", Map.of(0, List.of(0), 1, List.of(1)));
       clients.admin().createTopics(List.of(topic)).all().get();
       Observe.await(() -> {
-        link.refresh();
-        return link.leaders(PARTITIONS).size() == 2;
+        brokerClient.refresh();
+        return brokerClient.leaders(PARTITIONS).size() == 2;
       });
       Map<Node, AbstractRequest.Builder<?>> fetches = new HashMap<>();
-      link.leaders(PARTITIONS)
+      brokerClient
+          .leaders(PARTITIONS)
           .forEach((partition, leader) -> fetches.put(leader, endless(partition)));
 
       Programs.signal(brokers.getLast().process().pid(), "STOP");
       // Kafka needs 7 s at least, and the fetches would time out 15 s after they begin.
       Programs.sleep(Duration.ofSeconds(5));
       long startNanos = System.nanoTime();
-      assertThat(link.call(fetches)).isEmpty();
+      assertThat(brokerClient.call(fetches)).isEmpty();
 
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isLessThan(Duration.ofSeconds(15));

@@ -17,9 +17,9 @@ import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.output.Emitted;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.OutputReader;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;
 import java.io.ByteArrayOutputStream;
@@ -54,8 +54,8 @@ class MovedLeaderIT {
     KafkaOptions options =
         new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
     try (Clients clients = new Clients(options);
-        Link idle = clients.link("idle");
-        Link writer = clients.link("writer")) {
+        BrokerClient idle = clients.brokerClient("idle");
+        BrokerClient writer = clients.brokerClient("writer")) {
       Admin admin = clients.admin();
       NewTopic topic =
           new NewTopic(PARTITION.topic(), Map.of(0, List.of(0)))
@@ -178,7 +178,7 @@ class MovedLeaderIT {
       Lane lane = new Lane(Samples.capture(table, Format.DEBEZIUM), 0);
       late.createTopics(List.of(table));
       long pid = brokers.get(leaders(admin, table.topic()).getFirst()).process().pid();
-      Emitted emitted = late.emitted(directory);
+      OutputReader emitted = late.emitted(directory);
       emit(late, lane, 1);
       assertThat(emitted.read(lane, 1, 1, Long.MAX_VALUE, _ -> {})).isEqualTo(1);
       Programs.signal(pid, "STOP");
@@ -236,15 +236,16 @@ class MovedLeaderIT {
     var batch = Map.of(PARTITION, EncodedBatch.of(Slice.utf8("chunk")).seal());
     return 1
         + clients
-            .links()
-            .use(link -> new Appends(link, null, () -> {}).append(batch))
+            .brokerClients()
+            .use(brokerClient -> new Appends(brokerClient, null, () -> {}).append(batch))
             .get(PARTITION);
   }
 
   private static long emit(Pipeline pipeline, Lane lane, long seq) {
     try (ShardLog log = pipeline.openShard(0, "b")) {
       if (!place(log).equals("seq " + seq)) {
-        log.output().change(lane, Samples.insert(seq, seq, Samples.image("" + seq)), Ending.LAST);
+        log.output()
+            .change(lane, Samples.insert(seq, seq, Samples.image("" + seq)), RecordFlags.LAST);
         commit(log, "seq " + seq);
       }
       return seq;
@@ -298,8 +299,9 @@ class MovedLeaderIT {
     admin.alterPartitionReassignments(Map.of(PARTITION, target)).all().get();
   }
 
-  private static boolean isLedBy(Link link, int broker) {
-    link.refresh();
-    return link.leaders(List.of(PARTITION)).values().stream().anyMatch(node -> node.id() == broker);
+  private static boolean isLedBy(BrokerClient brokerClient, int broker) {
+    brokerClient.refresh();
+    return brokerClient.leaders(List.of(PARTITION)).values().stream()
+        .anyMatch(node -> node.id() == broker);
   }
 }

@@ -12,15 +12,15 @@ import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.output.Ending;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -49,7 +49,7 @@ class LostMarkersIT {
         new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), LANES, false);
     try (Pipeline pipeline = Pipeline.open(options);
         Clients clients = new Clients(options);
-        Link link = clients.link("test")) {
+        BrokerClient brokerClient = clients.brokerClient("test")) {
       pipeline.create();
       Placement placement = Samples.placement("p", "t", 0, 1, 2, 3, 4, 5);
       pipeline.catalog().add(List.of(new Catalog.Route(1, placement)));
@@ -69,19 +69,19 @@ class LostMarkersIT {
               .mapToObj(lane -> new TopicPartition(topic.name(), lane))
               .toList();
       List<Transactions> owners =
-          partitions.stream().map(partition -> begin(link, partition)).toList();
+          partitions.stream().map(partition -> begin(brokerClient, partition)).toList();
 
       brokers.getLast().close();
       Observe.await(() -> {
-        link.refresh();
-        return link.leaders(partitions).isEmpty();
+        brokerClient.refresh();
+        return brokerClient.leaders(partitions).isEmpty();
       });
       List.of(0, 1, 3, 4, 5).forEach(lane -> owners.get(lane).commit());
       // Successors that had looked before: one aborts, one fences, and two fence at once.
-      List.of(2, 3, 4, 4).forEach(lane -> fenceOnce(link, owners.get(lane).id()));
+      List.of(2, 3, 4, 4).forEach(lane -> fenceOnce(brokerClient, owners.get(lane).id()));
       brokers.getLast().restart();
       for (TopicPartition partition : partitions) {
-        Observe.await(() -> isLed(link, partition));
+        Observe.await(() -> isLed(brokerClient, partition));
         var producers =
             clients.admin().describeProducers(List.of(partition)).partitionResult(partition);
         assertThat(producers.get().activeProducers().getFirst().currentTransactionStartOffset())
@@ -91,11 +91,12 @@ class LostMarkersIT {
 
       assertThatThrownBy(owners.get(0)::settle).hasMessageContaining("lost part of a commit");
       // Two successors look after the loss, and then fence at once.
-      Fence.Past past = new Fence.Past(() -> Set.of(partitions.get(5)), Assertions::fail);
-      Fence second = new Fence(link, owners.get(5).id(), past);
-      Fence.Look look = second.look();
-      fenceOnce(link, owners.get(5).id());
-      assertThat(second.request(look, TIMEOUT_MILLIS, link.attempts("fence"))).isPresent();
+      ProducerFencer.Past past =
+          new ProducerFencer.Past(() -> Set.of(partitions.get(5)), Assertions::fail);
+      ProducerFencer second = new ProducerFencer(brokerClient, owners.get(5).id(), past);
+      ProducerFencer.Look look = second.look();
+      fenceOnce(brokerClient, owners.get(5).id());
+      assertThat(second.request(look, TIMEOUT_MILLIS, brokerClient.retries("fence"))).isPresent();
       for (int lane : List.of(0, 1, 3, 5)) {
         try (ShardLog log = pipeline.openShard(lane, "successor")) {
           assertThat(log.recover()).as("nothing is given up").isPresent();
@@ -111,7 +112,7 @@ class LostMarkersIT {
             assertThat(log.lastReport()).isPresent();
           }
           Lane own = new Lane(Samples.capture(placement, Format.JSON), lane);
-          log.output().change(own, Samples.insert(1, 9, Samples.image("1")), Ending.LAST);
+          log.output().change(own, Samples.insert(1, 9, Samples.image("1")), RecordFlags.LAST);
           log.commit(new byte[1], null, null);
           Observe.await(() -> !values(pipeline, partitions.get(lane)).isEmpty());
         }
@@ -126,33 +127,36 @@ class LostMarkersIT {
   }
 
   /** As a successor that dies after one request. */
-  private static void fenceOnce(Link link, String id) {
-    TransactionCoordinator coordinator = new TransactionCoordinator(link, id);
+  private static void fenceOnce(BrokerClient brokerClient, String id) {
+    TransactionCoordinator coordinator = new TransactionCoordinator(brokerClient, id);
     int epoch = coordinator.state().producerEpoch();
     var request =
         new InitProducerIdRequestData()
             .setTransactionalId(id)
             .setTransactionTimeoutMs(TIMEOUT_MILLIS);
     Observe.await(() -> {
-      var _ = coordinator.ask(new InitProducerIdRequest.Builder(request), link.attempts("fence"));
+      var _ =
+          coordinator.ask(
+              new InitProducerIdRequest.Builder(request), brokerClient.retries("fence"));
       return coordinator.state().producerEpoch() > epoch;
     });
     assertThat((int) coordinator.state().producerEpoch()).isEqualTo(epoch + 1);
   }
 
-  private static Transactions begin(Link link, TopicPartition partition) {
+  private static Transactions begin(BrokerClient brokerClient, TopicPartition partition) {
     String id = new TopicNames("p").transactionalId(partition.partition());
     Transactions owner =
-        new Transactions(link, id, TIMEOUT_MILLIS, new Fence.Past(Set::of, Assertions::fail));
+        new Transactions(
+            brokerClient, id, TIMEOUT_MILLIS, new ProducerFencer.Past(Set::of, Assertions::fail));
     owner.join(List.of(partition), () -> {});
     MemoryRecords batch = owner.number(partition, EncodedBatch.of(Slice.utf8("hung")));
-    new Appends(link, id, () -> {}).append(Map.of(partition, batch));
+    new Appends(brokerClient, id, () -> {}).append(Map.of(partition, batch));
     return owner;
   }
 
-  private static boolean isLed(Link link, TopicPartition partition) {
-    link.refresh();
-    return !link.leaders(List.of(partition)).isEmpty();
+  private static boolean isLed(BrokerClient brokerClient, TopicPartition partition) {
+    brokerClient.refresh();
+    return !brokerClient.leaders(List.of(partition)).isEmpty();
   }
 
   private static List<String> values(Pipeline pipeline, TopicPartition partition) {

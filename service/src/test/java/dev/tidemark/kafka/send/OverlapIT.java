@@ -9,8 +9,8 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.local.Broker;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,13 +34,15 @@ class OverlapIT {
         Pipeline pipeline = Observe.create(broker.bootstrap(), "overlap", Map.of());
         Clients clients =
             new Clients(new KafkaOptions("overlap", broker.bootstrap(), Map.of(), 2, false));
-        Link link = clients.link("test");
-        Overlap overlap = new Overlap(clients.links(), on -> new Appends(on, "id", () -> {}))) {
+        BrokerClient brokerClient = clients.brokerClient("test");
+        Overlap overlap =
+            new Overlap(clients.brokerClients(), on -> new Appends(on, "id", () -> {}))) {
       TopicPartition partition = new TopicPartition("overlap.early", 0);
       Transactions transactions =
-          new Transactions(link, "id", 60_000, new Fence.Past(Set::of, Assertions::fail));
+          new Transactions(
+              brokerClient, "id", 60_000, new ProducerFencer.Past(Set::of, Assertions::fail));
       transactions.join(List.of(partition), () -> {});
-      new Appends(link, "id", () -> {})
+      new Appends(brokerClient, "id", () -> {})
           .append(Map.of(partition, transactions.number(partition, batch(0))));
 
       List<Long> offsets = new ArrayList<>();

@@ -11,8 +11,8 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.connection.Appends;
+import dev.tidemark.kafka.connection.BrokerClient;
 import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Link;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.BrokerSettings;
 import dev.tidemark.local.Ports;
@@ -65,11 +65,11 @@ class SilentBrokerIT {
         new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
     try (Pipeline pipeline = Pipeline.open(options);
         Clients clients = new Clients(options);
-        Link link = clients.link("test")) {
+        BrokerClient brokerClient = clients.brokerClient("test")) {
       brokers.forEach(Broker::launch);
       brokers.forEach(Broker::awaitReady);
-      Fence.Past past = new Fence.Past(() -> Set.of(PARTITION), Assertions::fail);
-      Transactions owner = new Transactions(link, ID, TIMEOUT_MILLIS, past);
+      ProducerFencer.Past past = new ProducerFencer.Past(() -> Set.of(PARTITION), Assertions::fail);
+      Transactions owner = new Transactions(brokerClient, ID, TIMEOUT_MILLIS, past);
       int coordinator =
           clients.admin().describeTransactions(List.of(ID)).description(ID).get().coordinatorId();
       int leader = (coordinator + 1) % 3;
@@ -78,18 +78,18 @@ class SilentBrokerIT {
               PARTITION.topic(), Map.of(0, List.of(leader, coordinator, (leader + 1) % 3)));
       clients.admin().createTopics(List.of(topic)).all().get();
 
-      write(link, owner, "first");
+      write(brokerClient, owner, "first");
       Programs.signal(brokers.get(leader).process().pid(), "STOP");
       owner.commit();
-      write(link, owner, "second");
+      write(brokerClient, owner, "second");
       owner.commit();
-      write(link, owner, "abandoned");
+      write(brokerClient, owner, "abandoned");
       assertThat(owner.id()).isEqualTo(ID + "-spare");
 
       brokers.get(leader).close();
-      Transactions successor = new Transactions(link, ID, TIMEOUT_MILLIS, past);
+      Transactions successor = new Transactions(brokerClient, ID, TIMEOUT_MILLIS, past);
       assertThatThrownBy(owner::commit).hasMessageContaining("another node");
-      write(link, successor, "third");
+      write(brokerClient, successor, "third");
       successor.commit();
       successor.settle();
       assertThat(Observe.committed(pipeline, PARTITION.topic(), 0))
@@ -100,10 +100,10 @@ class SilentBrokerIT {
     }
   }
 
-  private static void write(Link link, Transactions owner, String value) {
+  private static void write(BrokerClient brokerClient, Transactions owner, String value) {
     owner.join(List.of(PARTITION), () -> {});
     var batch = owner.number(PARTITION, EncodedBatch.of(Slice.utf8(value)));
-    new Appends(link, owner.id(), () -> {}).append(Map.of(PARTITION, batch));
+    new Appends(brokerClient, owner.id(), () -> {}).append(Map.of(PARTITION, batch));
   }
 
   private static List<InetSocketAddress> freeAddresses() {

@@ -3,9 +3,9 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.chunk.Plane;
 import dev.tidemark.model.chunk.Point;
 import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.chunk.ValueAxis;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The server and {@link Plane} agree on which range each row lies in, and ranges are cheap. */
+/** The server and {@link ValueAxis} agree on which range each row lies in, and ranges are cheap. */
 class ChunkColumnIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start("autovacuum = off");
 
@@ -148,19 +148,19 @@ class ChunkColumnIT {
 
   /** Copies the table range by range, checks each, and returns how many there were. */
   private int walk(Shape shape, List<Integer> columns, int rows) {
-    Plane plane = new Plane(shape, columns);
+    ValueAxis axis = new ValueAxis(shape, columns);
     Map<Slice, Long> expected = database.read(shape);
     Map<Slice, Long> seen = new HashMap<>();
     int ranges = 0;
     try (Snapshot snapshot = database.session().snapshot(shape)) {
-      List<Point> sample = snapshot.sample(columns, 5).stream().map(plane::at).toList();
+      List<Point> sample = snapshot.sample(columns, 5).stream().map(axis::at).toList();
       assertThat(sample).isSorted().hasSizeBetween(1, 5);
-      assertThat(expected.keySet()).allMatch(row -> plane.of(row).compareTo(sample.getLast()) <= 0);
+      assertThat(expected.keySet()).allMatch(row -> axis.of(row).compareTo(sample.getLast()) <= 0);
       for (List<String> from = List.of(), to = null; to == null || !to.isEmpty(); from = to) {
         to = snapshot.boundAfter(columns, new Range(from, List.of()), rows).orElse(List.of());
         Range range = new Range(from, to);
         Map<Slice, Long> chunk = LogRecorder.count(images -> snapshot.read(columns, range, images));
-        assertThat(chunk.keySet()).as("%s", range).isNotEmpty().allMatch(plane.within(range));
+        assertThat(chunk.keySet()).as("%s", range).isNotEmpty().allMatch(axis.within(range));
         chunk.forEach((row, count) -> seen.merge(row, count, Long::sum));
         ranges++;
       }

@@ -9,7 +9,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
-import dev.tidemark.output.Ending;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Recorder;
 import dev.tidemark.output.Samples;
 import dev.tidemark.testing.PostgresServer;
@@ -79,7 +79,8 @@ class KeysAndArraysIT {
     database
         .read(shape)
         .keySet()
-        .forEach(row -> out.framer.change(new Change(1, 9, null, row, 5, 5, null), Ending.LAST));
+        .forEach(
+            row -> out.splitter.change(new Change(1, 9, null, row, 5, 5, null), RecordFlags.LAST));
 
     assertThat(out.values().getFirst())
         .contains(

@@ -13,7 +13,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.TableException;
-import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.Map;
@@ -218,7 +218,7 @@ class ValuesIT {
           "INSERT INTO bad VALUES (%s)".formatted(stray),
           "INSERT INTO good VALUES (%s, %s)".formatted(fine, stray));
 
-      String reason = Obstacles.reason(Obstacles.badText(bad.name()));
+      String reason = CaptureProblems.reason(CaptureProblems.badText(bad.name()));
       Slice row = Image.of(List.of("é"));
       assertThat(odd.events())
           .containsExactly(

@@ -23,7 +23,7 @@ final class DecisionWriter {
   private final TableTopics topics;
   private final FingerprintScanner fingerprintScanner;
   private final Cooldowns cooldowns;
-  private final Starts starts;
+  private final StartMarkGuard starts;
   private final Deque<Docket> dockets = new ArrayDeque<>();
 
   /** Decisions whose marks wait for their topics. */
@@ -35,7 +35,7 @@ final class DecisionWriter {
       TableTopics topics,
       FingerprintScanner fingerprintScanner,
       Cooldowns cooldowns,
-      Starts starts) {
+      StartMarkGuard starts) {
     this.session = session;
     this.placements = placements;
     this.topics = topics;

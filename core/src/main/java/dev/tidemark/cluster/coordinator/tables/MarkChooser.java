@@ -52,7 +52,7 @@ final class MarkChooser {
     retryMillis.remove(table);
   }
 
-  Decision rule(PendingTable table, Description description, int epoch, Exclusions exclusions) {
+  Decision rule(PendingTable table, Description description, int epoch, ExclusionGuard exclusions) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {
       return refuse(
@@ -72,13 +72,14 @@ final class MarkChooser {
   }
 
   private Decision accept(PendingTable table, Shape shape, int epoch) {
-    if (table.need() == Need.AUDIT
+    if (table.need() == RequiredAction.AUDIT
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
       audited.add(table.name());
       suspicions.remove(table.name());
       return new Decision(table.placement(), null, 0);
     }
-    if ((table.need() == Need.AUDIT || table.need() == Need.REALIGN) && !confirmed(table, shape)) {
+    if ((table.need() == RequiredAction.AUDIT || table.need() == RequiredAction.REALIGN)
+        && !confirmed(table, shape)) {
       return new Decision(table.placement(), null, 0);
     }
     List<Integer> chunkColumns;
@@ -113,7 +114,7 @@ final class MarkChooser {
 
   /** A table that the source accepts but a reader refuses would otherwise start in a loop. */
   private long restMillis(PendingTable table) {
-    if (table.need() == Need.RETRY) {
+    if (table.need() == RequiredAction.RETRY) {
       return retryMillis.merge(
           table.name(), FIRST_RETRY_MILLIS, (last, _) -> Math.min(2 * last, LONGEST_RETRY_MILLIS));
     }

@@ -7,7 +7,8 @@ import dev.tidemark.source.Session.Listing;
 import java.util.List;
 
 /** A table that the source must be asked about, and its lanes as they stood before that. */
-record PendingTable(Listing listing, Placement placement, List<LaneProgress> lanes, Need need) {
+record PendingTable(
+    Listing listing, Placement placement, List<LaneProgress> lanes, RequiredAction need) {
   TableName name() {
     return placement.table();
   }

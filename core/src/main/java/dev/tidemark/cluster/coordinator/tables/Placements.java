@@ -82,7 +82,7 @@ final class Placements {
     if (homeless.isEmpty()) {
       return;
     }
-    Placer placer = new Placer(shards, tables, placed);
+    ShardChooser placer = new ShardChooser(shards, tables, placed);
     homeless.sort(Comparator.comparingDouble(table -> -placer.weight(table)));
     List<Route> added = new ArrayList<>();
     for (Listing table : homeless) {

@@ -38,11 +38,11 @@ public final class TableReconciler implements AutoCloseable {
   private final Cooldowns cooldowns;
   private final MarkChooser markChooser;
   private final FingerprintScanner fingerprintScanner;
-  private final Starts starts;
+  private final StartMarkGuard starts;
   private final DecisionWriter decisionWriter;
-  private final Burials burials;
+  private final DroppedTableCleaner droppedTableCleaner;
   private final Map<TableName, Listing> included = new TreeMap<>();
-  private Exclusions exclusions;
+  private ExclusionGuard exclusions;
   private long nextListMillis = Long.MIN_VALUE;
 
   /** The source must have been set up. */
@@ -62,11 +62,11 @@ public final class TableReconciler implements AutoCloseable {
     cooldowns = new Cooldowns(progress);
     markChooser = new MarkChooser(config, placements::isRouted);
     fingerprintScanner = new FingerprintScanner(session);
-    starts = new Starts(session);
+    starts = new StartMarkGuard(session);
     decisionWriter =
         new DecisionWriter(session, placements, topics, fingerprintScanner, cooldowns, starts);
-    burials = new Burials(session, catalog, progress, shards);
-    exclusions = Exclusions.among(config, List.of());
+    droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
+    exclusions = ExclusionGuard.among(config, List.of());
   }
 
   public void step(long nowMillis) {
@@ -79,7 +79,7 @@ public final class TableReconciler implements AutoCloseable {
     // Before the list, so that a placed table which is not in it must be gone.
     placements.refresh();
     List<Listing> listed = session.list();
-    exclusions = Exclusions.among(config, listed);
+    exclusions = ExclusionGuard.among(config, listed);
     for (Listing table : listed) {
       if (config.includes(table.name())) {
         included.put(table.name(), table);
@@ -91,7 +91,7 @@ public final class TableReconciler implements AutoCloseable {
     retire(nowMillis);
     hear(inOrder(cases()), nowMillis);
     fingerprintScanner.step(included.values(), nowMillis);
-    burials.step(listed, nowMillis).forEach(markChooser::forget);
+    droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
   }
 
   private List<PendingTable> cases() {
@@ -100,11 +100,12 @@ public final class TableReconciler implements AutoCloseable {
       Placement placement = placements.of(table.name());
       if (placement != null && !cooldowns.held(table.name())) {
         List<LaneProgress> lanes = progress.lanes(placement);
-        Need need = Need.of(table, lanes, config.settings(table.name()));
-        if (need == Need.AUDIT && topics.refusal(placement).isPresent()) {
-          need = Need.RETRY;
+        RequiredAction need = RequiredAction.of(table, lanes, config.settings(table.name()));
+        if (need == RequiredAction.AUDIT && topics.refusal(placement).isPresent()) {
+          need = RequiredAction.RETRY;
         }
-        if (need != Need.NOTHING && !(need == Need.AUDIT && markChooser.audited(table.name()))) {
+        if (need != RequiredAction.NOTHING
+            && !(need == RequiredAction.AUDIT && markChooser.audited(table.name()))) {
           cases.add(new PendingTable(table, placement, lanes, need));
         }
       }
@@ -115,7 +116,7 @@ public final class TableReconciler implements AutoCloseable {
   /** Kafka makes only a few hundred topics a second, and the largest tables take the longest. */
   private static List<PendingTable> inOrder(List<PendingTable> cases) {
     cases.sort(Comparator.comparingLong(table -> -table.listing().bytes()));
-    cases.sort(Comparator.comparing(table -> table.need() == Need.AUDIT));
+    cases.sort(Comparator.comparing(table -> table.need() == RequiredAction.AUDIT));
     return cases;
   }
 
@@ -127,7 +128,7 @@ public final class TableReconciler implements AutoCloseable {
       if (!included.containsKey(name) && !cooldowns.held(name)) {
         List<LaneProgress> lanes = progress.lanes(placement);
         boolean dropped = config.includes(name);
-        if (Need.of(null, lanes, config.settings(name)) == Need.RETIRE
+        if (RequiredAction.of(null, lanes, config.settings(name)) == RequiredAction.RETIRE
             || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED))) {
           Mark mark =
               new Mark.Retire(
@@ -163,7 +164,7 @@ public final class TableReconciler implements AutoCloseable {
 
   private List<Decision> rule(List<PendingTable> batch, int epoch) {
     Map<TableName, Description> descriptions =
-        Starts.describe(session, batch.stream().map(PendingTable::name).toList());
+        StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
     return batch.stream()
         .map(table ->
             markChooser.rule(

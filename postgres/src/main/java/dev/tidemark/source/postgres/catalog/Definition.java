@@ -55,7 +55,7 @@ public record Definition(
 
   /** The columns of an image. Before version 18 the log has no generated ones, so none has. */
   public List<Attribute> captured(SourceOptions options) {
-    Set<String> excluded = derivations().widen(options.excluded(relation, name()));
+    Set<String> excluded = generatedColumns().widen(options.excluded(relation, name()));
     return attributes.stream()
         .filter(attribute -> !excluded.contains(attribute.name()))
         .filter(attribute -> logsGenerated || attribute.generated().isEmpty())
@@ -66,14 +66,14 @@ public record Definition(
     return captured(options).stream().map(Attribute::name).filter(columns::contains).toList();
   }
 
-  public Derivations derivations() {
+  public GeneratedColumns generatedColumns() {
     Map<String, Set<String>> inputs = new HashMap<>();
     for (Attribute attribute : attributes) {
       if (attribute.inputs() != null && !attribute.generated().isEmpty()) {
         inputs.put(attribute.name(), Set.copyOf(attribute.inputs()));
       }
     }
-    return new Derivations(inputs);
+    return new GeneratedColumns(inputs);
   }
 
   public Description describe(SourceOptions options) {
@@ -120,16 +120,16 @@ public record Definition(
     List<String> virtual =
         attributes.stream().filter(a -> a.generated().equals("v")).map(Attribute::name).toList();
     List<String> columns = attributes.stream().map(Attribute::name).toList();
-    return Obstacles.inTable(
+    return CaptureProblems.inTable(
             name(), logged, fullIdentity, virtual, columns, options.excluded(relation, name()))
         .or(() ->
             captured(options).stream()
                 .filter(column ->
                     column.printsNames()
-                        && !options.acceptedRisks().contains(Obstacles.OBJECT_NAMES))
+                        && !options.acceptedRisks().contains(CaptureProblems.OBJECT_NAMES))
                 .findFirst()
-                .map(column -> Obstacles.objectNames(name(), column.name())))
-        .or(() -> published ? Optional.empty() : Optional.of(Obstacles.unpublished(name())))
-        .map(Obstacles::reason);
+                .map(column -> CaptureProblems.objectNames(name(), column.name())))
+        .or(() -> published ? Optional.empty() : Optional.of(CaptureProblems.unpublished(name())))
+        .map(CaptureProblems::reason);
   }
 }

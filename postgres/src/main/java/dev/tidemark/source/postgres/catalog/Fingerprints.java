@@ -84,15 +84,16 @@ public record Fingerprints(Database database, Names names, SourceOptions options
 
   public List<Fingerprint> take(List<Long> relations) {
     long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
-    Map<Long, Derivations> derivations = Derivations.take(database, wanted);
-    return database.query(names.sql(SQL), row -> read(row, derivations), (Object) wanted);
+    Map<Long, GeneratedColumns> generatedColumns = GeneratedColumns.take(database, wanted);
+    return database.query(names.sql(SQL), row -> read(row, generatedColumns), (Object) wanted);
   }
 
-  private Fingerprint read(ResultSet row, Map<Long, Derivations> derivations) throws SQLException {
+  private Fingerprint read(ResultSet row, Map<Long, GeneratedColumns> generatedColumns)
+      throws SQLException {
     long relation = row.getLong(1);
     Set<String> excluded =
-        derivations
-            .getOrDefault(relation, Derivations.NONE)
+        generatedColumns
+            .getOrDefault(relation, GeneratedColumns.NONE)
             .widen(options.excluded(relation, new TableName(row.getString(2), row.getString(3))));
     String[] columns = (String[]) row.getArray(6).getArray();
     Long[] identities = (Long[]) row.getArray(7).getArray();

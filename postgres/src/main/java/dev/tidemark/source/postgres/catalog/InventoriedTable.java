@@ -35,7 +35,7 @@ public record InventoriedTable(
     List<String> unloggedColumns,
     List<String> namingColumns,
     List<String> misprintedMoneyColumns,
-    Derivations derivations,
+    GeneratedColumns generatedColumns,
     boolean published,
     Optional<Problem> outsider,
     Optional<Problem> doubt) {
@@ -63,26 +63,29 @@ public record InventoriedTable(
       return List.of(doubt.get());
     }
     if (!isOrdinary() && !isPartitioned()) {
-      return List.of(Obstacles.noTable(name));
+      return List.of(CaptureProblems.noTable(name));
     }
     Set<String> excluded = options.excludedColumns().apply(name);
     List<Problem> found = new ArrayList<>();
-    Obstacles.unloggable(name, logged, virtualColumns).or(() -> outsider).ifPresent(found::add);
-    Obstacles.lostExclusion(name, columns, excluded).ifPresent(found::add);
+    CaptureProblems.unloggable(name, logged, virtualColumns)
+        .or(() -> outsider)
+        .ifPresent(found::add);
+    CaptureProblems.lostExclusion(name, columns, excluded).ifPresent(found::add);
     if (granted) {
-      Set<String> uncaptured = new HashSet<>(derivations.widen(excluded));
+      Set<String> uncaptured = new HashSet<>(generatedColumns.widen(excluded));
       uncaptured.addAll(unloggedColumns);
-      Obstacles.withheld(name, role, except(withheldColumns, uncaptured).toList())
+      CaptureProblems.withheld(name, role, except(withheldColumns, uncaptured).toList())
           .ifPresent(found::add);
     }
     if (rowSecurity) {
-      found.add(Obstacles.rowSecurity(name, role));
+      found.add(CaptureProblems.rowSecurity(name, role));
     }
-    if (!options.acceptedRisks().contains(Obstacles.OBJECT_NAMES)) {
-      except(namingColumns, excluded).forEach(each -> found.add(Obstacles.objectNames(name, each)));
+    if (!options.acceptedRisks().contains(CaptureProblems.OBJECT_NAMES)) {
+      except(namingColumns, excluded)
+          .forEach(each -> found.add(CaptureProblems.objectNames(name, each)));
     }
     except(misprintedMoneyColumns, excluded)
-        .forEach(each -> found.add(Obstacles.moneyScale(name, each)));
+        .forEach(each -> found.add(CaptureProblems.moneyScale(name, each)));
     return found;
   }
 
@@ -90,10 +93,10 @@ public record InventoriedTable(
   List<Problem> steps(String role) {
     List<Problem> steps = new ArrayList<>();
     if (isOrdinary() && !fullIdentity()) {
-      steps.add(Obstacles.partialIdentity(name).fixedByScript());
+      steps.add(CaptureProblems.partialIdentity(name).fixedByScript());
     }
     if (!readable) {
-      steps.add(Obstacles.unreadable(name, role).fixedByScript());
+      steps.add(CaptureProblems.unreadable(name, role).fixedByScript());
     }
     return steps;
   }
@@ -112,7 +115,7 @@ public record InventoriedTable(
         problems.add(new Problem(found.cause() + "; it is being captured", found.remedy(), false)));
     problems.addAll(steps(role));
     except(unloggedColumns, options.excludedColumns().apply(name))
-        .forEach(column -> problems.add(Obstacles.unloggedColumn(name, column)));
+        .forEach(column -> problems.add(CaptureProblems.unloggedColumn(name, column)));
     return problems;
   }
 

@@ -72,7 +72,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
                 + " AS money",
             PUBLISHED + " AS published",
             OTHER_OWNER + " AS owners",
-            Clash.sql(database) + " AS clash",
+            ConflictingPublication.sql(database) + " AS clash",
             "ARRAY(SELECT relid::oid::text FROM pg_partition_ancestors(c.oid)) AS line, c.oid",
             ExclusionLookup.PARENTS
                 + " AS parents"
@@ -80,14 +80,14 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
                 + " AND c.relkind IN ('r', 'p', 'm', 'f') ORDER BY 1, 2");
     record Found(InventoriedTable table, String relation, List<String> line) {}
     ExclusionLookup exclusionLookup = new ExclusionLookup(database, options);
-    Map<Long, Derivations> derivations = Derivations.take(database);
+    Map<Long, GeneratedColumns> generatedColumns = GeneratedColumns.take(database);
     String object = Names.of(options.pipeline()).object();
     List<Found> all =
         database.query(
             sql,
             row ->
                 new Found(
-                    read(row, exclusionLookup, derivations),
+                    read(row, exclusionLookup, generatedColumns),
                     row.getString("oid"),
                     texts(row, "line")),
             object,
@@ -119,7 +119,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
 
   /** Money is stored as a count of the smallest coin, and Tidemark prints it with two decimals. */
   public static boolean misprintsMoney(Database database, SourceOptions options) {
-    return !options.acceptedRisks().contains(Obstacles.MONEY_SCALE)
+    return !options.acceptedRisks().contains(CaptureProblems.MONEY_SCALE)
         && database.test(
             """
             SELECT scale(length(left(set_config(name, reset_val, true), 0))::money::numeric) <> 2
@@ -127,14 +127,18 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             """);
   }
 
-  /** For a row with {@link #OTHER_OWNER} as "owners" and a {@link Clash} as "clash". */
+  /**
+   * For a row with {@link #OTHER_OWNER} as "owners" and a {@link ConflictingPublication} as
+   * "clash".
+   */
   public static Optional<Problem> outsider(TableName name, ResultSet row) throws SQLException {
-    Optional<Problem> clash = Clash.parse(row.getString("clash")).map(found -> found.problem(name));
+    Optional<Problem> clash =
+        ConflictingPublication.parse(row.getString("clash")).map(found -> found.problem(name));
     if (clash.isPresent() || row.getArray("owners") == null) {
       return clash;
     }
     List<String> owners = texts(row, "owners");
-    return Optional.of(Obstacles.otherOwner(name, owners.getFirst(), owners.getLast()));
+    return Optional.of(CaptureProblems.otherOwner(name, owners.getFirst(), owners.getLast()));
   }
 
   public List<Problem> problems() {
@@ -149,7 +153,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
   }
 
   private static InventoriedTable read(
-      ResultSet row, ExclusionLookup exclusionLookup, Map<Long, Derivations> derivations)
+      ResultSet row, ExclusionLookup exclusionLookup, Map<Long, GeneratedColumns> generatedColumns)
       throws SQLException {
     TableName name = new TableName(row.getString("nspname"), row.getString("relname"));
     return new InventoriedTable(
@@ -166,7 +170,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         texts(row, "unlogged"),
         texts(row, "naming"),
         texts(row, "money"),
-        derivations.getOrDefault(row.getLong("oid"), Derivations.NONE),
+        generatedColumns.getOrDefault(row.getLong("oid"), GeneratedColumns.NONE),
         row.getBoolean("published"),
         outsider(name, row),
         exclusionLookup.about(row, row.findColumn("parents")));

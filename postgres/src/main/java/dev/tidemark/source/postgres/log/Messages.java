@@ -18,7 +18,7 @@ import java.security.NoSuchAlgorithmException;
  * signature = SHA-256(secret | transaction id: 8 bytes | SHA-256(body))
  * </pre>
  *
- * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link Announcement},
+ * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link TriggerMessage},
  * which up to 0.3.0 was {@code A}; and {@code G}, which says that the event triggers no longer
  * match the guard in its payload.
  */
@@ -78,7 +78,7 @@ public final class Messages {
     switch (kind) {
       case 'M' -> transaction.addMark(cipher.decrypt(payload));
       case 'A', 'D' -> {
-        Announcement announcement = Announcement.parse(payload);
+        TriggerMessage announcement = TriggerMessage.parse(payload);
         transaction.addAnnouncement(
             (int) announcement.subtransaction() - (int) txid, announcement, payload);
       }

@@ -5,7 +5,7 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.Timeline;
-import dev.tidemark.source.postgres.catalog.Derivations;
+import dev.tidemark.source.postgres.catalog.GeneratedColumns;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
@@ -65,7 +65,7 @@ public final class PostgresTail implements LogTail {
         "SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = "
             + SERVER_PATIENCE.toMillis());
     LogText text = LogText.of(database);
-    Relations relations = new Relations(options, Derivations.take(database));
+    Relations relations = new Relations(options, GeneratedColumns.take(database));
     wire = database.wire();
     wire.narrowIfNear();
     wire.pauseBy(pause::nextMicros);

@@ -3,9 +3,9 @@ package dev.tidemark.source.postgres.log;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.postgres.catalog.Derivations;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
+import dev.tidemark.source.postgres.catalog.GeneratedColumns;
 import dev.tidemark.source.postgres.catalog.Layout;
-import dev.tidemark.source.postgres.catalog.Obstacles;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,9 +30,13 @@ record Relation(
   }
 
   static Relation of(
-      int id, TableName name, List<Field> fields, SourceOptions options, Derivations derivations) {
+      int id,
+      TableName name,
+      List<Field> fields,
+      SourceOptions options,
+      GeneratedColumns generatedColumns) {
     Set<String> excluded = options.excluded(Integer.toUnsignedLong(id), name);
-    Set<String> withheld = derivations.widen(excluded);
+    Set<String> withheld = generatedColumns.widen(excluded);
     boolean[] captured = new boolean[fields.size()];
     Layout layout = new Layout();
     for (int column = 0; column < captured.length; column++) {
@@ -44,6 +48,10 @@ record Relation(
     }
     List<String> names = fields.stream().map(Field::name).toList();
     return new Relation(
-        name, fields, layout.value(), captured, Obstacles.lostExclusion(name, names, excluded));
+        name,
+        fields,
+        layout.value(),
+        captured,
+        CaptureProblems.lostExclusion(name, names, excluded));
   }
 }

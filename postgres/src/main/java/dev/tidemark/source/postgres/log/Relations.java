@@ -3,7 +3,7 @@ package dev.tidemark.source.postgres.log;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
-import dev.tidemark.source.postgres.catalog.Derivations;
+import dev.tidemark.source.postgres.catalog.GeneratedColumns;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class Relations {
   private final SourceOptions options;
   private final Map<Integer, Relation> relations = new HashMap<>();
-  private final Map<Long, Derivations> derivations;
+  private final Map<Long, GeneratedColumns> generatedColumns;
 
-  Relations(SourceOptions options, Map<Long, Derivations> derivations) {
+  Relations(SourceOptions options, Map<Long, GeneratedColumns> generatedColumns) {
     this.options = options;
-    this.derivations = new HashMap<>(derivations);
+    this.generatedColumns = new HashMap<>(generatedColumns);
   }
 
   @Nullable Relation get(int id) {
@@ -33,14 +33,15 @@ final class Relations {
   }
 
   void describe(int id, TableName name, List<Relation.Field> fields) {
-    Derivations known = derivations.getOrDefault(Integer.toUnsignedLong(id), Derivations.NONE);
+    GeneratedColumns known =
+        generatedColumns.getOrDefault(Integer.toUnsignedLong(id), GeneratedColumns.NONE);
     relations.put(id, Relation.of(id, name, fields, options, known));
   }
 
   /** Rows may follow in the same transaction, or it may be rolled back, so both versions count. */
   void proposed(Definition table) {
-    if (!table.derivations().equals(Derivations.NONE)) {
-      derivations.merge(table.relation(), table.derivations(), Derivations::and);
+    if (!table.generatedColumns().equals(GeneratedColumns.NONE)) {
+      generatedColumns.merge(table.relation(), table.generatedColumns(), GeneratedColumns::and);
     }
   }
 
@@ -48,19 +49,19 @@ final class Relations {
    * Follows a committed command. Its transaction has been read whole, and the server describes a
    * table before it sends rows of it, so nothing more is needed of one that was dropped.
    */
-  void committed(Alteration alteration) {
+  void committed(DdlChange alteration) {
     if (alteration.definition() != null) {
       committed(alteration.definition());
-    } else if (alteration.cause() != Alteration.Cause.UNKNOWN) {
+    } else if (alteration.cause() != DdlChange.Cause.UNKNOWN) {
       relations.remove((int) alteration.relation());
-      derivations.remove(alteration.relation());
+      generatedColumns.remove(alteration.relation());
     }
   }
 
   /** Before version 16, the server does not describe a table again when its schema is renamed. */
   private void committed(Definition table) {
     if (table.attributes().stream().allMatch(column -> column.inputs() != null)) {
-      derivations.remove(table.relation());
+      generatedColumns.remove(table.relation());
       proposed(table);
     }
     Relation old = relations.get((int) table.relation());

@@ -6,7 +6,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
-import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Wire;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ final class RowDecoder {
     }
     if (relation.obstacle().isPresent()) {
       transaction.addRefusal(
-          part, id, relation.name(), Obstacles.reason(relation.obstacle().get()));
+          part, id, relation.name(), CaptureProblems.reason(relation.obstacle().get()));
       return;
     }
     tooLarge = false;
@@ -80,14 +80,18 @@ final class RowDecoder {
     }
     if (badText) {
       transaction.addRefusal(
-          part, id, relation.name(), Obstacles.reason(Obstacles.badText(relation.name())));
+          part,
+          id,
+          relation.name(),
+          CaptureProblems.reason(CaptureProblems.badText(relation.name())));
     } else if (tooLarge || incomplete) {
       TableName name = relation.name();
-      Source.Problem why = tooLarge ? Obstacles.rowTooLarge(name) : Obstacles.partialIdentity(name);
-      transaction.addRefusal(part, id, name, Obstacles.reason(why));
+      Source.Problem why =
+          tooLarge ? CaptureProblems.rowTooLarge(name) : CaptureProblems.partialIdentity(name);
+      transaction.addRefusal(part, id, name, CaptureProblems.reason(why));
     } else if (length(oldRow) + length(newRow) > CHANGE_BYTES) {
-      Source.Problem why = Obstacles.changeTooLarge(relation.name(), CHANGE_BYTES);
-      transaction.addRefusal(part, id, relation.name(), Obstacles.reason(why));
+      Source.Problem why = CaptureProblems.changeTooLarge(relation.name(), CHANGE_BYTES);
+      transaction.addRefusal(part, id, relation.name(), CaptureProblems.reason(why));
     } else {
       transaction.addChange(part, id, relation.layout(), oldRow, newRow);
     }

@@ -60,8 +60,8 @@ final class TransactionBuffer implements AutoCloseable {
     add(MARK, 0, 0, 0, mark, null);
   }
 
-  void addAnnouncement(int part, Announcement announcement, Slice json) {
-    for (Alteration alteration : announcement.alterations()) {
+  void addAnnouncement(int part, TriggerMessage announcement, Slice json) {
+    for (DdlChange alteration : announcement.alterations()) {
       Optional.ofNullable(alteration.definition()).ifPresent(relations::proposed);
     }
     add(ALTERATION, part, 0, 0, json, null);
@@ -145,7 +145,7 @@ final class TransactionBuffer implements AutoCloseable {
         case TRUNCATE -> listener.truncate(relation);
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {
-          for (Alteration alteration : Announcement.parse(requireNonNull(first)).alterations()) {
+          for (DdlChange alteration : TriggerMessage.parse(requireNonNull(first)).alterations()) {
             relations.committed(alteration);
             alteration.deliver(listener, options);
           }

@@ -5,7 +5,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.TableException;
-import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Watchdog;
@@ -86,7 +86,8 @@ public final class Copier {
         int length = wire.bodyBytesLeft();
         Slice image = length > MAX_LINE_BYTES ? null : text.image(wire.read(length));
         if (image == null || image.length() > Image.MAX_BYTES) {
-          throw new TableException(Obstacles.reason(Obstacles.rowTooLarge(answer.table())));
+          throw new TableException(
+              CaptureProblems.reason(CaptureProblems.rowTooLarge(answer.table())));
         }
         answer.images().accept(image);
         copiedBytes += length;
@@ -100,10 +101,10 @@ public final class Copier {
 
   private static RuntimeException blame(SourceException error, TableName table) {
     if (ServerErrors.isBadText(error)) {
-      return new TableException(Obstacles.reason(Obstacles.badText(table)));
+      return new TableException(CaptureProblems.reason(CaptureProblems.badText(table)));
     }
     return ServerErrors.isTooLarge(error)
-        ? new TableException(Obstacles.reason(Obstacles.rowTooLarge(table)))
+        ? new TableException(CaptureProblems.reason(CaptureProblems.rowTooLarge(table)))
         : error;
   }
 

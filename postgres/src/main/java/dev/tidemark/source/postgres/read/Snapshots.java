@@ -9,9 +9,9 @@ import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Inventory;
-import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
@@ -124,7 +124,8 @@ public record Snapshots(
     if (!withheld.isEmpty()) {
       String role = database.text("SELECT current_user");
       throw new TableException(
-          Obstacles.reason(Obstacles.withheld(definition.name(), role, withheld).orElseThrow()));
+          CaptureProblems.reason(
+              CaptureProblems.withheld(definition.name(), role, withheld).orElseThrow()));
     }
     return rights.seesPlaces();
   }
@@ -154,6 +155,7 @@ public record Snapshots(
   private TableException refusal(Shape shape, boolean readable) {
     String role = database.text("SELECT current_user");
     return new TableException(
-        Obstacles.reason(Obstacles.forRole(shape.name(), role, readable, true).orElseThrow()));
+        CaptureProblems.reason(
+            CaptureProblems.forRole(shape.name(), role, readable, true).orElseThrow()));
   }
 }

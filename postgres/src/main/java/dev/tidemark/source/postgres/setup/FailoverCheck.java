@@ -1,10 +1,10 @@
 package dev.tidemark.source.postgres.setup;
 
-import static dev.tidemark.source.FailoverOutlook.Outcome.LOSES_EVENTS;
-import static dev.tidemark.source.FailoverOutlook.Outcome.LOSSLESS;
-import static dev.tidemark.source.FailoverOutlook.Outcome.UNKNOWN;
+import static dev.tidemark.source.FailoverReadiness.Outcome.LOSES_EVENTS;
+import static dev.tidemark.source.FailoverReadiness.Outcome.LOSSLESS;
+import static dev.tidemark.source.FailoverReadiness.Outcome.UNKNOWN;
 
-import dev.tidemark.source.FailoverOutlook;
+import dev.tidemark.source.FailoverReadiness;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceException;
@@ -84,7 +84,7 @@ public record FailoverCheck(
    * The worst outlook among the standbys; empty if the source has none. With {@code mend}, it drops
    * a slot that a former primary has kept, as that stands in the way of the copy.
    */
-  public Optional<FailoverOutlook> outlook(String owner, boolean mend) {
+  public Optional<FailoverReadiness> outlook(String owner, boolean mend) {
     if (others.isEmpty() && !hasStandbys) {
       return Optional.empty();
     }
@@ -95,21 +95,21 @@ public record FailoverCheck(
       return Optional.of(
           awaitedSlots.isEmpty()
               ? notAwaited("its standbys")
-              : new FailoverOutlook(
+              : new FailoverReadiness(
                   UNKNOWN,
                   "source.url names no standby that could be asked",
                   "list every host that may be promoted in source.url"));
     }
     return others.stream()
         .map(server -> ask(server, names.application(owner), mend))
-        .max(Comparator.comparing(FailoverOutlook::outcome));
+        .max(Comparator.comparing(FailoverReadiness::outcome));
   }
 
-  private FailoverOutlook ask(PostgresUrl server, String application, boolean mend) {
+  private FailoverReadiness ask(PostgresUrl server, String application, boolean mend) {
     String address = server.address();
     try (Database standby = Database.openAny(server, application)) {
       if (!standby.test("SELECT pg_is_in_recovery()")) {
-        return new FailoverOutlook(
+        return new FailoverReadiness(
             LOSES_EVENTS,
             address + (finder.notice(standby) ? " is a second primary" : " is a former primary"),
             "stop the older primary, or make it a standby");
@@ -127,7 +127,7 @@ public record FailoverCheck(
       if (!standby.test(
           "SELECT synced AND NOT temporary AND invalidation_reason IS NULL " + slot,
           names.object())) {
-        return new FailoverOutlook(
+        return new FailoverReadiness(
             LOSES_EVENTS,
             "%s has no usable copy of the slot %s".formatted(address, names.object()),
             syncs
@@ -136,24 +136,24 @@ public record FailoverCheck(
                 : "set sync_replication_slots = on and hot_standby_feedback = on there");
       }
       return awaitedSlots.contains(standby.text("SHOW primary_slot_name"))
-          ? new FailoverOutlook(
+          ? new FailoverReadiness(
               LOSSLESS, "every standby in source.url has a copy of the slot", "none is needed")
           : notAwaited(address);
     } catch (SourceException e) {
-      return new FailoverOutlook(
+      return new FailoverReadiness(
           UNKNOWN, String.valueOf(e.getMessage()), "start it, or take it out of source.url");
     }
   }
 
-  private FailoverOutlook tooOld() {
-    return new FailoverOutlook(
+  private FailoverReadiness tooOld() {
+    return new FailoverReadiness(
         UNKNOWN,
         "PostgreSQL copies slots to standbys only from version 17",
         "upgrade, or have your cluster manager copy the slot " + names.object());
   }
 
-  private static FailoverOutlook notAwaited(String standby) {
-    return new FailoverOutlook(
+  private static FailoverReadiness notAwaited(String standby) {
+    return new FailoverReadiness(
         LOSES_EVENTS,
         "the primary sends Tidemark commits without waiting for " + standby,
         "list the standbys' slots in the primary's synchronized_standby_slots");

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import dev.tidemark.source.postgres.catalog.Clash;
+import dev.tidemark.source.postgres.catalog.ConflictingPublication;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Names;
 import java.io.IOException;
@@ -60,8 +60,9 @@ final class InstallationScript {
         FRAME
             .replace("@parts@", parts)
             .replace("@version@", Integer.toString(VERSION))
-            .replace("@clash@", Clash.SQL)
-            .replace("@first_clash_version@", Integer.toString(Clash.FIRST_VERSION))
+            .replace("@clash@", ConflictingPublication.SQL)
+            .replace(
+                "@first_clash_version@", Integer.toString(ConflictingPublication.FIRST_VERSION))
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
     return installation.names().sql(script).replace("@role@", Names.quote(installation.role()))
         + selection(installation);

@@ -4,10 +4,10 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.ExclusionLookup;
 import dev.tidemark.source.postgres.catalog.Inventory;
-import dev.tidemark.source.postgres.catalog.Obstacles;
 import dev.tidemark.source.postgres.connection.Database;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -38,8 +38,8 @@ public record Publication(Database database, Installation installation, SourceOp
             publishAndDescribe(
                 found.stream().filter(each -> each.doubt.isEmpty()).map(Found::relation).toList()));
     for (Found table : found) {
-      table.doubt.ifPresent(
-          doubt -> descriptions.add(new Description.Refused(table.name, Obstacles.reason(doubt))));
+      table.doubt.ifPresent(doubt ->
+          descriptions.add(new Description.Refused(table.name, CaptureProblems.reason(doubt))));
     }
     return descriptions;
   }
@@ -72,18 +72,20 @@ public record Publication(Database database, Installation installation, SourceOp
   private Description describe(ResultSet row, boolean moneyIsWrong) throws SQLException {
     Definition table = Definition.parse(row.getString(1));
     Optional<Problem> forRole =
-        Obstacles.forRole(table.name(), installation.role(), row.getBoolean(2), row.getBoolean(3));
+        CaptureProblems.forRole(
+            table.name(), installation.role(), row.getBoolean(2), row.getBoolean(3));
     List<String> withheld = table.capturedAmong(Inventory.texts(row, "withheld"), options);
     return Inventory.outsider(table.name(), row)
         .filter(_ -> !table.published())
         .or(() -> forRole)
-        .or(() -> Obstacles.withheld(table.name(), installation.role(), withheld))
+        .or(() -> CaptureProblems.withheld(table.name(), installation.role(), withheld))
         .or(() ->
             table
                 .moneyColumn(options)
                 .filter(_ -> moneyIsWrong)
-                .map(column -> Obstacles.moneyScale(table.name(), column)))
-        .<Description>map(found -> new Description.Refused(table.name(), Obstacles.reason(found)))
+                .map(column -> CaptureProblems.moneyScale(table.name(), column)))
+        .<Description>map(
+            found -> new Description.Refused(table.name(), CaptureProblems.reason(found)))
         .orElseGet(() -> table.describe(options));
   }
 

@@ -3,7 +3,7 @@ package dev.tidemark.source.postgres.setup;
 import dev.tidemark.source.Source.Problem;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
-import dev.tidemark.source.postgres.catalog.Obstacles;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
@@ -23,7 +23,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
   /** Throws if any problem is fatal. */
   public void enforce() {
     List<String> reasons =
-        problems().stream().filter(Problem::fatal).map(Obstacles::reason).toList();
+        problems().stream().filter(Problem::fatal).map(CaptureProblems::reason).toList();
     if (!reasons.isEmpty()) {
       throw new SourceException(String.join(". Also, ", reasons));
     }

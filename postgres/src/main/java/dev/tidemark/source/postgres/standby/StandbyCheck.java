@@ -35,7 +35,8 @@ record StandbyCheck(PostgresUrl url, Database primary, Names names) {
           "name the same database on a physical standby of the primary");
     }
     if (!standby.test("SELECT pg_is_in_recovery()")) {
-      return unusable(Stamp.PROMOTED, "make it follow the primary, or take it off the list");
+      return unusable(
+          PrimaryMarker.PROMOTED, "make it follow the primary, or take it off the list");
     }
     if (standby.test("SELECT pg_is_wal_replay_paused()")) {
       return unusable("its replay is paused", "run SELECT pg_wal_replay_resume() on it");
@@ -45,7 +46,7 @@ record StandbyCheck(PostgresUrl url, Database primary, Names names) {
     }
     if (!follows(standby)) {
       return unusable(
-          Stamp.BEHIND, "see its log, and its row in the primary's pg_stat_replication");
+          PrimaryMarker.BEHIND, "see its log, and its row in the primary's pg_stat_replication");
     }
     if (!standby.test("SELECT current_setting('hot_standby_feedback')::boolean")) {
       return List.of(
@@ -59,7 +60,7 @@ record StandbyCheck(PostgresUrl url, Database primary, Names names) {
 
   /** Whether it soon reaches where the primary is now, without passing the primary. */
   private boolean follows(Database standby) {
-    long deadlineNanos = System.nanoTime() + Stamp.PATIENCE.toNanos();
+    long deadlineNanos = System.nanoTime() + PrimaryMarker.PATIENCE.toNanos();
     long flushed = flushed();
     // A flush that ends with a page may end inside a record, which replay cannot reach yet.
     long wanted = flushed % PAGE_BYTES == 0 ? flushed - PAGE_BYTES : flushed;

@@ -1,0 +1,76 @@
+package dev.tidemark.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+
+/** One Kafka record of a lane. Its headers place it, so its value is decoded only on delivery. */
+@SuppressWarnings("ArrayRecordComponent")
+record LaneRecord(LaneId lane, long offset, long seq, long lastSeq, long pos, byte[] value) {
+  private static final int OVERHEAD_BYTES = 128;
+
+  static LaneRecord of(ConsumerRecord<byte[], byte[]> record) {
+    String table = header(record, "table");
+    String lane = header(record, "lane");
+    String seq = header(record, "seq");
+    String lastSeq = header(record, "last_seq");
+    try {
+      return new LaneRecord(
+          new LaneId(table, lane.isEmpty() ? 0 : Integer.parseInt(lane)),
+          record.offset(),
+          Long.parseLong(seq),
+          Long.parseLong(lastSeq.isEmpty() ? seq : lastSeq),
+          Long.parseLong(header(record, "pos")),
+          Objects.requireNonNullElse(record.value(), new byte[0]));
+    } catch (NumberFormatException e) {
+      throw new SubscriptionException(
+          "Tidemark did not write the record at offset %d of %s-%d"
+              .formatted(record.offset(), record.topic(), record.partition()));
+    }
+  }
+
+  long bytes() {
+    return (long) OVERHEAD_BYTES + value.length;
+  }
+
+  List<Change> open(Schema schema) {
+    String what = "record " + seq + " of " + lane.table();
+    List<Json> rows =
+        value.length > 0 && value[0] == '{'
+            ? List.of(Json.parse(value, what))
+            : ArrowRecord.read(value, what);
+    List<Change> changes = new ArrayList<>(rows.size());
+    for (Json row : rows) {
+      row.require(row.number("seq") == seq + changes.size() && row.number("pos") == pos);
+      changes.add(change(schema, row));
+    }
+    if (changes.size() != lastSeq - seq + 1) {
+      throw Json.damaged(what);
+    }
+    return changes;
+  }
+
+  private Change change(Schema schema, Json row) {
+    return new Change(
+        schema,
+        lane.lane(),
+        row.number("seq"),
+        pos,
+        row.label("op", Change.Op.class),
+        row.number("count"),
+        row.has("before") ? row.object("before").members() : null,
+        row.has("after") ? row.object("after").members() : null,
+        row.has("txid") ? row.number("txid") : 0,
+        row.has("ts") ? row.number("ts") : 0,
+        row.has("origin") ? row.label("origin", Change.Origin.class) : Change.Origin.SOURCE);
+  }
+
+  private static String header(ConsumerRecord<byte[], byte[]> record, String name) {
+    Header header = record.headers().lastHeader(name);
+    return header == null || header.value() == null ? "" : new String(header.value(), UTF_8);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tidemark.client;
+
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the reports have said of one lane.
+ *
+ * @param sincePos the position of the first report with these seqs
+ * @param liveSincePos the position of the first report since which it has been live without a break
+ * @param settledSeq its seq at the first report of this epoch. Records up to there can be from
+ *     before a restore, so their positions say nothing.
+ * @param gapPos zero if there has been no gap
+ */
+record LaneReport(
+    LaneId id,
+    TopicPartition partition,
+    List<Integer> shards,
+    TablePosition.State state,
+    long generation,
+    long seq,
+    long earlySeq,
+    long firstSeq,
+    long sincePos,
+    long liveSincePos,
+    long settledSeq,
+    long settledEarlySeq,
+    long gapPos,
+    boolean readable,
+    Optional<String> error) {
+
+  /** {@code earlier} is the lane's last report in this epoch. */
+  static LaneReport of(
+      LaneId id, Json lane, long pos, boolean opensEpoch, @Nullable LaneReport earlier) {
+    TablePosition.State state = lane.label("state", TablePosition.State.class);
+    long generation = lane.number("generation");
+    long seq = lane.number("seq");
+    long earlySeq = lane.number("early_seq");
+    long liveSincePos = Long.MAX_VALUE;
+    if (state == TablePosition.State.LIVE) {
+      liveSincePos =
+          earlier != null && earlier.generation == generation
+              ? Math.min(pos, earlier.liveSincePos)
+              : pos;
+    }
+    return new LaneReport(
+        id,
+        new TopicPartition(lane.text("topic"), (int) lane.number("partition")),
+        lane.list("shards", Long.class).stream().map(Long::intValue).toList(),
+        state,
+        generation,
+        seq,
+        earlySeq,
+        lane.number("first_seq"),
+        earlier != null && earlier.seq == seq && earlier.earlySeq == earlySeq
+            ? earlier.sincePos
+            : pos,
+        liveSincePos,
+        earlier != null ? earlier.settledSeq : opensEpoch ? seq : 0,
+        earlier != null ? earlier.settledEarlySeq : opensEpoch ? earlySeq : 0,
+        lane.has("gap") ? lane.object("gap").number("to") : 0,
+        !lane.has("format") || !lane.text("format").equals("debezium"),
+        lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty());
+  }
+}

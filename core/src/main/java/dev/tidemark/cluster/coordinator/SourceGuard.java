@@ -1,0 +1,82 @@
+package dev.tidemark.cluster.coordinator;
+
+import dev.tidemark.cluster.CoordinatorState;
+import dev.tidemark.source.Session;
+import java.util.OptionalLong;
+
+/**
+ * Protects the source from Tidemark: ends the connections of dead nodes, and watches how the
+ * writers fare. The {@link Heartbeats} use its connection too, once there is room for the
+ * coordinator's work. Close it once a step has thrown.
+ */
+public final class SourceGuard implements AutoCloseable {
+  public static final long INTERVAL_MILLIS = 50;
+  private static final long YIELD_MILLIS = 200;
+
+  /** The coordinator's other connection, and the spare. */
+  private static final int NEEDED_PLACES = 2;
+
+  /** A predecessor that is alive closes its connections well within this. */
+  private static final long SETTLE_MILLIS = 500;
+
+  /** A pass over the tables that takes longer than this is starting many of them. */
+  private static final long STARTING_MILLIS = 3000;
+
+  private final Session session;
+  private final CoordinatorState coordinatorState;
+  private final Strain strain;
+  private final Brake brake;
+  private final Heartbeats heartbeats;
+  private boolean beating;
+  private long nextBeatMillis = Long.MIN_VALUE;
+  private long nextYieldMillis = Long.MIN_VALUE;
+  private OptionalLong firstMillis = OptionalLong.empty();
+
+  public SourceGuard(
+      Session session,
+      CoordinatorState coordinatorState,
+      Strain strain,
+      Brake brake,
+      Heartbeats heartbeats) {
+    this.heartbeats = heartbeats;
+    this.brake = brake;
+    this.session = session;
+    this.coordinatorState = coordinatorState;
+    this.strain = strain;
+  }
+
+  public void step(long nowMillis) {
+    if (firstMillis.isEmpty()) {
+      firstMillis = OptionalLong.of(nowMillis);
+      session.expireWhenIdle();
+    }
+    coordinatorState.pendingDisconnects().carryOut(session::disconnect, nowMillis);
+    if (!coordinatorState.settled()) {
+      if (session.places().free() < NEEDED_PLACES
+          && nowMillis - firstMillis.getAsLong() < SETTLE_MILLIS) {
+        return;
+      }
+      coordinatorState.settle();
+    }
+    if (nowMillis >= nextYieldMillis) {
+      nextYieldMillis = nowMillis + YIELD_MILLIS;
+      strain.addWorking(session.yieldToWriters());
+    }
+    strain.addWriting(session.writing());
+    if (coordinatorState.tablesStepMillis() < nowMillis - STARTING_MILLIS) {
+      brake.makeRoom(nowMillis);
+    }
+    coordinatorState.setBrakeBytesPerSecond(
+        brake.step(coordinatorState.readBytesPerSecond(), nowMillis));
+    beating |= coordinatorState.cleared() && coordinatorState.prepared();
+    if (beating && nowMillis >= nextBeatMillis) {
+      nextBeatMillis = nowMillis + Heartbeats.INTERVAL_MILLIS;
+      heartbeats.step(nowMillis);
+    }
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}

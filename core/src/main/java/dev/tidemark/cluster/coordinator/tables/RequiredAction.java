@@ -1,0 +1,63 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.source.Session.Listing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a table needs from the coordinator, going by the source, the config and its lanes. */
+enum RequiredAction {
+  NOTHING,
+  /** Nothing, if its columns are still the ones that the config selects. */
+  AUDIT,
+  START,
+  /** A start, if the source now accepts it. */
+  RETRY,
+  /** A start, unless the lanes only seem to disagree because one shard is behind. */
+  REALIGN,
+  RETIRE;
+
+  /**
+   * @param listing null if the table is gone or not included
+   */
+  static RequiredAction of(@Nullable Listing listing, List<LaneProgress> lanes, Settings settings) {
+    if (lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED && !lane.retry())) {
+      // Only an operator's resnapshot ends such a failure.
+      return NOTHING;
+    }
+    if (lanes.stream().anyMatch(LaneProgress::retracting)) {
+      // Such a lane turns pending once it is empty.
+      return NOTHING;
+    }
+    if (listing == null) {
+      // A table that went before its first mark has no lane, and would stay pending for ever.
+      return !lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)
+          ? NOTHING
+          : RETIRE;
+    }
+    if (lanes.isEmpty()) {
+      return START;
+    }
+    LaneProgress first = lanes.getFirst();
+    RequiredAction need = lanes.size() < first.placement().lanes() ? REALIGN : AUDIT;
+    for (LaneProgress lane : lanes) {
+      switch (lane.state()) {
+        case PENDING, RETIRED -> {
+          return START;
+        }
+        case FAILED -> {
+          return RETRY;
+        }
+        case COPYING, REPAIRING, LIVE -> {
+          if (lane.relation() != listing.relation() || !settings.equals(lane.settings())) {
+            return START;
+          }
+          need = lane.generation() == first.generation() ? need : REALIGN;
+        }
+      }
+    }
+    return need;
+  }
+}

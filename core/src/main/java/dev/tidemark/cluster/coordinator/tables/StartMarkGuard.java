@@ -1,0 +1,107 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes start marks safe to act on. A table can be renamed or refused between its description and
+ * its start mark, and a lane that does not follow it yet would not hear of that. So the lanes are
+ * first told to watch the relation, and then the source is asked once more.
+ */
+final class StartMarkGuard {
+  private final Session session;
+  private @Nullable Set<TableName> onTime;
+
+  StartMarkGuard(Session session) {
+    this.session = session;
+  }
+
+  /**
+   * The tables of a new pipeline start on time. Any other has had changes that consumers of the
+   * running pipeline could expect as events. To be called before new tables are placed.
+   */
+  void listed(Collection<TableName> tables, Collection<Placement> placed, ProgressView progress) {
+    if (onTime == null) {
+      // A predecessor may have placed the first tables, and died before it started them.
+      onTime =
+          placed.isEmpty()
+              ? Set.copyOf(tables)
+              : placed.stream().anyMatch(table -> hasStarted(table, progress))
+                  ? Set.of()
+                  : placed.stream().map(Placement::table).collect(Collectors.toSet());
+    }
+  }
+
+  /** Returns the decisions, with each start confirmed or withdrawn. Their routes must exist. */
+  List<Decision> confirm(List<Decision> decisions) {
+    List<Mark.Start> starts =
+        decisions.stream()
+            .map(Decision::mark)
+            .filter(Mark.Start.class::isInstance)
+            .map(Mark.Start.class::cast)
+            .toList();
+    if (starts.isEmpty()) {
+      return decisions;
+    }
+    session.mark(
+        starts.stream()
+            .map(start -> new Mark.Watch(start.placement(), start.relation()).encode())
+            .toList());
+    // A mark's own position is unknown, but the result of the next one lies above it.
+    long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    Map<TableName, Description> now =
+        describe(session, starts.stream().map(start -> start.placement().table()).toList());
+    return decisions.stream()
+        .map(decision ->
+            decision.mark() instanceof Mark.Start start
+                ? new Decision(
+                    decision.placement(),
+                    confirm(start, now.get(start.placement().table()), pos),
+                    decision.restMillis())
+                : decision)
+        .toList();
+  }
+
+  /** Leaves out the tables that no longer exist. */
+  static Map<TableName, Description> describe(Session session, List<TableName> tables) {
+    Map<TableName, Description> descriptions = new HashMap<>();
+    for (Description description : session.capture(tables)) {
+      switch (description) {
+        case Description.Usable usable -> descriptions.put(usable.shape().name(), usable);
+        case Description.Refused refused -> descriptions.put(refused.name(), refused);
+        case Description.Dropped _ -> {}
+      }
+    }
+    return descriptions;
+  }
+
+  private @Nullable Mark confirm(Mark.Start start, @Nullable Description now, long pos) {
+    if (now instanceof Description.Refused refused) {
+      return new Mark.Refuse(start.placement(), start.basis(), refused.reason(), true);
+    }
+    boolean late = onTime == null || !onTime.contains(start.placement().table());
+    // The key deals changes out to the lanes. Rows themselves show any other change of shape.
+    return now instanceof Description.Usable(Shape shape)
+            && shape.relation() == start.relation()
+            && shape.key().equals(start.capture().shape().key())
+        ? start.confirmed(pos, late)
+        : null;
+  }
+
+  private static boolean hasStarted(Placement table, ProgressView progress) {
+    return progress.lanes(table).stream().anyMatch(lane -> lane.generation() != 0);
+  }
+}

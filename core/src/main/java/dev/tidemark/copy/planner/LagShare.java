@@ -1,0 +1,40 @@
+package dev.tidemark.copy.planner;
+
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
+import java.util.stream.IntStream;
+
+/**
+ * How much of the allowed lag a shard may use. A partition takes only so many rows a second, so the
+ * lane with the most left decides when the whole copy ends. Shards share Kafka, and of those that
+ * steer by delay, the one that accepts the most goes first.
+ */
+final class LagShare {
+  /** Less would be lost in the noise of the delay, and the shard would never speed up. */
+  private static final double LEAST_SHARE = 0.3;
+
+  private LagShare() {}
+
+  static double share(ProgressView progress, int shard, int shards) {
+    long most =
+        IntStream.range(0, shards).mapToLong(one -> rowsLeft(progress, one)).max().orElse(0);
+    return most == 0 ? 1 : Math.clamp((double) rowsLeft(progress, shard) / most, LEAST_SHARE, 1);
+  }
+
+  /** Of the shard's lane that has the most. */
+  private static long rowsLeft(ProgressView progress, int shard) {
+    return progress.shard(shard).stream()
+        .flatMap(report -> report.lanes().stream())
+        .filter(LagShare::isBeingRead)
+        .mapToLong(lane ->
+            Math.max(0, lane.estimatedRows() / lane.placement().lanes() - lane.copiedRows()))
+        .max()
+        .orElse(0);
+  }
+
+  private static boolean isBeingRead(LaneProgress lane) {
+    return !lane.paused()
+        && (lane.state() == TableState.COPYING || lane.state() == TableState.REPAIRING);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.copy.reader;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.task.Repair;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.RowMultiset;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.OutputRow;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Takes records that were emitted earlier away from a tally. */
+final class OutputSubtractor {
+  /** A commit shows in the progress topic a moment before it shows in every other. */
+  private static final long PATIENCE_MILLIS = 1_000;
+
+  private final JobContext context;
+  private final RowMultiset multiset;
+  private final Deque<Repair.Records> left;
+  private Digest digest = Digest.EMPTY;
+  private long records;
+  private OptionalLong retryMillis = OptionalLong.empty();
+  private boolean missing;
+
+  OutputSubtractor(JobContext context, RowMultiset multiset, List<Repair.Records> records) {
+    this.context = context;
+    this.multiset = multiset;
+    left = new ArrayDeque<>(records);
+  }
+
+  /** Returns {@code IDLE} once there is no more to find. */
+  TaskRunner.Step step(long nowMillis) {
+    if (left.isEmpty() || missing) {
+      return TaskRunner.Step.IDLE;
+    }
+    if (nowMillis < retryMillis.orElse(nowMillis)) {
+      return TaskRunner.Step.WAITING;
+    }
+    Repair.Records next = left.removeFirst();
+    Lane lane = new Lane(context.capture(), next.lane());
+    long reached =
+        context
+            .ports()
+            .emitted()
+            .read(lane, next.firstSeq(), next.lastSeq(), Long.MAX_VALUE, this::subtract);
+    if (reached < next.lastSeq()) {
+      missing = retryMillis.isPresent() && reached < next.firstSeq();
+      retryMillis = OptionalLong.of(nowMillis + PATIENCE_MILLIS);
+      left.addFirst(new Repair.Records(next.lane(), reached + 1, next.lastSeq(), next.last()));
+    } else if (next.last() && context.capture().settings().format().hasTruncate()) {
+      // Consumers have applied whatever else was put there, and only a truncate undoes that.
+      missing = !context.ports().emitted().endsAt(lane, next.lastSeq(), context.generation());
+    }
+    return TaskRunner.Step.BUSY;
+  }
+
+  /** What the records add up to; null if some are gone. */
+  @Nullable Digest digest() {
+    return missing ? null : digest;
+  }
+
+  private void subtract(OutputRow emission) {
+    subtract(emission.before(), -emission.count());
+    subtract(emission.after(), emission.count());
+    if (++records % 1024 == 0) {
+      context.localTask().checkCancelled();
+      context.localTask().beat();
+    }
+  }
+
+  private void subtract(@Nullable Slice image, long count) {
+    if (image != null) {
+      multiset.add(image, -count);
+      digest = digest.plus(image, count);
+    }
+  }
+}

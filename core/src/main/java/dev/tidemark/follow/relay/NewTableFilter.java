@@ -1,0 +1,19 @@
+package dev.tidemark.follow.relay;
+
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.Tombstone;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which new tables may reach the journal before the coordinator has heard of them. */
+public interface NewTableFilter {
+  NewTableFilter NONE = _ -> Map.of();
+
+  /** How a table is captured, and what is left of an earlier one of its name. */
+  record Admitted(Capture capture, @Nullable Tombstone namesake) {}
+
+  /** Those that may, by relation. Their routes are in the catalog when this returns. */
+  Map<Long, Admitted> admit(List<Shape> tables);
+}

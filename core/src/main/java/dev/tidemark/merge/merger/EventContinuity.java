@@ -1,0 +1,94 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.model.progress.LaneProgress.Gap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a table's changes are events. A lane drops a change only while this is stopped, and it
+ * cannot leave that phase without announcing a gap that reaches back to where it stopped.
+ *
+ * <pre>
+ * stopped ── resume: a gap ──► joining ── barrier: the gap is extended ──► steady
+ *    ▲                            │                                          │
+ *    └──────────── stop ──────────┴──────────────────────────────────────────┘
+ * </pre>
+ *
+ * <p>A source decides whether to log a change when it is made, not when it commits. So a
+ * transaction that was open while the table was not logged can commit after the start and still
+ * lack changes. While joining, the changes that do arrive are events, but the gap stays open.
+ */
+final class EventContinuity {
+  private enum Phase {
+    STOPPED,
+    JOINING,
+    STEADY
+  }
+
+  private Phase phase;
+
+  /** Unless steady: every change up to here is an event, or is in a gap that was announced. */
+  private long eventsTo;
+
+  private @Nullable Gap gap;
+  private boolean gapIsUnreported;
+
+  EventContinuity(LaneState.Saved saved) {
+    phase = !saved.following() ? Phase.STOPPED : saved.joining() ? Phase.JOINING : Phase.STEADY;
+    eventsTo = saved.followedToPos();
+    gap = saved.gap();
+  }
+
+  /** Whether the relation's changes belong to this table. */
+  boolean isActive() {
+    return phase != Phase.STOPPED;
+  }
+
+  boolean isJoining() {
+    return phase == Phase.JOINING;
+  }
+
+  /** Null while every change is an event. */
+  @Nullable Long eventsTo() {
+    return phase == Phase.STEADY ? null : eventsTo;
+  }
+
+  @Nullable Gap gap() {
+    return gap;
+  }
+
+  /** For a table of which no earlier change is owed to consumers. */
+  void begin() {
+    phase = Phase.STEADY;
+  }
+
+  /** Changes above {@code pos} may have no events. */
+  void stop(long pos) {
+    eventsTo = phase == Phase.STEADY ? pos : Math.min(eventsTo, pos);
+    phase = Phase.STOPPED;
+  }
+
+  void resume(long pos) {
+    if (phase == Phase.STOPPED) {
+      announce(eventsTo, pos);
+      phase = Phase.JOINING;
+    }
+  }
+
+  /** Every transaction that was open at the start has ended by {@code pos}. */
+  void passBarrier(long pos) {
+    if (phase == Phase.JOINING) {
+      announce(eventsTo, pos);
+      phase = Phase.STEADY;
+    }
+  }
+
+  /** A report has room for one gap, which must cover all since the report before. */
+  void announce(long from, long to) {
+    gap = new Gap(gapIsUnreported && gap != null ? Math.min(gap.from(), from) : from, to);
+    gapIsUnreported = true;
+  }
+
+  void reported() {
+    gapIsUnreported = false;
+  }
+}

@@ -1,0 +1,263 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.CopyMap;
+import dev.tidemark.model.chunk.Coverage;
+import dev.tidemark.model.chunk.Point;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.chunk.ValueAxis;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.RowMultiset;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One lane's copy or repair in one generation: what is covered, and which chunks count. */
+final class LaneCopy implements CopyView, AutoCloseable {
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /** What a read is to stage. */
+  enum Mode {
+    /** The rows read. */
+    FRESH,
+    /** The rows read, less those emitted. */
+    REPAIR,
+    /** Minus the rows emitted, to empty a table whose format has no truncate. */
+    RETRACT
+  }
+
+  /** What is fixed when a generation starts. */
+  record Terms(
+      long generation,
+      Mode mode,
+      LaneProgress.Frozen frozen,
+      long estimatedBytes,
+      long estimatedRows) {}
+
+  record Saved(
+      Terms terms,
+      long barrier,
+      boolean pastBarrier,
+      @Nullable List<List<String>> regions,
+      List<Chunk> covered,
+      long copiedRows,
+      long copiedBytes,
+      Windows.Saved windows) {
+
+    static Saved start(Terms terms) {
+      boolean readsNothing = terms.mode() == Mode.RETRACT;
+      long barrier = readsNothing ? 0 : UNKNOWN;
+      return new Saved(terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE);
+    }
+  }
+
+  final Terms terms;
+  final Windows windows;
+
+  private final ShardContext shard;
+  private final Capture capture;
+  private final ValueAxis axis;
+  private final Coverage coverage;
+  private final Map<Point, List<String>> regionPoints = new TreeMap<>();
+  private long barrier;
+  private boolean pastBarrier;
+  private boolean paused;
+  private int scanPercent;
+  private long copiedRows;
+  private long copiedBytes;
+  private @Nullable List<List<String>> regions;
+  private @Nullable List<Chunk> uncovered;
+
+  LaneCopy(ShardContext shard, Capture capture, Saved saved, Windows windows) {
+    this.shard = shard;
+    this.capture = capture;
+    this.windows = windows;
+    terms = saved.terms();
+    axis = new ValueAxis(capture.shape(), capture.chunkColumns());
+    coverage = new Coverage(axis, saved.covered());
+    barrier = saved.barrier();
+    pastBarrier = saved.pastBarrier();
+    copiedRows = saved.copiedRows();
+    copiedBytes = saved.copiedBytes();
+    if (saved.regions() != null) {
+      cut(saved.regions());
+    }
+  }
+
+  Saved save() {
+    return new Saved(
+        terms,
+        barrier,
+        pastBarrier,
+        regions,
+        coverage.covered(),
+        copiedRows,
+        copiedBytes,
+        windows.save());
+  }
+
+  boolean covers(Slice image, long hash) {
+    return coverage.contains(image, hash);
+  }
+
+  boolean isComplete() {
+    return coverage.isComplete();
+  }
+
+  String map() {
+    return CopyMap.draw(axis, List.copyOf(regionPoints.keySet()), uncovered(), windows().values());
+  }
+
+  /** Zero unless a scan is reading the source, so that no rows come out yet. */
+  int scanPercent() {
+    return windows.all().isEmpty() || !scans().isEmpty() ? 0 : scanPercent;
+  }
+
+  @Override
+  public void showScan(int percent) {
+    scanPercent = percent;
+  }
+
+  boolean isPastBarrier() {
+    return pastBarrier;
+  }
+
+  void setPaused(boolean isPaused) {
+    paused = isPaused;
+  }
+
+  /**
+   * Commits from before the generation are in no window, so a chunk counts only if its token saw
+   * them all. They have lower ids than a heartbeat that began after the start was logged.
+   */
+  void heartbeat(Mark.Heartbeat heartbeat) {
+    windows.logged(heartbeat.token());
+    if (barrier == UNKNOWN && heartbeat.since() >= terms.generation()) {
+      barrier = shard.transaction.txid();
+    }
+    pastBarrier |= heartbeat.token().seesAllBelow(barrier);
+  }
+
+  void cut(List<List<String>> bounds) {
+    if (regions == null) {
+      bounds.forEach(bound -> regionPoints.put(axis.at(bound), bound));
+      regions = bounds;
+      uncovered = null;
+    }
+  }
+
+  boolean counts(Mark.High high) {
+    return high.generation() == terms.generation()
+        && windows.isOpen(high.read())
+        && high.token().seesAllBelow(barrier)
+        && coverage.admits(high.chunk());
+  }
+
+  /** Gives the chunk's rows as they are at the high mark, and covers it. */
+  void reconcile(Mark.High high, List<Segment> staged, RowHasher hasher, Consumer<Segment> sink) {
+    try (RowMultiset unseen = shard.spills.newTally(hasher)) {
+      windows.fold(high, axis.within(high.chunk().range()), unseen);
+      if (windows.isByKey(high.read())) {
+        new KeyReconciler(capture.shape().key(), unseen.sorted(), sink).run(staged);
+      } else {
+        new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
+      }
+    }
+    for (Segment segment : staged) {
+      copiedRows += segment.copies();
+      copiedBytes += segment.rows().length();
+    }
+    coverage.add(high.chunk());
+    uncovered = null;
+  }
+
+  @Override
+  public Capture capture() {
+    return capture;
+  }
+
+  @Override
+  public long generation() {
+    return terms.generation();
+  }
+
+  @Override
+  public int epoch() {
+    return shard.epoch;
+  }
+
+  @Override
+  public boolean readable() {
+    return pastBarrier && !paused && !shard.paused;
+  }
+
+  @Override
+  public boolean repair() {
+    return terms.mode() != Mode.FRESH;
+  }
+
+  @Override
+  public boolean retracting() {
+    return terms.mode() == Mode.RETRACT;
+  }
+
+  @Override
+  public long estimatedBytes() {
+    return terms.estimatedBytes();
+  }
+
+  @Override
+  public long estimatedRows() {
+    return terms.estimatedRows();
+  }
+
+  @Override
+  public long copiedRows() {
+    return copiedRows;
+  }
+
+  @Override
+  public long copiedBytes() {
+    return copiedBytes;
+  }
+
+  @Override
+  public Optional<List<List<String>>> regions() {
+    return Optional.ofNullable(regions);
+  }
+
+  @Override
+  public List<Chunk> uncovered() {
+    if (uncovered == null) {
+      uncovered = coverage.uncovered(regionPoints);
+    }
+    return uncovered;
+  }
+
+  @Override
+  public Map<Long, Range> windows() {
+    Map<Long, Range> ranges = new LinkedHashMap<>();
+    windows.all().forEach(window -> ranges.put(window.read(), window.range()));
+    return ranges;
+  }
+
+  @Override
+  public List<Mark.Scanned> scans() {
+    return windows.all().stream().map(Windows.Window::scan).filter(Objects::nonNull).toList();
+  }
+
+  @Override
+  public void close() {
+    windows.close();
+  }
+}

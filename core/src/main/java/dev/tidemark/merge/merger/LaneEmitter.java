@@ -1,0 +1,171 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
+import java.time.Instant;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one lane has emitted. It numbers records, keeps their digest, and holds back the latest
+ * until it is known whether that is the last at its position.
+ */
+final class LaneEmitter {
+  /** Faster than any lane emits, and slow enough to stay below 2^53 until the 2090s. */
+  private static final long SEQS_PER_MILLI = 4000;
+
+  private static final long JUMP_EPOCH_MILLIS =
+      Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+  record Saved(long seq, long earlySeq, long firstSeq, Digest digest) {
+    static final Saved NEW = new Saved(0, 0, 1, Digest.EMPTY);
+  }
+
+  private final class HeldChange implements Consumer<RecordFlags> {
+    private final Lane lane;
+    private final Change change;
+
+    HeldChange(Lane lane, Change change) {
+      this.lane = lane;
+      this.change = change;
+    }
+
+    @Override
+    public void accept(RecordFlags ending) {
+      shard.output.change(lane, change, ending);
+    }
+  }
+
+  private final ShardContext shard;
+  private long seq;
+  private long earlySeq;
+  private long firstSeq;
+  private Digest digest;
+  private @Nullable Consumer<RecordFlags> held;
+
+  LaneEmitter(ShardContext shard, Saved saved) {
+    this.shard = shard;
+    seq = saved.seq();
+    earlySeq = saved.earlySeq();
+    firstSeq = saved.firstSeq();
+    digest = saved.digest();
+  }
+
+  Saved save() {
+    return new Saved(seq, earlySeq, firstSeq, digest);
+  }
+
+  void change(
+      Lane lane, @Nullable Slice before, @Nullable Slice after, Change.@Nullable Origin origin) {
+    digest = before == null ? digest : digest.plus(before, -1);
+    digest = after == null ? digest : digest.plus(after, 1);
+    Change change = inTransaction(take(1), before, after, origin);
+    hold(new HeldChange(lane, change));
+  }
+
+  /** A repair's replacement of one row by another, which no source transaction made. */
+  void correct(Lane lane, Slice before, Slice after) {
+    digest = digest.plus(before, -1).plus(after, 1);
+    Change change = new Change(take(1), shard.pos(), before, after, 0, 0, Change.Origin.REPAIR);
+    hold(new HeldChange(lane, change));
+  }
+
+  void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
+    shard.emitted++;
+    shard.output.early(lane, inTransaction(++earlySeq, before, after, null));
+  }
+
+  void rows(Lane lane, Segment rows, boolean repair) {
+    digest = digest.plus(rows.digest());
+    boolean counts = lane.capture().settings().format().hasCounts();
+    long first = take(counts ? rows.entries() : rows.copies());
+    long pos = shard.pos();
+    hold(ending -> shard.output.rows(lane, first, pos, rows, repair, ending));
+  }
+
+  /** {@code bySource} tells the source's own truncate from one that precedes a fresh copy. */
+  void truncate(Lane lane, boolean bySource) {
+    Change change =
+        bySource
+            ? inTransaction(take(1), null, null, null)
+            : new Change(take(1), shard.pos(), null, null, 0, 0, Change.Origin.REPAIR);
+    hold(ending -> shard.output.change(lane, change, ending));
+    emptied();
+  }
+
+  void emptied() {
+    digest = Digest.EMPTY;
+    firstSeq = seq + 1;
+  }
+
+  /** A consumer must be able to find the schema of any record that it gets. */
+  void schema(Lane lane) {
+    shard.output.withhold();
+    shard.output.schema(lane, seq + 1, shard.pos());
+  }
+
+  /**
+   * Moves both seqs past any that may have been sent and cannot be sent again alike. Nothing that
+   * is left says how far those went, so it goes by the time, which nothing else in the merge does.
+   */
+  void jump(long wallMillis) {
+    // No replay makes these seqs again, and a successor with a slower clock would jump below them.
+    shard.output.withhold();
+    long byTime = (wallMillis - JUMP_EPOCH_MILLIS) * SEQS_PER_MILLI;
+    seq = Math.max(seq, byTime);
+    earlySeq = Math.max(earlySeq, byTime);
+  }
+
+  /**
+   * Moves seq past the next few, which stray records may bear, so that no consumer skips the next
+   * truncate. The step is small enough for a later {@link #jump} to clear it.
+   */
+  void skipStrays() {
+    seq += 100 * SEQS_PER_MILLI;
+  }
+
+  /**
+   * A held change is a view of its batch. A transaction can leave one in each of thousands of
+   * lanes, each of another batch, so small ones are copied and large ones go to disk.
+   */
+  void park() {
+    if (held instanceof HeldChange heldChange) {
+      Lane lane = heldChange.lane;
+      Change bare = heldChange.change.withImages(null, null);
+      Supplier<@Nullable Slice> before = shard.spills.park(heldChange.change.before());
+      Supplier<@Nullable Slice> after = shard.spills.park(heldChange.change.after());
+      held =
+          ending -> shard.output.change(lane, bare.withImages(before.get(), after.get()), ending);
+    }
+  }
+
+  void release(RecordFlags ending) {
+    if (held != null) {
+      held.accept(ending);
+      held = null;
+    }
+  }
+
+  private void hold(Consumer<RecordFlags> record) {
+    release(RecordFlags.MORE);
+    held = record;
+  }
+
+  private long take(long count) {
+    shard.emitted += count;
+    seq += count;
+    return seq - count + 1;
+  }
+
+  private Change inTransaction(
+      long id, @Nullable Slice before, @Nullable Slice after, Change.@Nullable Origin origin) {
+    Entry.Begin begin = shard.transaction;
+    return new Change(id, begin.pos(), before, after, begin.txid(), begin.commitMicros(), origin);
+  }
+}

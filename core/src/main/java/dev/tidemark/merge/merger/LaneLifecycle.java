@@ -1,0 +1,278 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
+import java.util.List;
+
+/** Decides what marks, truncates and changes of shape mean for a lane. */
+final class LaneLifecycle {
+  private static final String SHAPE_CHANGED =
+      "its schema changed and on_schema_change is \"stop\"; run tidemark resnapshot to go on";
+
+  private LaneLifecycle() {}
+
+  static void mark(LaneState lane, Mark.ForTable mark) {
+    LaneCopy copy = lane.copy();
+    switch (mark) {
+      case Mark.High high -> LaneMerger.high(lane, high);
+      case Mark.Low low -> {
+        if (copy != null && low.generation() == lane.generation()) {
+          copy.windows.open(low.read(), low.range());
+        }
+      }
+      case Mark.Scanned scan -> {
+        if (copy != null) {
+          copy.windows.scanned(scan);
+        }
+      }
+      case Mark.Fold fold -> {
+        if (copy != null) {
+          copy.windows.branch(fold.read(), fold.scan());
+        }
+      }
+      case Mark.GiveUp giveUp -> {
+        if (copy != null) {
+          copy.windows.close(giveUp.read());
+        }
+      }
+      case Mark.Regions regions -> {
+        if (copy != null && regions.generation() == lane.generation()) {
+          copy.cut(regions.bounds());
+        }
+      }
+      case Mark.Created created -> created(lane, created);
+      case Mark.Forget forget -> Tombstones.forget(lane, forget.tombstone());
+      case Mark.Revive revive -> Tombstones.revive(lane, revive.tombstone());
+      case Mark.Watch watch -> lane.watch(watch.relation());
+      case Mark.Start start -> start(lane, start);
+      case Mark.Retire retire -> retire(lane, retire);
+      case Mark.Refuse refuse -> {
+        if (heeds(lane, refuse.basis())) {
+          lane.fail(refuse.reason(), refuse.retry());
+        }
+      }
+      case Mark.Resnapshot _ -> LaneRestarter.resnapshot(lane, false);
+      case Mark.FreshCopy _ -> LaneRestarter.resnapshot(lane, true);
+      case Mark.Pause pause -> {
+        lane.paused = pause.paused();
+        if (copy != null) {
+          copy.setPaused(pause.paused());
+        }
+      }
+      case Mark.Stale stale -> {
+        if (isCurrent(lane, stale.generation()) && stale.shape().equals(lane.capture().shape())) {
+          // The log did not announce the change, so it may be older than this generation.
+          lane.unfollowAbove(lane.generation() - 1);
+          lane.freeze();
+        }
+      }
+      case Mark.OutputLost lost -> {
+        if (copy != null && isCurrent(lane, lost.generation())) {
+          LaneRestarter.outputLost(lane);
+        }
+      }
+    }
+  }
+
+  static void truncate(LaneState lane) {
+    if (lane.state() == TableState.FAILED || !lane.isKnown()) {
+      // Its topic must stand still, or may not be its own yet, and early has no truncates.
+      lane.announceGap(lane.shard.pos() - 1, lane.shard.pos());
+      return;
+    }
+    LaneCopy copy = lane.copy();
+    // Only a read shows that the shape was still right when the generation began.
+    boolean confirmed =
+        copy == null ? lane.state() == TableState.LIVE : !copy.repair() && lane.written;
+    if (lane.canTruncate()) {
+      lane.emitter.truncate(lane.lane(), true);
+      lane.written = confirmed;
+    }
+    lane.move(confirmed && lane.canTruncate() ? Transition.EMPTY : Transition.FREEZE);
+  }
+
+  static void altered(LaneState lane, Entry.Altered altered) {
+    switch (altered.now()) {
+      case Description.Usable(Shape shape) when shape.name().equals(lane.placement.table()) ->
+          reshape(lane, shape, altered.imagesChanged());
+      case Description.Refused(TableName name, String reason)
+          when name.equals(lane.placement.table()) -> {
+        if (!lane.awaitsOperator()) {
+          lane.fail(reason, true);
+        }
+        lane.unfollow();
+      }
+      case Description.Usable _, Description.Refused _ -> {
+        invalidate(lane);
+        lane.unfollow();
+      }
+      case Description.Dropped _ -> {
+        lane.tryToEmpty();
+        lane.freeze();
+        lane.unfollow();
+      }
+    }
+  }
+
+  /** A change that the log announced has ended the generation already. This finds any other. */
+  static void inspected(LaneState lane, Fingerprint now) {
+    Fingerprint before = lane.fingerprint;
+    lane.fingerprint = now;
+    LaneCopy copy = lane.copy();
+    boolean current = copy == null ? lane.state() == TableState.LIVE : !copy.retracting();
+    if (current && before != null && !now.continues(before)) {
+      invalidate(lane);
+    } else if (current && now.fields().size() > lane.capture().shape().columns().size()) {
+      lane.freeze();
+    }
+  }
+
+  /** Empties a damaged lane where its format allows; else the next repair settles it. */
+  static void heal(LaneState lane) {
+    boolean lost = lane.damage() == LaneState.Damage.LOST;
+    if (lane.isKnown() && lane.refusedMillis == 0) {
+      if (lost) {
+        lane.emitter.jump(lane.shard.wallMillis.getAsLong());
+      }
+      // Even an empty table needs the record, as only a truncate may move seq or pos like this.
+      lane.written = true;
+      lane.tryToEmpty();
+    }
+    lane.healed();
+  }
+
+  /** A lane that still holds an earlier table's rows cannot take another's changes yet. */
+  private static void created(LaneState lane, Mark.Created created) {
+    if (created.namesake() != null) {
+      Tombstones.revive(lane, created.namesake());
+    }
+    if (lane.isFollowing()) {
+      lane.unfollow();
+      lane.freeze();
+    }
+    if (!lane.written && lane.copy() == null && !lane.awaitsOperator()) {
+      lane.followCreated(created.capture(), !created.late());
+      lane.emitter.schema(lane.lane());
+    }
+  }
+
+  private static void start(LaneState lane, Mark.Start start) {
+    if (start.epoch() != lane.shard.epoch
+        || !heeds(lane, start.basis())
+        || (start.describedAfter() != 0
+            && !lane.hasWatched(start.relation(), start.describedAfter()))) {
+      return;
+    }
+    LaneRestarter.resume(lane);
+    Capture next = start.capture();
+    // Lanes truncate together, but each deletes only rows of its own.
+    boolean hadRows = lane.written;
+    lane.agreeOnWritten(start.written());
+    if (lane.written) {
+      Capture old = lane.capture();
+      boolean sameRows = next.shape().continues(old.shape());
+      if (!sameRows && next.settings().stopOnSchemaChange() && !lane.approved) {
+        lane.fail(SHAPE_CHANGED, false);
+        return;
+      }
+      boolean outdated = !sameRows || next.settings().format() != old.settings().format();
+      if (outdated && (hadRows || lane.canTruncate()) && !empty(lane)) {
+        return;
+      }
+    }
+    lane.follow(next, !start.late());
+    lane.approved = false;
+    lane.emitter.schema(lane.lane());
+    lane.beginCopy(
+        lane.written ? LaneCopy.Mode.REPAIR : LaneCopy.Mode.FRESH,
+        start.estimatedBytes(),
+        start.estimatedRows());
+  }
+
+  private static void retire(LaneState lane, Mark.Retire retire) {
+    // Leaving a table out ends any failure, but what a failed table has emitted is not taken back.
+    if (retire.dropped() ? !heeds(lane, retire.basis()) : lane.generation() > retire.basis()) {
+      return;
+    }
+    lane.agreeOnWritten(retire.written());
+    lane.unfollow();
+    if (!retire.dropped() || empty(lane)) {
+      lane.move(Transition.RETIRE);
+    }
+  }
+
+  private static void reshape(LaneState lane, Shape shape, boolean imagesChanged) {
+    Capture old = lane.capture();
+    boolean sameRows = !imagesChanged && lane.next() == null && shape.continues(old.shape());
+    if (!sameRows) {
+      invalidate(lane);
+    } else if (lane.state() == TableState.PENDING
+        || (lane.copy() != null && reorders(old, shape))) {
+      lane.freeze();
+    }
+    // With no rows in the old shape, the new one can serve early changes until the next start.
+    lane.clearNext();
+    if (!sameRows && lane.written) {
+      lane.setNext(shape);
+    } else if (!shape.equals(old.shape())) {
+      List<Integer> chunkColumns = lane.copy() == null ? List.of() : old.chunkColumns();
+      lane.setCapture(new Capture(shape, lane.placement, old.settings(), chunkColumns));
+      if (!shape.columns().equals(old.shape().columns())) {
+        lane.emitter.schema(lane.lane());
+      }
+    }
+  }
+
+  /** Whether bounds chosen under the old shape may cut the table differently now. */
+  private static boolean reorders(Capture old, Shape shape) {
+    for (int index : old.chunkColumns()) {
+      Column column = shape.columns().get(index);
+      if (column.order() != old.shape().columns().get(index).order()
+          || (column.nullable() && old.chunkColumns().size() > 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The rows that were emitted are no longer this table's rows. */
+  private static void invalidate(LaneState lane) {
+    if (lane.isKnown() && lane.capture().settings().stopOnSchemaChange() && !lane.approved) {
+      lane.fail(SHAPE_CHANGED, false);
+    } else {
+      lane.tryToEmpty();
+      lane.freeze();
+    }
+  }
+
+  /** Returns whether the output is empty now. If not, its rows are being deleted one by one. */
+  private static boolean empty(LaneState lane) {
+    LaneRestarter.resume(lane);
+    lane.tryToEmpty();
+    if (lane.written) {
+      Capture old = lane.capture();
+      lane.dropCopy();
+      lane.setCapture(new Capture(old.shape(), lane.placement, old.settings(), List.of()));
+      if (lane.next() == null) {
+        lane.unfollow();
+      }
+      lane.beginCopy(LaneCopy.Mode.RETRACT, 0, lane.emitter.save().digest().rows());
+    }
+    return !lane.written;
+  }
+
+  private static boolean heeds(LaneState lane, long basis) {
+    return lane.generation() <= basis && !lane.awaitsOperator();
+  }
+
+  private static boolean isCurrent(LaneState lane, long generation) {
+    return lane.isKnown() && lane.generation() == generation;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.UnorderedValueException;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.Digest;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.output.Change;
+import dev.tidemark.source.TableException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Merges a table's row changes and chunks into one lane. */
+final class LaneMerger {
+  private LaneMerger() {}
+
+  static void row(LaneState lane, Entry.Row row) {
+    LaneState.Next next = lane.next();
+    Capture capture = next == null ? lane.capture() : next.lane().capture();
+    if (row.layout() != capture.shape().layout()) {
+      // The table changed shape and no mark said so, or nodes disagree on its excluded columns.
+      // The change has no event of its own, so consumers are told of a gap.
+      lane.unfollow();
+      if (lane.state() != TableState.PENDING) {
+        lane.freeze();
+      }
+    } else if (!RecordLimit.admits(capture, row.before(), row.after())) {
+      // The change has no event of its own, so consumers are told of a gap.
+      lane.unfollow();
+      throw RecordLimit.exceeded();
+    } else if (next != null) {
+      early(lane, next, row);
+    } else if (lane.state() == TableState.LIVE && lane.placement.lanes() == 1) {
+      lane.emitter.change(lane.lane(), row.before(), row.after(), null);
+    } else {
+      halves(lane, row);
+    }
+  }
+
+  /** Puts back into the windows a change that was merged before the lane's state was saved. */
+  static void restore(LaneState lane, Entry.Row row) {
+    LaneCopy copy = lane.copy();
+    if (copy != null && !copy.retracting() && lane.shard.pos() >= copy.generation()) {
+      Half before = half(lane, row.before());
+      Half after = half(lane, row.after());
+      if (before != null && !before.covered()) {
+        copy.windows.restore(before.hash(), -1, before.image());
+      }
+      if (after != null && !after.covered()) {
+        copy.windows.restore(after.hash(), 1, after.image());
+      }
+    }
+  }
+
+  static void high(LaneState lane, Mark.High high) {
+    LaneCopy copy = lane.copy();
+    if (copy == null) {
+      return;
+    }
+    if (copy.counts(high) && (high.repair() || !copy.retracting())) {
+      emit(lane, copy, high);
+    }
+    if (high.closes()) {
+      copy.windows.close(high.read());
+    }
+  }
+
+  private record Half(Slice image, long hash, boolean covered) {}
+
+  private static void early(LaneState lane, LaneState.Next next, Entry.Row row) {
+    Predicate<Slice> own =
+        image -> RowHasher.lane(next.hasher().hash(image), lane.placement.lanes()) == lane.index;
+    Slice before = Optional.ofNullable(row.before()).filter(own).orElse(null);
+    Slice after = Optional.ofNullable(row.after()).filter(own).orElse(null);
+    if (before != null || after != null) {
+      lane.emitter.early(next.lane(), before, after);
+    }
+  }
+
+  private static void halves(LaneState lane, Entry.Row row) {
+    Half before;
+    Half after;
+    try {
+      before = half(lane, row.before());
+      after = half(lane, row.after());
+    } catch (UnorderedValueException e) {
+      // No chunk can be said to hold this value. Once frozen nothing is covered, so it is early.
+      lane.freeze();
+      before = half(lane, row.before());
+      after = half(lane, row.after());
+    }
+    boolean early = keepIfUncovered(lane, before, -1);
+    early |= keepIfUncovered(lane, after, 1);
+    if (early) {
+      lane.emitter.early(lane.lane(), image(before, true), image(after, true));
+    }
+    if (image(before, false) != null || image(after, false) != null) {
+      Change.Origin origin = early ? Change.Origin.BOUNDARY : null;
+      lane.emitter.change(lane.lane(), image(before, false), image(after, false), origin);
+    }
+  }
+
+  /** Null if there is no such half, or it belongs to another lane. */
+  private static @Nullable Half half(LaneState lane, @Nullable Slice image) {
+    if (image == null) {
+      return null;
+    }
+    long hash = lane.hasher.hash(image);
+    if (RowHasher.lane(hash, lane.placement.lanes()) != lane.index) {
+      return null;
+    }
+    LaneCopy copy = lane.copy();
+    return new Half(
+        image, hash, copy == null ? lane.state() == TableState.LIVE : copy.covers(image, hash));
+  }
+
+  private static boolean keepIfUncovered(LaneState lane, @Nullable Half half, long count) {
+    if (half == null || half.covered()) {
+      return false;
+    }
+    LaneCopy copy = lane.copy();
+    if (copy != null) {
+      copy.windows.add(half.hash(), count, half.image());
+    }
+    return true;
+  }
+
+  private static @Nullable Slice image(@Nullable Half half, boolean evenUncovered) {
+    return half != null && (evenUncovered || half.covered()) ? half.image() : null;
+  }
+
+  private static void emit(LaneState lane, LaneCopy copy, Mark.High high) {
+    if (copy.repair() && !high.repair()) {
+      // After a gap, the lane that plans may have emitted nothing although this one has.
+      lane.freeze();
+      if (lane.emitter.save().digest().equals(Digest.EMPTY)) {
+        lane.emitter.emptied();
+        lane.written = false;
+      }
+      return;
+    }
+    Staged staged = high.stagedFor(lane.shard.index);
+    Optional<List<Segment>> rows =
+        staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : lane.shard.staging.fetch(staged);
+    if (rows.isEmpty()) {
+      lane.interrupt(lane.shard.pos() - 1, LaneState.Damage.LOST);
+      return;
+    }
+    lane.written = true;
+    lane.passBarrier();
+    KeyedRepairEmitter corrections =
+        high.repair() && KeyedRepairEmitter.appliesTo(lane) ? new KeyedRepairEmitter(lane) : null;
+    copy.reconcile(
+        high,
+        rows.get(),
+        lane.hasher,
+        segment -> {
+          if (segment.hasNegativeCounts() && !high.repair()) {
+            throw new TableException(
+                "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
+          }
+          RecordLimit.check(lane.capture(), segment);
+          if (corrections == null) {
+            lane.emitter.rows(lane.lane(), segment, high.repair());
+          } else {
+            corrections.add(segment);
+          }
+        });
+    if (corrections != null) {
+      corrections.finish();
+    }
+    if (copy.isComplete() && copy.retracting()) {
+      lane.emitter.emptied();
+      lane.written = false;
+      lane.move(Transition.FREEZE);
+    } else if (copy.isComplete()) {
+      lane.move(Transition.COMPLETE);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tidemark.merge.merger;
+
+/** Stops a lane whose topic has lost or refused records, and gets it going again. */
+final class LaneRestarter {
+  private static final String FRESH = "run tidemark resnapshot --fresh";
+
+  private LaneRestarter() {}
+
+  /** The lane writes nothing more, not even a truncate, until {@link #resume}. */
+  static void refuse(LaneState lane, String reason) {
+    lane.unfollow();
+    lane.fail(reason + ", then " + (lane.canTruncate() ? "run tidemark resnapshot" : FRESH), false);
+    lane.refusedMillis = lane.shard.wallMillis.getAsLong();
+  }
+
+  /**
+   * Records that were sent beside a refused one may have been seen, so their seqs are not reused.
+   */
+  static void resume(LaneState lane) {
+    if (lane.refusedMillis != 0) {
+      lane.emitter.jump(lane.refusedMillis);
+      lane.refusedMillis = 0;
+      lane.written = true;
+      lane.tryToEmpty();
+    }
+  }
+
+  static void resnapshot(LaneState lane, boolean fresh) {
+    if (!Transition.RESNAPSHOT.leaves(lane.state())) {
+      return;
+    }
+    lane.move(Transition.RESNAPSHOT);
+    lane.approved = true;
+    resume(lane);
+    if (fresh && lane.isKnown() && lane.canTruncate()) {
+      truncate(lane);
+    } else if (fresh && lane.written) {
+      lane.abandonOutput();
+    }
+  }
+
+  static void outputLost(LaneState lane) {
+    if (lane.canTruncate()) {
+      truncate(lane);
+      lane.freeze();
+    } else {
+      lane.fail(
+          "what was emitted cannot be read back from its topic, and the debezium format has no truncate; "
+              + FRESH,
+          false);
+    }
+  }
+
+  private static void truncate(LaneState lane) {
+    lane.emitter.skipStrays();
+    lane.written = true;
+    lane.tryToEmpty();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Output;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * What the lanes of one shard share.
+ *
+ * <p>{@code transaction} is the one being merged, or else the last one.
+ */
+final class ShardContext {
+  final int index;
+  final StagingReader staging;
+  final SpillManager spills;
+  final LongSupplier wallMillis;
+
+  /** Tables whose lanes {@link Lanes} is to let go of. */
+  final Set<TableName> forgotten = new HashSet<>();
+
+  Output output;
+  Entry.Begin transaction = new Entry.Begin(0, 0, 0);
+  int epoch;
+  boolean paused;
+
+  /** Where the last commit before this run ended. A replay is behind it. */
+  long committedPos;
+
+  /**
+   * Whether a lane has begun or ceased to miss events since the state was saved. The next commit
+   * then saves it, so what a saved lane says of its events holds up to the last commit.
+   */
+  boolean followingChanged;
+
+  /** Counts the seqs handed out, so that a replay can be checked against the first run. */
+  long emitted;
+
+  ShardContext(
+      int index,
+      StagingReader staging,
+      SpillManager spills,
+      Output output,
+      LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+    this.index = index;
+    this.staging = staging;
+    this.spills = spills;
+    this.output = output;
+  }
+
+  long pos() {
+    return transaction.pos();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tidemark.merge.merger;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Segment;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * The recent changes to one lane's uncovered part, from which all its windows are read. What is
+ * spilled is first sorted into buckets by hash, so a chunk that is a stretch of the hash axis reads
+ * only its share, however many such chunks there are.
+ *
+ * <pre>
+ * half = hash: 8 | varint txid | signed varint count | varint length | image
+ * </pre>
+ */
+final class WindowBuffer implements AutoCloseable {
+  private static final int BLOCK_BYTES = 32 << 10;
+  private static final int BUCKET_BITS = 8;
+  private static final int BUCKETS = 1 << BUCKET_BITS;
+
+  /** Receives one half of a change. */
+  interface Visitor {
+    void visit(long hash, long txid, long count, Slice image);
+  }
+
+  private static final class Block {
+    final ByteWriter halves = new ByteWriter(256);
+    long lastPos;
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Run(SharedSpill file, long[] edges, long lastPos) {}
+
+  private final SpillManager spills;
+  private final Deque<Block> blocks = new ArrayDeque<>();
+  private final Deque<Run> runs = new ArrayDeque<>();
+  private long heldBytes;
+
+  WindowBuffer(SpillManager spills) {
+    this.spills = spills;
+    spills.opened(this);
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  void add(long pos, long hash, long txid, long count, Slice image) {
+    if (blocks.isEmpty() || blocks.getLast().halves.length() >= BLOCK_BYTES) {
+      blocks.add(new Block());
+    }
+    Block block = blocks.getLast();
+    int before = block.halves.length();
+    write(block.halves, hash, txid, count, image);
+    block.lastPos = pos;
+    resized(block.halves.length() - before);
+  }
+
+  /** Visits at least the halves from this position on that have a hash of the chunk. */
+  void scan(long fromPos, Chunk chunk, Visitor visitor) {
+    for (Run run : runs) {
+      for (int bucket = bucket(chunk.fromHash());
+          run.lastPos() >= fromPos && bucket <= bucket(chunk.toHash() - 1);
+          bucket++) {
+        if (run.edges()[bucket] < run.edges()[bucket + 1]) {
+          read(run.file().blockAt(run.edges()[bucket]), visitor);
+        }
+      }
+    }
+    for (Block block : blocks) {
+      if (block.lastPos >= fromPos) {
+        read(block.halves.slice(), visitor);
+      }
+    }
+  }
+
+  /** Drops what it cheaply can of the halves below this position. */
+  void trim(long pos) {
+    while (!runs.isEmpty() && runs.getFirst().lastPos() < pos) {
+      runs.removeFirst().file().release();
+    }
+    while (!blocks.isEmpty() && blocks.getFirst().lastPos < pos) {
+      resized(-blocks.removeFirst().halves.length());
+    }
+  }
+
+  void spill(SharedSpill file) {
+    long lastPos = blocks.getLast().lastPos;
+    ByteWriter[] buckets = new ByteWriter[BUCKETS];
+    Arrays.setAll(buckets, bucket -> new ByteWriter(0));
+    while (!blocks.isEmpty()) {
+      read(
+          blocks.removeFirst().halves.slice(),
+          (hash, txid, count, image) -> write(buckets[bucket(hash)], hash, txid, count, image));
+    }
+    resized(-heldBytes);
+    long[] edges = new long[BUCKETS + 1];
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      edges[bucket] = file.size();
+      if (buckets[bucket].length() > 0) {
+        file.append(buckets[bucket].slice());
+      }
+    }
+    edges[BUCKETS] = file.size();
+    runs.add(new Run(file.share(), edges, lastPos));
+  }
+
+  @Override
+  public void close() {
+    trim(Long.MAX_VALUE);
+    spills.closed(this);
+  }
+
+  private void resized(long deltaBytes) {
+    heldBytes += deltaBytes;
+    spills.resized(deltaBytes);
+  }
+
+  private static int bucket(long hash) {
+    return (int) (hash >>> (RowHasher.BITS - BUCKET_BITS));
+  }
+
+  private static void write(ByteWriter out, long hash, long txid, long count, Slice image) {
+    out.writeLong(hash);
+    out.writeVarLong(txid);
+    Segment.writeRow(out, image, count);
+  }
+
+  private static void read(Slice halves, Visitor visitor) {
+    ByteReader in = new ByteReader(halves);
+    while (in.hasMore()) {
+      visitor.visit(
+          in.readLong(), in.readVarLong(), in.readSignedVarLong(), in.read(in.readVarLong()));
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.tidemark.output;
+
+import dev.tidemark.bytes.Slice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of output, read back: {@code count} copies of {@code before} go and as many of {@code
+ * after} come. A truncate has neither. The images' bytes never change.
+ *
+ * @param txid with {@code commitMicros}, zero if no source transaction is behind the record
+ * @param origin null for a business event
+ */
+public record OutputRow(
+    long seq,
+    long pos,
+    Op op,
+    long count,
+    @Nullable Slice before,
+    @Nullable Slice after,
+    long txid,
+    long commitMicros,
+    Change.@Nullable Origin origin) {}

@@ -1,0 +1,215 @@
+package dev.tidemark.output.encoding;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.row.CountedRow;
+import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.Codec;
+import dev.tidemark.output.Output;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.RecordSink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts one lane's output into pieces that can be encoded apart, on any thread. The cuts depend only
+ * on what it is given, so a resend has the same records.
+ */
+public final class OutputSplitter {
+  /** About what a record costs beyond its images. */
+  private static final int RECORD_BYTES = 96;
+
+  /**
+   * An arrow record of changes ends with the one that takes it to this size. Part of the format.
+   */
+  private static final int RUN_BYTES = 256 << 10;
+
+  /** A piece of rows is cut to weigh about this much, so that Kafka takes its batch. */
+  private static final long PIECE_BYTES = 4 << 20;
+
+  /** Takes pieces in order. */
+  public interface Pieces {
+    /** {@code piece} writes at least one record, and holds about {@code bytes} of memory. */
+    void add(long bytes, Consumer<RecordSink> piece);
+  }
+
+  private final Codec codec;
+  private final Format format;
+  private final long rowWeightBytes;
+  private final @Nullable RowHasher keys;
+  private final Pieces pieces;
+
+  private final List<Change> run = new ArrayList<>();
+  private long runBytes;
+
+  // Rows that are being cut anew, and what they have in common.
+  private final Segment.Builder recut = new Segment.Builder(this::addRecut);
+  private final List<CountedRow> heldReads = new ArrayList<>();
+  private int recutEntries;
+  private long heldKey;
+  private long nextSeq;
+  private long endSeq;
+  private long pos;
+  private boolean repair;
+  private RecordFlags ending = RecordFlags.MORE;
+
+  public OutputSplitter(Capture capture, Pieces pieces) {
+    this.pieces = pieces;
+    codec = Codecs.of(capture);
+    format = capture.settings().format();
+    rowWeightBytes = weigh(capture);
+    keys = capture.shape().key().isEmpty() ? null : new RowHasher(capture.shape().key());
+  }
+
+  /**
+   * What a row weighs beyond its image. Its record names every column, even one that is NULL, so a
+   * wide table's can be thousands of times its size. Names compress well, and count an eighth.
+   */
+  private static long weigh(Capture capture) {
+    long perColumn = capture.settings().debeziumSchemas() ? 160 : 8;
+    long copies = capture.settings().debeziumSchemas() ? 3 : 1;
+    long bytes = 0;
+    for (Column column : capture.shape().columns()) {
+      bytes += copies * column.name().length() + perColumn;
+    }
+    return Math.max(16, bytes / 8);
+  }
+
+  /** What a change's record weighs, in any format. */
+  public long weightOf(Change change) {
+    return bytesOf(change) + rowWeightBytes;
+  }
+
+  private static long bytesOf(Change change) {
+    Slice before = change.before();
+    Slice after = change.after();
+    return (long) RECORD_BYTES
+        + (before == null ? 0 : before.length())
+        + (after == null ? 0 : after.length());
+  }
+
+  /** As {@link Output#change}. */
+  public void change(Change change, RecordFlags last) {
+    releaseReads();
+    run.add(change);
+    runBytes += bytesOf(change);
+    if (format != Format.ARROW || last != RecordFlags.MORE || runBytes >= RUN_BYTES) {
+      endRun(last);
+    }
+  }
+
+  /**
+   * As {@link Output#rows}. Where a repair replaces the row of a key, the delete is put first: a
+   * consumer that keeps rows by key would otherwise end up with neither.
+   */
+  public void rows(long firstSeq, long rowsPos, Segment rows, boolean isRepair, RecordFlags last) {
+    endRun(RecordFlags.MORE);
+    RowHasher byKey = isRepair ? keys : null;
+    if (byKey == null) {
+      releaseReads();
+      boolean fits = rows.entries() * rowWeightBytes <= PIECE_BYTES;
+      if (fits && (format.hasCounts() || rows.copies() == rows.entries())) {
+        add(firstSeq, rowsPos, rows, isRepair, last);
+        return;
+      }
+    }
+    nextSeq = heldReads.isEmpty() ? firstSeq : nextSeq;
+    endSeq = firstSeq + seqs(rows);
+    pos = rowsPos;
+    repair = isRepair;
+    ending = last;
+    rows.forEach(
+        byKey == null ? this::put : (image, count) -> reorder(byKey.hash(image), image, count));
+    if (last != RecordFlags.MORE) {
+      releaseReads();
+    }
+    recut.flush();
+  }
+
+  /** Whether it holds rows back. It never does after a record that is the last at its position. */
+  public boolean isHolding() {
+    return !run.isEmpty() || !heldReads.isEmpty();
+  }
+
+  /** Hands on what it holds, as the lane goes on under another shape. */
+  public void finish() {
+    endRun(RecordFlags.MORE);
+    releaseReads();
+  }
+
+  private void endRun(RecordFlags last) {
+    if (!run.isEmpty()) {
+      List<Change> changes = List.copyOf(run);
+      pieces.add(
+          runBytes + rowWeightBytes * changes.size(), sink -> codec.changes(changes, last, sink));
+      run.clear();
+      runBytes = 0;
+    }
+  }
+
+  /** Rows come in the order of their keys' hashes, so a key's rows are neighbours. */
+  private void reorder(long key, Slice image, long count) {
+    if (key != heldKey) {
+      putReads();
+      heldKey = key;
+    }
+    if (count < 0) {
+      put(image, count);
+    } else {
+      heldReads.add(new CountedRow(image, count));
+    }
+  }
+
+  private void releaseReads() {
+    putReads();
+    recut.flush();
+  }
+
+  private void putReads() {
+    for (CountedRow read : heldReads) {
+      put(read.image(), read.count());
+    }
+    heldReads.clear();
+  }
+
+  /** Without counts, one entry can stand for millions of records, which no batch could hold. */
+  private void put(Slice image, long count) {
+    if (format.hasCounts()) {
+      putEntry(image, count);
+      return;
+    }
+    for (long copy = Math.abs(count); copy > 0; copy--) {
+      putEntry(image, Long.signum(count));
+    }
+  }
+
+  private void putEntry(Slice image, long count) {
+    recutEntries++;
+    recut.add(0, image, count);
+    if (recutEntries * rowWeightBytes >= PIECE_BYTES) {
+      recut.flush();
+    }
+  }
+
+  private void addRecut(Segment rows) {
+    recutEntries = 0;
+    long firstSeq = nextSeq;
+    nextSeq += seqs(rows);
+    add(firstSeq, pos, rows, repair, nextSeq == endSeq ? ending : RecordFlags.MORE);
+  }
+
+  private void add(long firstSeq, long rowsPos, Segment rows, boolean isRepair, RecordFlags last) {
+    long bytes = rows.rows().length() + rowWeightBytes * rows.entries();
+    pieces.add(bytes, sink -> codec.rows(firstSeq, rowsPos, rows, isRepair, last, sink));
+  }
+
+  private long seqs(Segment rows) {
+    return format.hasCounts() ? rows.entries() : rows.copies();
+  }
+}

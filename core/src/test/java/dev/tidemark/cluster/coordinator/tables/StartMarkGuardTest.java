@@ -1,0 +1,50 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** DDL comes between a table's first description and the watch on it. */
+class StartMarkGuardTest {
+  private final FakeWorld world = new FakeWorld();
+  private final TableName name = world.create("t", 1);
+  private final Shape now = ((Description.Usable) world.capture(List.of(name)).getFirst()).shape();
+
+  @Test
+  void aStartStandsIfNothingHasChanged() {
+    assertThat(confirm(now.relation(), now.key())).isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void aStartIsWithdrawnIfAnotherRelationHasTheName() {
+    assertThat(confirm(now.relation() + 1, now.key())).isNull();
+  }
+
+  @Test
+  void aStartIsWithdrawnIfTheKeyHasChanged() {
+    assertThat(confirm(now.relation(), List.of())).isNull();
+  }
+
+  private @Nullable Mark confirm(long relation, List<Integer> key) {
+    Shape described = new Shape(name, relation, now.layout(), now.columns(), key, List.of());
+    Placement placement = new Placement(name, "topic", false, List.of(0, 1));
+    Settings settings = new Settings(Format.JSON, false, false, false, false);
+    Mark start =
+        new Mark.Start(new Capture(described, placement, settings, List.of()), 1, 0, false, 0, 0);
+    return new StartMarkGuard(world)
+        .confirm(List.of(new Decision(placement, start, 0)))
+        .getFirst()
+        .mark();
+  }
+}

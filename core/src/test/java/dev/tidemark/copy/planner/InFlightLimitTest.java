@@ -1,0 +1,81 @@
+package dev.tidemark.copy.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class InFlightLimitTest {
+  private static final int MOST = 128;
+
+  @Test
+  void growsToTheCapWhileNothingWaits() {
+    assertThat(settle(new InFlightLimit(300), 10_000, 50)).isEqualTo(MOST);
+  }
+
+  @Test
+  void keepsUnderHalfASecondOfWorkInFrontOfSlowMergers() {
+    InFlightLimit pace = new InFlightLimit(300);
+    assertThat(settle(pace, 40, 50)).isBetween(12, 20);
+    assertThat(settle(pace, 10, 50)).isBetween(3, 5);
+    assertThat(settle(pace, 10_000, 50)).isEqualTo(MOST);
+  }
+
+  @Test
+  void neverStopsTheCopy() {
+    assertThat(settle(new InFlightLimit(300), 1, 50)).isPositive();
+  }
+
+  @Test
+  void allowsForALongWayWithNothingQueued() {
+    assertThat(settle(new InFlightLimit(300), 10_000, 1_100)).isEqualTo(MOST);
+  }
+
+  @Test
+  void recoversFromLagThatTheCopyDoesNotCause() {
+    InFlightLimit pace = new InFlightLimit(300);
+    settle(pace, 10_000, 50);
+    assertThat(settle(pace, 10_000, 3_000)).isGreaterThan(MOST / 2);
+  }
+
+  @Test
+  void aLargerAllowanceOfLagKeepsMoreInFlight() {
+    assertThat(settle(new InFlightLimit(2_000), 40, 50)).isBetween(80, 90);
+  }
+
+  @Test
+  void aShardWithLessLeftKeepsFewerInFlight() {
+    InFlightLimit pace = new InFlightLimit(2_000);
+    pace.setShare(0.3);
+    assertThat(settle(pace, 40, 50)).isBetween(24, 34);
+  }
+
+  @Test
+  void doesNotTakeTheQueueThatItStartsBehindForTheLengthOfTheWay() {
+    InFlightLimit pace = new InFlightLimit(300);
+    int atFirst = pace.chunks(MOST);
+    for (int chunk = 0; chunk < atFirst; chunk++) {
+      pace.merged(3_000);
+    }
+    assertThat(pace.chunks(MOST)).isLessThan(atFirst);
+  }
+
+  @Test
+  void anAllowanceThatIsNotUsedDoesNotGrow() {
+    InFlightLimit pace = new InFlightLimit(300);
+    pace.setUsed(5);
+    assertThat(settle(pace, 10_000, 50)).isBetween(10, 11);
+  }
+
+  @Test
+  void addsNothingToALagThatIsNearThePromise() {
+    assertThat(settle(new InFlightLimit(1_000), 10_000, 4_500)).isEqualTo(3);
+  }
+
+  /** Each chunk waits for all the others that are allowed. */
+  private static int settle(InFlightLimit pace, int mergedPerSecond, long unqueuedMillis) {
+    for (int chunk = 0; chunk < 20_000; chunk++) {
+      pace.merged(unqueuedMillis + 1000L * pace.chunks(MOST) / mergedPerSecond);
+    }
+    return pace.chunks(MOST);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tidemark.kafka.topics;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchParser;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.SchemaJson;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds again where each table lives. A table that can have output was started by a mark, which
+ * stays in the journal until the progress topic tells of it.
+ */
+public final class CatalogRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
+
+  private final Topics topics;
+  private final Set<Route> routes = new LinkedHashSet<>();
+  private final Set<Integer> fullyReported = new HashSet<>();
+  private final List<Tombstone> tombstones = new ArrayList<>();
+  private int epoch;
+
+  public CatalogRecovery(Topics topics) {
+    this.topics = topics;
+  }
+
+  public void restore(KafkaCatalog catalog) {
+    readAll(Topic.JOURNAL, value -> BatchParser.parseIfIntact(value).ifPresent(this::batch));
+    readAll(Topic.PROGRESS, value -> report(ProgressJson.decode(value.toArray())));
+    readAll(Topic.SCHEMAS, value -> SchemaJson.lastReport(value).ifPresent(this::forgotten));
+    if (IntStream.range(0, topics.shards()).anyMatch(this::hasUnknownTables)) {
+      // A table that was placed anew could end up with two shards writing to its topic.
+      throw new PipelineException(
+          "Kafka has lost both the catalog and the progress topic's reports, so the output cannot be continued; use a new name");
+    }
+    LOG.warn("The catalog has been lost; it is restored, and every table is repaired");
+    catalog.restore(epoch, List.copyOf(routes), tombstones);
+  }
+
+  private boolean hasUnknownTables(int shard) {
+    return !fullyReported.contains(shard)
+        && topics.extent(topics.names().partition(Topic.SCHEMAS, shard)).end() > 0;
+  }
+
+  private void readAll(Topic topic, Consumer<Slice> sink) {
+    for (int shard = 0; shard < topics.shards(); shard++) {
+      // An open transaction must not be waited for: no successor can end it without the catalog.
+      topics.readAll(topic, shard, sink);
+    }
+  }
+
+  private void batch(Batch batch) {
+    epoch = Math.max(epoch, batch.lineage().epoch());
+    for (Entry entry : batch.entries()) {
+      if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
+        routes.add(new Route(start.capture().shape().relation(), start.placement()));
+      }
+    }
+  }
+
+  /** With relation zero, it takes back no route that a table with the name may need now. */
+  private void forgotten(ShardProgress last) {
+    for (LaneProgress lane : last.lanes()) {
+      tombstones.add(
+          Tombstone.of(lane.placement(), List.of(0L))
+              .raised(lane.lane(), lane.seq(), lane.earlySeq()));
+    }
+  }
+
+  private void report(ShardProgress report) {
+    epoch = Math.max(epoch, report.epoch());
+    if (report.full()) {
+      fullyReported.add(report.shard());
+    }
+    for (LaneProgress lane : report.lanes()) {
+      if (lane.settings() != null) {
+        routes.add(new Route(lane.relation(), lane.placement()));
+      }
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package dev.tidemark.source.postgres.catalog;
+
+import dev.tidemark.model.row.Image;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.postgres.connection.Names;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Why one table cannot be captured, and the remedy, in the words that users see. */
+public final class CaptureProblems {
+  static final String OBJECT_NAMES = "object_names";
+
+  public static final String MONEY_SCALE = "money_scale";
+
+  private CaptureProblems() {}
+
+  static Optional<Problem> inTable(
+      TableName name,
+      boolean logged,
+      boolean fullIdentity,
+      List<String> virtualColumns,
+      List<String> columns,
+      Set<String> excluded) {
+    return unloggable(name, logged, virtualColumns)
+        .or(() -> fullIdentity ? Optional.empty() : Optional.of(partialIdentity(name)))
+        .or(() -> lostExclusion(name, columns, excluded));
+  }
+
+  static Optional<Problem> unloggable(TableName name, boolean logged, List<String> virtualColumns) {
+    if (!logged) {
+      return Optional.of(
+          problem(
+                  name + " is unlogged",
+                  "exclude it, or run ALTER TABLE " + Names.quote(name) + " SET LOGGED")
+              .grouped(name, "tables are unlogged", "exclude each, or make it LOGGED"));
+    }
+    return virtualColumns.stream()
+        .findFirst()
+        .map(column ->
+            problem(
+                    "%s has the virtual generated column %s, so publishing it would break its updates"
+                        .formatted(name, column),
+                    "exclude the table, or replace the column with a STORED one")
+                .grouped(
+                    name + "." + column,
+                    "virtual generated columns would break the updates of a published table",
+                    "exclude each table, or replace the column with a STORED one"));
+  }
+
+  static Problem noTable(TableName name) {
+    return problem(
+            name + " is a materialized view or foreign table, which the log does not cover",
+            "add it to source.exclude")
+        .grouped(
+            name,
+            "materialized views or foreign tables are not covered by the log",
+            "add them to source.exclude");
+  }
+
+  static Problem unloggedColumn(TableName name, String column) {
+    return problem(
+            "%s is captured without its generated column %s".formatted(name, column),
+            "list it in exclude_columns, or use PostgreSQL 18, which logs it")
+        .grouped(
+            name + "." + column,
+            "generated columns are left out of their tables' output",
+            "list each in exclude_columns, or use PostgreSQL 18, which logs them");
+  }
+
+  /** {@code installer} ran the set-up script, and Tidemark's functions act with its rights. */
+  public static Problem otherOwner(TableName name, String owner, String installer) {
+    String cause =
+        "to %s, for whom %s, who set Tidemark up, may not act".formatted(owner, installer);
+    String grant =
+        "run GRANT %s TO %s and then the set-up script"
+            .formatted(Names.quote(owner), Names.quote(installer));
+    return problem(name + " belongs " + cause, "exclude it, or " + grant)
+        .grouped(name, "tables belong " + cause, "exclude them, or " + grant);
+  }
+
+  public static Optional<Problem> lostExclusion(
+      TableName name, List<String> columns, Set<String> excluded) {
+    return excluded.stream()
+        .filter(column -> !columns.contains(column))
+        .sorted()
+        .findFirst()
+        .map(column ->
+            problem(
+                "%s has no column %s, which is excluded and may have been renamed"
+                    .formatted(name, column),
+                "correct exclude_columns"));
+  }
+
+  public static Optional<Problem> forRole(
+      TableName name, String role, boolean readable, boolean rowSecurity) {
+    if (!readable) {
+      return Optional.of(unreadable(name, role));
+    }
+    return rowSecurity ? Optional.of(rowSecurity(name, role)) : Optional.empty();
+  }
+
+  static Problem unreadable(TableName name, String role) {
+    return problem(
+            role + " may not read " + name,
+            "run GRANT USAGE ON SCHEMA %s TO %s; GRANT SELECT ON %s TO %2$s"
+                .formatted(Names.quote(name.schema()), Names.quote(role), Names.quote(name)))
+        .grouped(name, "tables may not be read by " + role, "grant it SELECT on each");
+  }
+
+  /** For a role that has grants on single columns. {@code columns} are captured, yet lack one. */
+  public static Optional<Problem> withheld(TableName name, String role, List<String> columns) {
+    if (columns.isEmpty()) {
+      return Optional.empty();
+    }
+    String quoted = String.join(", ", columns.stream().map(Names::quote).toList());
+    return Optional.of(
+        problem(
+                "%s may not read %s of %s".formatted(role, String.join(", ", columns), name),
+                "add to exclude_columns, or run GRANT SELECT (%s) ON %s TO %s"
+                    .formatted(quoted, Names.quote(name), Names.quote(role)))
+            .grouped(
+                name + " (" + String.join(", ", columns) + ")",
+                "tables have columns that " + role + " may not read",
+                "add those to exclude_columns, or grant it SELECT on them"));
+  }
+
+  static Problem rowSecurity(TableName name, String role) {
+    String bypass = "or run ALTER ROLE " + Names.quote(role) + " BYPASSRLS";
+    return problem(
+            "row-level security could hide rows of " + name + " from " + role,
+            "exclude the table, " + bypass)
+        .grouped(
+            name,
+            "tables have row-level security that could hide rows from " + role,
+            "exclude them, " + bypass);
+  }
+
+  public static Problem partialIdentity(TableName name) {
+    return problem(
+            "the log lacks the old rows of " + name,
+            "run ALTER TABLE " + Names.quote(name) + " REPLICA IDENTITY FULL")
+        .grouped(name, "tables lack REPLICA IDENTITY FULL", "set it on each");
+  }
+
+  static Problem objectNames(TableName name, String column) {
+    String accept = "add \"" + OBJECT_NAMES + "\" to source.accept_risks";
+    return problem(
+            "column %s of %s prints other objects' names, and renaming one would change its rows unnoticed"
+                .formatted(column, name),
+            "put it in exclude_columns, or " + accept)
+        .grouped(
+            name + "." + column,
+            "columns print other objects' names, and renaming one would change their rows unnoticed",
+            "put them in exclude_columns, or " + accept);
+  }
+
+  public static Problem moneyScale(TableName name, String column) {
+    return problem(
+            "column %s of %s is money in a currency without two decimals, and would print as if it had two"
+                .formatted(column, name),
+            "make it numeric, put it in exclude_columns, or add \""
+                + MONEY_SCALE
+                + "\" to source.accept_risks")
+        .grouped(
+            name + "." + column,
+            "columns are money in a currency without two decimals",
+            "make them numeric, put them in exclude_columns, or accept the risk " + MONEY_SCALE);
+  }
+
+  static Problem unpublished(TableName name) {
+    return problem(
+        name + " is not in Tidemark's publication",
+        "Tidemark adds it as soon as no DDL or VACUUM holds a lock on it");
+  }
+
+  public static Problem badText(TableName name) {
+    return problem(
+        name + " holds text that cannot be converted to UTF-8",
+        "correct it, or put its column in exclude_columns");
+  }
+
+  public static Problem rowTooLarge(TableName name) {
+    return problem(
+        "%s has a row over the limit of %d MiB of text".formatted(name, Image.MAX_BYTES >> 20),
+        "shorten the row, or put its large column in exclude_columns");
+  }
+
+  public static Problem changeTooLarge(TableName name, long limitBytes) {
+    return problem(
+        "a change of %s has over %d MiB of text, a tenth of the relay's heap"
+            .formatted(name, limitBytes >> 20),
+        "the table is repaired by itself; give nodes more heap to get such changes as events");
+  }
+
+  public static String reason(Problem problem) {
+    return problem.cause() + "; " + problem.remedy();
+  }
+
+  private static Problem problem(String cause, String remedy) {
+    return new Problem(cause, remedy, false);
+  }
+}

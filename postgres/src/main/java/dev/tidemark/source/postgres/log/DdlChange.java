@@ -1,0 +1,68 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Attribute;
+import dev.tidemark.source.postgres.catalog.Definition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an event trigger logged about one table. In the log it may be part of an {@link
+ * TriggerMessage}.
+ *
+ * @param definition null if the table was dropped, or the cause is unknown
+ */
+record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
+
+  enum Cause {
+    /** Nothing is known to have touched stored values, though a new column may have a default. */
+    DEFINITION,
+    /** Stored values were rewritten, read differently now, or are no longer logged. */
+    VALUES,
+    /** A default was dropped, which is also how a generated column becomes an ordinary one. */
+    DEFAULT_DROPPED,
+    /** The table is a new partition, and is logged from here on. It has never had a row. */
+    CREATED,
+    /** The same, but for a table that had a life before it was attached. */
+    ATTACHED,
+    /** The trigger failed. */
+    UNKNOWN
+  }
+
+  void deliver(LogListener listener, SourceOptions options) {
+    if (definition != null) {
+      Description now = definition.describe(options);
+      if ((cause == Cause.CREATED || cause == Cause.ATTACHED)
+          && now instanceof Description.Usable usable) {
+        listener.created(usable.shape(), cause == Cause.ATTACHED);
+      } else {
+        listener.altered(relation, now, imagesChanged(definition, options));
+      }
+    } else if (cause == Cause.UNKNOWN) {
+      listener.altered(
+          relation,
+          new Description.Refused(
+              new TableName("", Long.toString(relation)),
+              "Tidemark's event trigger could not follow a command; the table will be read again"),
+          true);
+    } else {
+      listener.altered(relation, new Description.Dropped(), true);
+    }
+  }
+
+  /**
+   * A column that joins the end of the shape must be NULL in every row to leave images alone. The
+   * trigger cannot tell a new column from one that was only altered, and errs towards a new read.
+   */
+  private boolean imagesChanged(Definition table, SourceOptions options) {
+    boolean hidesGenerated =
+        !table.logsGenerated() || !options.excluded(relation, table.name()).isEmpty();
+    boolean surfaced = cause == Cause.DEFAULT_DROPPED && hidesGenerated;
+    return cause == Cause.VALUES
+        || table.captured(options).reversed().stream()
+            .takeWhile(Attribute::recent)
+            .anyMatch(attribute -> attribute.filled() || surfaced);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.source.postgres.catalog.Definition;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One message of the event triggers. It stands for any number of tables that differ only in their
+ * ids and names, as partitions do.
+ *
+ * @param subtransaction the 32-bit id of the subtransaction that ran the DDL
+ * @param relation the only table, in messages up to 0.3.0, which have no {@code relations}
+ * @param definition the first table's; null if the tables were dropped, or the cause is unknown
+ * @param names by relation, without the schema
+ */
+record TriggerMessage(
+    long subtransaction,
+    long relation,
+    @Nullable List<Long> relations,
+    DdlChange.Cause cause,
+    @Nullable Definition definition,
+    @Nullable Map<Long, String> names) {
+
+  static TriggerMessage parse(Slice json) {
+    return Definition.JSON.readValue(
+        json.array(), json.offset(), json.length(), TriggerMessage.class);
+  }
+
+  List<DdlChange> alterations() {
+    if (relations == null) {
+      return List.of(new DdlChange(relation, cause, definition));
+    }
+    return relations.stream().map(each -> new DdlChange(each, cause, definitionOf(each))).toList();
+  }
+
+  private @Nullable Definition definitionOf(long table) {
+    String name = names == null ? null : names.get(table);
+    if (definition == null || name == null) {
+      return null;
+    }
+    return new Definition(
+        table,
+        definition.schema(),
+        name,
+        definition.logged(),
+        definition.fullIdentity(),
+        definition.published(),
+        definition.logsGenerated(),
+        definition.encoding(),
+        definition.attributes(),
+        definition.indexes());
+  }
+}
