@@ -2,7 +2,7 @@ package dev.tidemark.config;
 
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.ExclusionCheck;
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

@@ -10,6 +10,6 @@ public interface ExclusionCheck {
   ExclusionCheck NONE = (_, _, _) -> Optional.empty();
 
   /** The table is a partition of {@code parents}. {@code all} lists the source's tables. */
-  Optional<Source.Problem> about(
+  Optional<SourceAdmin.Problem> about(
       TableName table, List<TableName> parents, Supplier<List<TableName>> all);
 }

@@ -8,7 +8,6 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** One connection to the source, for one thread. Any call may throw {@link SourceException}. */
@@ -98,41 +97,8 @@ public interface Session extends AutoCloseable {
    */
   Optional<Snapshot> join(Shape shape, String shared);
 
-  /**
-   * How much more log the source will keep for the tail; empty if there is no limit. Call it every
-   * second or so, as it also helps the source to let go of what has been confirmed.
-   */
-  OptionalLong headroomBytes();
-
-  /** A recent outlook, without waiting for a standby. Empty if there is none to fail over to. */
-  default Optional<FailoverReadiness> failoverOutlook() {
-    return Optional.empty();
-  }
-
-  /**
-   * Sees to it that the source ends whatever of Tidemark's, on any node, writers are waiting for.
-   * Returns the number of the application's connections that are at work, as a sign of strain.
-   */
-  int yieldToWriters();
-
-  /** A sample of the application's writes, which stands for the time since the last call. */
-  default Writing writing() {
-    return Writing.NONE;
-  }
-
-  /** The cluster's connections, as the source counts them. One that keeps no count has room. */
-  default Places places() {
-    return new Places(Integer.MAX_VALUE, 0);
-  }
-
-  /**
-   * Has the source close this connection once it has been idle for a few seconds. Then a frozen
-   * node cannot keep out the one that would end its other connections.
-   */
-  default void expireWhenIdle() {}
-
-  /** Ends the connections of a node that is taken for dead. */
-  void disconnect(String owner);
+  /** The calls with which the coordinator protects the source, on this same connection. */
+  Protection protection();
 
   /** May be called from another thread, to abort a call. */
   @Override
@@ -143,40 +109,6 @@ public interface Session extends AutoCloseable {
       TableName name, long relation, long bytes, long rows, long writes, boolean hasChildren) {
     public Listing(TableName name, long relation, long bytes, long rows, long writes) {
       this(name, relation, bytes, rows, writes, false);
-    }
-  }
-
-  /**
-   * The room that {@code source.max_connections} leaves.
-   *
-   * @param free how many more sessions fit just now
-   * @param borrowed how many of the readers' places commands or other users have taken
-   */
-  record Places(int free, int borrowed) {}
-
-  /**
-   * The application's writes over some time, from counting the writers that are in a transaction.
-   *
-   * @param writerSeconds the time that all of them together spent in one
-   */
-  record Writing(double seconds, double samples, double writerSeconds, double transactions) {
-    public static final Writing NONE = new Writing(0, 0, 0, 0);
-
-    public Writing plus(Writing more) {
-      return new Writing(
-          seconds + more.seconds,
-          samples + more.samples,
-          writerSeconds + more.writerSeconds,
-          transactions + more.transactions);
-    }
-
-    public Writing times(double weight) {
-      return new Writing(
-          seconds * weight, samples * weight, writerSeconds * weight, transactions * weight);
-    }
-
-    public double secondsEach() {
-      return transactions == 0 ? 0 : writerSeconds / transactions;
     }
   }
 }

@@ -1,9 +1,6 @@
 package dev.tidemark.source;
 
-import dev.tidemark.model.table.TableName;
-import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A database. It holds no connection itself and is safe to share between threads. Each session and
@@ -24,7 +21,7 @@ public interface Source {
   /** Host, port and database, without credentials. */
   String address();
 
-  /** Opens a connection. {@code owner} names the node, for {@link Session#disconnect}. */
+  /** Opens a connection. {@code owner} names the node, for {@link Protection#disconnect}. */
   Session connect(String owner);
 
   /**
@@ -33,61 +30,11 @@ public interface Source {
    */
   LogTail tail(String owner);
 
-  /** Looks for problems and changes nothing. */
-  List<Problem> check();
-
-  /** What the configuration may exclude though no session lists it, such as a partitioned table. */
-  default List<TableName> otherNames() {
-    return List.of();
-  }
-
   /** What this process's reads have found that an operator should know. It asks no server. */
   default Optional<String> warning() {
     return Optional.empty();
   }
 
-  /** A script that sets the source up by hand, followed by its undo. */
-  String setUpScript();
-
-  /** Lists what Tidemark made in the source and, if {@code remove}, removes it. */
-  List<String> destroy(boolean remove);
-
-  /**
-   * Something wrong with the source. A fatal problem stops all capture. One that is tolerated is
-   * only worth a mention, as the user has accepted it or may have meant it.
-   *
-   * @param scripted whether the {@link #setUpScript} fixes it
-   * @param group how to word it if several tables have it
-   */
-  record Problem(
-      String cause,
-      String remedy,
-      boolean fatal,
-      boolean tolerated,
-      boolean scripted,
-      @Nullable Group group) {
-    public Problem(String cause, String remedy, boolean fatal, boolean tolerated) {
-      this(cause, remedy, fatal, tolerated, false, null);
-    }
-
-    public Problem(String cause, String remedy, boolean fatal) {
-      this(cause, remedy, fatal, false);
-    }
-
-    public static Problem note(String cause, String remedy) {
-      return new Problem(cause, remedy, false, true);
-    }
-
-    public Problem fixedByScript() {
-      return new Problem(cause, remedy, fatal, tolerated, true, group);
-    }
-
-    /** {@code cause} follows a number, as in "3 tables are unlogged". */
-    public Problem grouped(Object member, String cause, String remedy) {
-      Group joined = new Group(cause, remedy, member.toString());
-      return new Problem(this.cause, this.remedy, fatal, tolerated, scripted, joined);
-    }
-
-    public record Group(String cause, String remedy, String member) {}
-  }
+  /** Checks, set-up by hand and removal, which capture itself never needs. */
+  SourceAdmin admin();
 }

@@ -7,6 +7,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
+import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
@@ -19,7 +20,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** A session with the simulated source. */
-final class SimulatedSession implements Session {
+final class SimulatedSession implements Session, Protection {
   private record Logged(long pos, List<byte[]> marks) {
     @Override
     public String toString() {
@@ -188,6 +189,11 @@ final class SimulatedSession implements Session {
           .forEach(Connection::kill);
       return null;
     });
+  }
+
+  @Override
+  public Protection protection() {
+    return this;
   }
 
   @Override

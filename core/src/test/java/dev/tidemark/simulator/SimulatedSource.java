@@ -4,6 +4,7 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.Timeline;
 import java.util.List;
 
@@ -25,18 +26,8 @@ record SimulatedSource(Database database, Host host) implements Source {
   }
 
   @Override
-  public List<Problem> check() {
-    return List.of();
-  }
-
-  @Override
-  public String setUpScript() {
-    return "";
-  }
-
-  @Override
-  public List<String> destroy(boolean remove) {
-    return List.of();
+  public SourceAdmin admin() {
+    throw new UnsupportedOperationException("the simulator runs no commands");
   }
 
   private static final class Tail implements LogTail {

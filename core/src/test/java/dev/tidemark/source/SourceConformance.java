@@ -74,7 +74,7 @@ public abstract class SourceConformance {
     assertThat(shape.indexes()).containsExactly(BY_ID);
     assertThat(session.capture(List.of(new TableName(table.schema(), "absent")))).isEmpty();
     assertThat(log.tail().identity()).isEqualTo(session.identity());
-    assertThat(source.check()).isEmpty();
+    assertThat(source.admin().check()).isEmpty();
   }
 
   @Test
@@ -345,7 +345,7 @@ public abstract class SourceConformance {
   void disconnectsOneOwnerOnly() {
     try (Session dead = source.connect("dead");
         Session alive = source.connect("dead-or-not")) {
-      session.disconnect("dead");
+      session.protection().disconnect("dead");
       assertThatThrownBy(
               () -> {
                 while (!Thread.currentThread().isInterrupted()) {

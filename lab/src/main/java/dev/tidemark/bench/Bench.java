@@ -49,7 +49,7 @@ public record Bench(
           testbed.configure(data.prefix() + "bench", toml(scenario, server.url(), data));
       if (server.process().isEmpty()) {
         testbed.undo(data::drop);
-        testbed.undo(() -> Sources.open(config).destroy(true));
+        testbed.undo(() -> Sources.open(config).admin().destroy(true));
       }
       testbed.startBrokerDuring(config, data::fill);
       if (server.process().isPresent()) {

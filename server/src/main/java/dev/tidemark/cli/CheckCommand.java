@@ -4,6 +4,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.control.Checks;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.status.Units;
 import java.io.PrintWriter;
 import java.util.List;
@@ -31,7 +32,7 @@ final class CheckCommand implements Callable<Integer> {
     Source source = Sources.open(config);
     PrintWriter out = spec.commandLine().getOut();
     if (sql) {
-      out.println(source.setUpScript());
+      out.println(source.admin().setUpScript());
       return 0;
     }
     ProblemReport report = new ProblemReport(out, !all);
@@ -40,9 +41,9 @@ final class CheckCommand implements Callable<Integer> {
     if (Checks.embeddedBrokerIsDown(config)) {
       out.println(kafka + ": not running; tidemark up will start it");
     } else {
-      List<Source.Problem> problems = Checks.kafka(config);
+      List<SourceAdmin.Problem> problems = Checks.kafka(config);
       sound &= report.print(kafka, problems);
-      if (problems.stream().noneMatch(Source.Problem::fatal)) {
+      if (problems.stream().noneMatch(SourceAdmin.Problem::fatal)) {
         Checks.leftovers(config)
             .forEach(note -> out.println("     note: " + Units.printable(note)));
       }

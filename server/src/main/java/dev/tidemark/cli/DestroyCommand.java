@@ -39,7 +39,7 @@ final class DestroyCommand implements Callable<Integer> {
     } else {
       complete = report("Kafka", () -> destroyTopics(config));
     }
-    complete &= report("the source", () -> Sources.open(config).destroy(remove));
+    complete &= report("the source", () -> Sources.open(config).admin().destroy(remove));
     if (!remove) {
       out.println("Nothing was changed. To remove these, add --yes.");
     }

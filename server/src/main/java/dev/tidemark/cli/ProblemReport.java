@@ -2,7 +2,7 @@ package dev.tidemark.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.status.Units;
 import java.io.PrintWriter;
 import java.util.ArrayList;

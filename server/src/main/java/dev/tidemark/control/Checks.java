@@ -11,6 +11,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.node.FixedSettings;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.status.StatusReader;
 import java.io.IOException;
@@ -26,12 +27,12 @@ public final class Checks {
   private Checks() {}
 
   /** A fatal one stops all capture. */
-  public static List<Source.Problem> source(Config config) {
+  public static List<SourceAdmin.Problem> source(Config config) {
     Source source = Sources.open(config);
     try {
-      List<Source.Problem> problems = new ArrayList<>(source.check());
+      List<SourceAdmin.Problem> problems = new ArrayList<>(source.admin().check());
       if (problems.stream().noneMatch(problem -> problem.fatal() && !problem.scripted())) {
-        List<TableName> others = source.otherNames();
+        List<TableName> others = source.admin().otherNames();
         try (Session session = source.connect(Source.COMMAND)) {
           problems.addAll(
               names(config, session.list().stream().map(Session.Listing::name).toList(), others));
@@ -39,18 +40,20 @@ public final class Checks {
       }
       return problems;
     } catch (SourceException e) {
-      return List.of(new Source.Problem(String.valueOf(e.getMessage()), "check source.url", true));
+      return List.of(
+          new SourceAdmin.Problem(String.valueOf(e.getMessage()), "check source.url", true));
     }
   }
 
   /** A misspelt name would quietly leave a table out, or let an excluded column through. */
-  static List<Source.Problem> names(Config config, List<TableName> tables, List<TableName> others) {
+  static List<SourceAdmin.Problem> names(
+      Config config, List<TableName> tables, List<TableName> others) {
     List<String> names = tables.stream().map(TableName::toString).toList();
-    List<Source.Problem> problems = new ArrayList<>();
+    List<SourceAdmin.Problem> problems = new ArrayList<>();
     for (String section : config.tables().keySet()) {
       if (tables.stream().noneMatch(new TablePatterns(List.of(section))::matches)) {
         problems.add(
-            new Source.Problem(
+            new SourceAdmin.Problem(
                 "[tables.\"" + section + "\"] names no table of the source",
                 "correct the name" + Spelling.suggestion(section, names),
                 false));
@@ -60,7 +63,7 @@ public final class Checks {
       if (!pattern.equals("*")
           && tables.stream().noneMatch(new TablePatterns(List.of(pattern))::matches)) {
         problems.add(
-            new Source.Problem(
+            new SourceAdmin.Problem(
                 pattern + " in source.include matches no table",
                 "correct the pattern" + Spelling.suggestion(pattern, names),
                 false));
@@ -71,7 +74,7 @@ public final class Checks {
           && !names.contains(pattern)
           && others.stream().noneMatch(other -> other.toString().equals(pattern))) {
         problems.add(
-            Source.Problem.note(
+            SourceAdmin.Problem.note(
                 pattern + " in source.exclude names no table that could be captured",
                 "correct the name, or remove it if it is not needed"
                     + Spelling.suggestion(pattern, names)));
@@ -80,19 +83,20 @@ public final class Checks {
     return problems;
   }
 
-  public static List<Source.Problem> kafka(Config config) {
+  public static List<SourceAdmin.Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
-      List<Source.Problem> problems = new ArrayList<>();
+      List<SourceAdmin.Problem> problems = new ArrayList<>();
       Stream.concat(
               pipeline.check(included(config)).stream(),
               FixedSettings.conflicts(config, pipeline).stream())
           .forEach(found ->
-              problems.add(new Source.Problem(found.what(), found.fix(), false, found.note())));
+              problems.add(
+                  new SourceAdmin.Problem(found.what(), found.fix(), false, found.note())));
       otherSource(config, pipeline).ifPresent(problems::add);
       return problems;
     } catch (PipelineException e) {
       String remedy = "check kafka.bootstrap and [kafka.properties]";
-      return List.of(new Source.Problem(String.valueOf(e.getMessage()), remedy, true));
+      return List.of(new SourceAdmin.Problem(String.valueOf(e.getMessage()), remedy, true));
     }
   }
 
@@ -119,7 +123,7 @@ public final class Checks {
   }
 
   /** Whether the pipeline's name is bound to another database. Empty if that cannot be told. */
-  public static Optional<Source.Problem> otherSource(Config config, Pipeline pipeline) {
+  public static Optional<SourceAdmin.Problem> otherSource(Config config, Pipeline pipeline) {
     Source source = Sources.open(config);
     Optional<Catalog.Binding> bound =
         pipeline.exists() && !pipeline.isCatalogLost()
@@ -132,7 +136,7 @@ public final class Checks {
       return bound.get().admits(source.address(), session.identity())
           ? Optional.empty()
           : Optional.of(
-              new Source.Problem(
+              new SourceAdmin.Problem(
                   "the name %s already captures the database at %s, and %s is another one"
                       .formatted(config.name(), bound.get().address(), source.address()),
                   "choose another name, or run tidemark destroy first",

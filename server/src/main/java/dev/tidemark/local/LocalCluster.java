@@ -9,7 +9,7 @@ import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.local.access.LocalUserAccess;
-import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -40,7 +40,7 @@ public final class LocalCluster {
   }
 
   /** How many nodes had to be started, and what is wrong with the source short of stopping them. */
-  public record Started(int nodes, List<Source.Problem> problems) {}
+  public record Started(int nodes, List<SourceAdmin.Problem> problems) {}
 
   public Started up(Path configFile, int nodes, int heapMegabytes) {
     return up(configFile, nodes, heapMegabytes, List.of());
@@ -59,7 +59,7 @@ public final class LocalCluster {
     }
     try (var _ = lock()) {
       // Nodes that run will wait for the source, so an outage must not keep their peers down.
-      List<Source.Problem> problems =
+      List<SourceAdmin.Problem> problems =
           nodes().isEmpty()
               ? Checks.source(config).stream().filter(problem -> !problem.tolerated()).toList()
               : List.of();
@@ -158,8 +158,8 @@ public final class LocalCluster {
         .toList();
   }
 
-  private static void refuseIfFatal(List<Source.Problem> problems) {
-    for (Source.Problem problem : problems) {
+  private static void refuseIfFatal(List<SourceAdmin.Problem> problems) {
+    for (SourceAdmin.Problem problem : problems) {
       if (problem.fatal()) {
         throw new IllegalStateException(problem.cause() + "; " + problem.remedy());
       }

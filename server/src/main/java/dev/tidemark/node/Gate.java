@@ -4,6 +4,7 @@ import dev.tidemark.cluster.Membership;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import java.util.HashSet;
 import java.util.List;
@@ -148,17 +149,7 @@ final class Gate implements Source {
   }
 
   @Override
-  public List<Problem> check() {
-    return source.check();
-  }
-
-  @Override
-  public String setUpScript() {
-    return source.setUpScript();
-  }
-
-  @Override
-  public List<String> destroy(boolean remove) {
-    return source.destroy(remove);
+  public SourceAdmin admin() {
+    return source.admin();
   }
 }

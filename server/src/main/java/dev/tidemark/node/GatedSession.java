@@ -6,12 +6,11 @@ import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
-import dev.tidemark.source.FailoverReadiness;
+import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** A session that holds a place at a {@link Gate}. */
@@ -82,39 +81,8 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
-  public Optional<FailoverReadiness> failoverOutlook() {
-    return session.failoverOutlook();
-  }
-
-  @Override
-  public OptionalLong headroomBytes() {
-    return session.headroomBytes();
-  }
-
-  /** No proof of reach: PostgreSQL's returns the last figure that it heard, without asking. */
-  @Override
-  public int yieldToWriters() {
-    return session.yieldToWriters();
-  }
-
-  @Override
-  public Writing writing() {
-    return session.writing();
-  }
-
-  @Override
-  public Places places() {
-    return session.places();
-  }
-
-  @Override
-  public void expireWhenIdle() {
-    session.expireWhenIdle();
-  }
-
-  @Override
-  public void disconnect(String owner) {
-    session.disconnect(owner);
+  public Protection protection() {
+    return session.protection();
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class Heartbeats implements AutoCloseable {
     }
     nextIdleMillis = nowMillis + IDLE_INTERVAL_MILLIS;
     if (since == 0) {
-      session.expireWhenIdle();
+      session.protection().expireWhenIdle();
     }
     byte[] mark = new Mark.Heartbeat(token, since).encode();
     long startNanos = nanoClock.getAsLong();
@@ -59,11 +59,11 @@ public final class Heartbeats implements AutoCloseable {
     strain.addCommit((nanoClock.getAsLong() - startNanos) / 1000);
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
-      coordinatorState.setBorrowedConnections(session.places().borrowed());
-      OptionalLong headroom = session.headroomBytes();
+      coordinatorState.setBorrowedConnections(session.protection().places().borrowed());
+      OptionalLong headroom = session.protection().headroomBytes();
       coordinatorState.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
       coordinatorState.setFailover(
-          session.failoverOutlook().map(FailoverReadiness::sentence).orElse(null));
+          session.protection().failoverReadiness().map(FailoverReadiness::sentence).orElse(null));
     }
   }
 

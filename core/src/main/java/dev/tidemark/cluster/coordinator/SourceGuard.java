@@ -48,11 +48,11 @@ public final class SourceGuard implements AutoCloseable {
   public void step(long nowMillis) {
     if (firstMillis.isEmpty()) {
       firstMillis = OptionalLong.of(nowMillis);
-      session.expireWhenIdle();
+      session.protection().expireWhenIdle();
     }
-    coordinatorState.pendingDisconnects().carryOut(session::disconnect, nowMillis);
+    coordinatorState.pendingDisconnects().carryOut(session.protection()::disconnect, nowMillis);
     if (!coordinatorState.settled()) {
-      if (session.places().free() < NEEDED_PLACES
+      if (session.protection().places().free() < NEEDED_PLACES
           && nowMillis - firstMillis.getAsLong() < SETTLE_MILLIS) {
         return;
       }
@@ -60,9 +60,9 @@ public final class SourceGuard implements AutoCloseable {
     }
     if (nowMillis >= nextYieldMillis) {
       nextYieldMillis = nowMillis + YIELD_MILLIS;
-      strain.addWorking(session.yieldToWriters());
+      strain.addWorking(session.protection().yieldToWriters());
     }
-    strain.addWriting(session.writing());
+    strain.addWriting(session.protection().writing());
     if (coordinatorState.tablesStepMillis() < nowMillis - STARTING_MILLIS) {
       brake.makeRoom(nowMillis);
     }

@@ -1,6 +1,6 @@
 package dev.tidemark.cluster.coordinator;
 
-import dev.tidemark.source.Session.Writing;
+import dev.tidemark.source.Protection.Writing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

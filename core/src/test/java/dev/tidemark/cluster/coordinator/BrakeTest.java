@@ -2,7 +2,7 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.source.Session.Writing;
+import dev.tidemark.source.Protection.Writing;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;

@@ -5,6 +5,7 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
@@ -12,7 +13,6 @@ import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreSnapshot;
-import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.store.protocol.StoreException;
 import dev.tidemark.store.protocol.Transaction;
 import dev.tidemark.store.protocol.Visibility;
@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** A connection to the primary, which takes the marks, and perhaps one to a replica, for reads. */
@@ -128,24 +127,9 @@ final class StoreSession implements Session {
                     : replicas.join(address, shape.relation(), id)));
   }
 
-  /** By size alone: the age limit cannot be put in bytes. */
   @Override
-  public OptionalLong headroomBytes() {
-    Reply.Status status = Calls.get(client::status);
-    long confirmed = status.cursors().getOrDefault(options.pipeline(), status.logEnd());
-    return OptionalLong.of(
-        confirmed < status.logFloor() ? 0 : status.retainBytes() - (status.logEnd() - confirmed));
-  }
-
-  /** No read of the store is ever waited for, so there is none to end. */
-  @Override
-  public int yieldToWriters() {
-    return Calls.get(client::status).writers();
-  }
-
-  @Override
-  public void disconnect(String owner) {
-    Calls.run(() -> client.disconnect(StoreSource.ownerName(options, owner)));
+  public Protection protection() {
+    return new StoreProtection(client, options);
   }
 
   @Override

@@ -6,7 +6,7 @@ import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
-import dev.tidemark.source.FailoverReadiness;
+import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
@@ -14,9 +14,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
 import dev.tidemark.source.postgres.catalog.Inventory;
-import dev.tidemark.source.postgres.connection.Backends;
 import dev.tidemark.source.postgres.connection.Database;
-import dev.tidemark.source.postgres.connection.LoadSampler;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Watchdog;
@@ -25,14 +23,12 @@ import dev.tidemark.source.postgres.read.Snapshots;
 import dev.tidemark.source.postgres.read.WholeTables;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.Publication;
-import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.standby.StandbyReads;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +45,7 @@ final class PostgresSession implements Session {
   private final String identity;
   private final Watchdog watchdog;
   private final StandbyReads standbyReads;
-  private final FailoverMonitor failover;
-  private final LoadSampler load;
+  private final Protection protection;
   private @Nullable MarkWriter markWriter;
   private final Set<Long> unlockable = new HashSet<>();
   private @Nullable Copier copier;
@@ -62,14 +57,15 @@ final class PostgresSession implements Session {
       FailoverMonitor failover,
       Installation installation,
       SourceOptions options) {
-    this.failover = failover;
     this.watchdog = watchdog;
     this.standbyReads = standbyReads;
     this.database = database;
     this.installation = installation;
     this.options = options;
     names = installation.names();
-    load = new LoadSampler(database, names);
+    protection =
+        new PostgresProtection(
+            database, names, watchdog, standbyReads, failover, options.maxConnections());
     identity = database.identity();
   }
 
@@ -137,11 +133,6 @@ final class PostgresSession implements Session {
   }
 
   @Override
-  public Optional<FailoverReadiness> failoverOutlook() {
-    return failover.latest(database);
-  }
-
-  @Override
   public void release(List<TableName> tables) {
     new Publication(database, installation, options).release(tables);
   }
@@ -198,54 +189,14 @@ final class PostgresSession implements Session {
   }
 
   @Override
-  public OptionalLong headroomBytes() {
-    ReplicationSlot slot = new ReplicationSlot(database, names);
-    slot.logRestartPoint();
-    return slot.headroomBytes();
-  }
-
-  @Override
-  public int yieldToWriters() {
-    try {
-      watchdog.ensure();
-    } catch (SourceException e) {
-      // No read begins without it, and this connection may be needed to make room for it.
-      if (!e.isCrowded()) {
-        throw e;
-      }
-    }
-    return load.working();
-  }
-
-  @Override
-  public void disconnect(String owner) {
-    standbyReads.disconnect(owner);
-    backends().end(owner);
-  }
-
-  @Override
-  public Writing writing() {
-    return load.writing();
-  }
-
-  @Override
-  public Places places() {
-    return backends().places();
-  }
-
-  @Override
-  public void expireWhenIdle() {
-    database.expireWhenIdle();
+  public Protection protection() {
+    return protection;
   }
 
   @Override
   public void close() {
     database.close();
     standbyReads.close();
-  }
-
-  private Backends backends() {
-    return new Backends(database, names, options.maxConnections());
   }
 
   private Snapshots snapshots() {

@@ -18,7 +18,7 @@ record Administrator(TestDatabase database, String role) {
   }
 
   String setUp() {
-    return run(source().setUpScript());
+    return run(source().admin().setUpScript());
   }
 
   /** Returns the warnings. */

@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
@@ -38,7 +39,7 @@ class ConnectionLimitIT {
 
   @Test
   void noSampleSeesTooManyThoughEveryoneConnectsAtOnceAndNoRelayCloses() {
-    database.execute(source.setUpScript());
+    database.execute(source.admin().setUpScript());
     source.tail("first").close();
     for (int node = 0; node < 2; node++) {
       database.closeLater(source.connect("node"));
@@ -76,7 +77,7 @@ class ConnectionLimitIT {
 
   @Test
   void aFrozenCoordinatorGivesWayEvenIfEveryPlaceIsTaken() {
-    database.execute(source.setUpScript());
+    database.execute(source.admin().setUpScript());
     List<Session> frozen =
         IntStream.range(1, LIMIT)
             .mapToObj(_ -> database.closeLater(source.connect("frozen")))
@@ -84,34 +85,36 @@ class ConnectionLimitIT {
     assertThatThrownBy(() -> source.connect("next"))
         .isInstanceOfSatisfying(SourceException.class, e -> assertThat(e.isCrowded()).isTrue());
 
-    frozen.getFirst().expireWhenIdle();
+    frozen.getFirst().protection().expireWhenIdle();
 
     Session next = database.closeLater(source.connect(Source.COMMAND));
-    assertThat(next.places().free()).isZero();
-    next.disconnect("frozen");
-    TestDatabase.await(() -> next.places().equals(new Session.Places(LIMIT - 2, 1)));
+    assertThat(next.protection().places().free()).isZero();
+    next.protection().disconnect("frozen");
+    TestDatabase.await(
+        () -> next.protection().places().equals(new Protection.Places(LIMIT - 2, 1)));
   }
 
   @Test
   void readersMakeWayForOtherUsersOfTheRoleAndForALowerLimit() {
-    database.execute(source.setUpScript());
+    database.execute(source.admin().setUpScript());
     database.maxConnections = LIMIT + 3;
     Source raised =
         database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
     Source neighbour =
         database.source(SERVER.url(database.name).replace("postgres@", role + "@"), "neighbour");
-    assertThat(raised.check().toString())
+    assertThat(raised.admin().check().toString())
         .contains("may open only 5", "CONNECTION LIMIT 8", "fatal=false");
     database.closeLater(neighbour.connect("node"));
 
-    assertThat(database.closeLater(raised.connect("node")).places().borrowed()).isEqualTo(4);
+    assertThat(database.closeLater(raised.connect("node")).protection().places().borrowed())
+        .isEqualTo(4);
   }
 
   @Test
   void theScriptLimitsNoRoleThatAnApplicationMayUse() {
-    assertThat(source.setUpScript()).contains("CONNECTION LIMIT 5", "CONNECTION LIMIT -1");
+    assertThat(source.admin().setUpScript()).contains("CONNECTION LIMIT 5", "CONNECTION LIMIT -1");
     database.execute("CREATE TABLE t (id int)", "GRANT INSERT ON t TO " + role);
-    assertThat(source.setUpScript()).doesNotContain("CONNECTION LIMIT");
-    assertThat(database.source().setUpScript()).doesNotContain("CONNECTION LIMIT");
+    assertThat(source.admin().setUpScript()).doesNotContain("CONNECTION LIMIT");
+    assertThat(database.source().admin().setUpScript()).doesNotContain("CONNECTION LIMIT");
   }
 }

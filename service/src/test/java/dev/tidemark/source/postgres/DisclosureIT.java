@@ -58,7 +58,7 @@ class DisclosureIT {
   void aSessionThatOutlivesTheSecretLogsNoMark() {
     Session old = database.session();
     old.mark(List.of(new byte[1]));
-    database.source().destroy(true);
+    database.source().admin().destroy(true);
     old.setUp();
     assertThatThrownBy(() -> old.mark(List.of(new byte[1]))).isInstanceOf(SourceException.class);
   }

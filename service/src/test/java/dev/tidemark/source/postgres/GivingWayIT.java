@@ -51,7 +51,7 @@ class GivingWayIT {
         "CREATE TABLE third AS SELECT 1 AS id");
     source =
         database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
-    database.execute(source.setUpScript());
+    database.execute(source.admin().setUpScript());
     shape = database.capture("t");
     database.disconnect();
   }
@@ -78,11 +78,11 @@ class GivingWayIT {
   @Test
   void aReadGivesWayAfterTheCoordinatorHasDiedAndItsConnectionsWereEnded() {
     Session coordinator = connect("coordinator");
-    coordinator.yieldToWriters();
+    coordinator.protection().yieldToWriters();
     Snapshot frozen = connect("node").snapshot(shape);
     coordinator.close();
     try (Session successor = connect("successor")) {
-      successor.disconnect("coordinator");
+      successor.protection().disconnect("coordinator");
     }
     database.execute("SELECT pg_sleep(0.5)");
 
@@ -106,7 +106,7 @@ class GivingWayIT {
 
   @Test
   void everyPartOfAScanGivesWayToAWriterBehindAMigrationBehindAnIndexBuild() {
-    connect("coordinator").yieldToWriters();
+    connect("coordinator").protection().yieldToWriters();
     Snapshot first = connect("node").snapshot(shape);
     String shared = first.share();
     List<Snapshot> parts =
@@ -123,7 +123,7 @@ class GivingWayIT {
 
   @Test
   void aReadGivesWayToAWriterThatWaitsForARowOfSomeoneWhoWaitsForIt() {
-    connect("coordinator").yieldToWriters();
+    connect("coordinator").protection().yieldToWriters();
     Snapshot scan = connect("node").snapshot(shape);
     var _ = queue(1, BUILD);
     var _ = queue(2, "BEGIN", "UPDATE third SET id = 2", "ANALYZE other", "COMMIT");

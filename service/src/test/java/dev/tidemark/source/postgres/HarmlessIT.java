@@ -7,6 +7,7 @@ import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
@@ -63,7 +64,7 @@ class HarmlessIT {
         "SET lock_timeout = '30s'");
     database.execute("CREATE TABLE t (id int)");
     Shape shape = database.capture("t");
-    database.closeLater(database.source().connect("frozen")).yieldToWriters();
+    database.closeLater(database.source().connect("frozen")).protection().yieldToWriters();
     Snapshot frozen = database.session().snapshot(shape);
 
     database.execute("TRUNCATE t");
@@ -76,15 +77,15 @@ class HarmlessIT {
     Session guard = database.session();
     database.client().execute("BEGIN", "SELECT pg_current_xact_id()");
     database.client().execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
-    List<Session.Writing> rounds = new ArrayList<>();
+    List<Protection.Writing> rounds = new ArrayList<>();
 
     TestDatabase.await(() -> {
       database.execute("SELECT pg_current_xact_id()");
-      guard.yieldToWriters();
-      return rounds.add(guard.writing()) && rounds.getLast().transactions() > 0;
+      guard.protection().yieldToWriters();
+      return rounds.add(guard.protection().writing()) && rounds.getLast().transactions() > 0;
     });
 
-    Session.Writing seen = rounds.getLast();
+    Protection.Writing seen = rounds.getLast();
     assertThat(seen.writerSeconds() / seen.seconds()).isBetween(0.99, 1.99);
   }
 
@@ -96,7 +97,7 @@ class HarmlessIT {
     database.await("count(*) = 1 FROM pg_locks WHERE NOT granted");
     CompletableFuture<Client> write = inBackground("INSERT INTO t VALUES (1)");
     database.await("count(*) = 2 FROM pg_locks WHERE NOT granted");
-    assertThat(database.session().yieldToWriters()).isEqualTo(2);
+    assertThat(database.session().protection().yieldToWriters()).isEqualTo(2);
     database.execute("SELECT pg_sleep(0.5)");
     holder.execute("COMMIT");
     migration.join();
@@ -141,10 +142,10 @@ class HarmlessIT {
   @Test
   void marksMoveTheSlotPastUncapturedWrites() {
     database.log();
-    long headroom = database.session().headroomBytes().orElseThrow();
+    long headroom = database.session().protection().headroomBytes().orElseThrow();
     database.execute("CREATE TABLE ignored AS SELECT generate_series(1, 600000)");
     String written = database.query("SELECT pg_current_wal_lsn()");
-    assertThat(database.session().headroomBytes().orElseThrow()).isLessThan(headroom);
+    assertThat(database.session().protection().headroomBytes().orElseThrow()).isLessThan(headroom);
 
     TestDatabase.await(() -> {
       database.execute("CHECKPOINT");

@@ -32,13 +32,13 @@ class InstallationUpgradeIT {
   void theScriptKeepsTheSlotAndWhatTheLogHolds() throws IOException {
     long start = installEarlierRelease(administrator.role());
     Source source = administrator.source();
-    assertThat(source.check().toString()).contains("earlier release", "check --sql");
+    assertThat(source.admin().check().toString()).contains("earlier release", "check --sql");
     assertThatThrownBy(() -> source.tail("relay")).hasMessageContaining("earlier release");
 
     administrator.setUp();
     administrator.setUp();
 
-    assertThat(source.check()).isEmpty();
+    assertThat(source.admin().check()).isEmpty();
     assertFollowsFrom(source, start);
   }
 
@@ -111,7 +111,7 @@ class InstallationUpgradeIT {
 
   @Test
   void refusesTheObjectsOfALaterRelease() {
-    String script = database.source().setUpScript();
+    String script = database.source().admin().setUpScript();
     database.session();
     run("CREATE OR REPLACE FUNCTION @name@.version() RETURNS int LANGUAGE sql AS 'SELECT 999'");
 

@@ -89,7 +89,7 @@ class OtherPublicationsIT {
   @ParameterizedTest
   @MethodSource("clashes")
   void aScriptThatWasPrintedBeforeTheClashLeavesItAloneToo(String clash) {
-    String script = administrator.source().setUpScript();
+    String script = administrator.source().admin().setUpScript();
     database.execute(clash);
 
     String warnings = administrator.run(script);
@@ -168,7 +168,7 @@ class OtherPublicationsIT {
     assertThat(administrator.run("CREATE PUBLICATION later " + definition)).isEmpty();
 
     write();
-    assertThat(administrator.source().check()).isEmpty();
+    assertThat(administrator.source().admin().check()).isEmpty();
     assertThat(capture("people")).isInstanceOf(Description.Usable.class);
   }
 
@@ -182,14 +182,14 @@ class OtherPublicationsIT {
       })
   void altersNoTableThatItCannotCapture(String change) {
     assumeTrue(SERVER.majorVersion() >= 18 || !change.endsWith("VIRTUAL"));
-    String earlier = administrator.source().setUpScript();
+    String earlier = administrator.source().admin().setUpScript();
     database.execute("ALTER TABLE people " + change);
 
     administrator.setUp();
     administrator.run(earlier);
 
     assertUntouched();
-    assertThat(administrator.source().check())
+    assertThat(administrator.source().admin().check())
         .singleElement()
         .matches(problem -> problem.cause().contains("public.people"));
   }
@@ -249,7 +249,7 @@ class OtherPublicationsIT {
   }
 
   private void assertRefusedForTheClash() {
-    assertThat(administrator.source().check())
+    assertThat(administrator.source().admin().check())
         .filteredOn(problem -> !problem.cause().contains("upper.root"))
         .singleElement()
         .satisfies(problem -> assertThat(problem.cause()).contains("theirs", "public.people"));

@@ -123,7 +123,7 @@ class PartitionsIT {
     application.execute("SET ROLE " + owner, WHOLE, partition("one", 1));
     Source source =
         database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
-    database.execute(source.setUpScript());
+    database.execute(source.admin().setUpScript());
     Session session = database.closeLater(source.connect("test"));
     LogRecorder log = database.closeLater(new LogRecorder(source.tail("relay")));
     session.capture(List.of(new TableName("public", "one")));
@@ -144,6 +144,7 @@ class PartitionsIT {
     database.execute(
         database
             .source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name)
+            .admin()
             .setUpScript());
 
     database.execute(WHOLE, partition("secret", 1));
@@ -158,6 +159,7 @@ class PartitionsIT {
     database.execute(
         database
             .source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name)
+            .admin()
             .setUpScript());
 
     database.execute(

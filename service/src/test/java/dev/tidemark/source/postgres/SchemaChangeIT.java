@@ -253,7 +253,7 @@ class SchemaChangeIT {
     assertThat(database.replay(shape))
         .isEqualTo(database.read(shape))
         .containsOnlyKeys(Image.of(logged ? List.of("2", "4") : List.of("2")));
-    assertThat(database.source().check()).hasSize(logged ? 0 : 1);
+    assertThat(database.source().admin().check()).hasSize(logged ? 0 : 1);
 
     database.execute("ALTER TABLE t ALTER twice DROP EXPRESSION");
     assertThat(database.alterations(shape).stream().anyMatch(Altered::imagesChanged))

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.source.Source;
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.testing.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +26,7 @@ class ServerChecksIT {
     assumeTrue(SERVER.majorVersion() >= 17);
     database.execute("CREATE ROLE migrator");
     database.execute("ALTER ROLE migrator IN DATABASE postgres SET event_triggers = off");
-    assertThat(database.source().check()).isEmpty();
+    assertThat(database.source().admin().check()).isEmpty();
     database.execute(
         "ALTER ROLE migrator IN DATABASE " + database.name + " SET event_triggers = false");
     assertThatThrownBy(database::log).hasMessageContainingAll("migrator", "hidden_ddl");
@@ -43,11 +43,11 @@ class ServerChecksIT {
     String old = database.query("SHOW " + setting);
     set(setting, value);
     try {
-      assertThat(database.source().check()).singleElement().matches(Problem::fatal);
+      assertThat(database.source().admin().check()).singleElement().matches(Problem::fatal);
       assertThatThrownBy(database::session).hasMessageContainingAll(setting, risk);
       assertThatThrownBy(database::log).hasMessageContaining(risk);
       Source accepting = database.source(SERVER.url(database.name), database.name, risk);
-      assertThat(accepting.check()).noneMatch(Problem::fatal).allMatch(Problem::tolerated);
+      assertThat(accepting.admin().check()).noneMatch(Problem::fatal).allMatch(Problem::tolerated);
       accepting.tail("relay").close();
     } finally {
       set(setting, old);
@@ -79,7 +79,7 @@ class ServerChecksIT {
   void checkSaysThatTheSlotIsLost() {
     database.events();
     database.disconnect();
-    assertThat(database.source().check()).isEmpty();
+    assertThat(database.source().admin().check()).isEmpty();
     String old = database.query("SHOW max_slot_wal_keep_size");
     set("max_slot_wal_keep_size", "1MB");
     try {
@@ -93,9 +93,10 @@ class ServerChecksIT {
       set("max_slot_wal_keep_size", old);
     }
 
-    assertThat(database.source().check().toString()).contains("has discarded log", "fatal=false");
+    assertThat(database.source().admin().check().toString())
+        .contains("has discarded log", "fatal=false");
     database.events();
-    assertThat(database.source().check()).isEmpty();
+    assertThat(database.source().admin().check()).isEmpty();
   }
 
   @Test
@@ -103,11 +104,12 @@ class ServerChecksIT {
     try (PostgresServer server =
         PostgresServer.start("wal_level = replica", "max_replication_slots = 0")) {
       Source source = database.source(server.url(), "orders");
-      assertThat(source.check())
+      assertThat(source.admin().check())
           .extracting(Problem::cause)
           .containsExactly("wal_level is replica", "no replication slot is free");
       server.stop();
-      assertThat(source.check().getFirst().cause()).contains("cannot connect", source.address());
+      assertThat(source.admin().check().getFirst().cause())
+          .contains("cannot connect", source.address());
 
       server.giveToServer(Files.createFile(server.dataDirectory().resolve("standby.signal")));
       server.resume();

@@ -12,7 +12,7 @@ import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.TableException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.log.MarkCipher;
@@ -51,14 +51,14 @@ class SetUpIT {
               .formatted(server.port(), secured.name, certificate);
       Source source = secured.source(url, "Orders-EU");
       String untouched = inventory(secured);
-      assertThat(source.check()).filteredOn(Problem::fatal).hasSize(2);
-      assertThat(source.check()).filteredOn(problem -> !problem.fatal()).hasSize(3);
+      assertThat(source.admin().check()).filteredOn(Problem::fatal).hasSize(2);
+      assertThat(source.admin().check()).filteredOn(problem -> !problem.fatal()).hasSize(3);
       assertThat(inventory(secured)).isEqualTo(untouched);
 
-      String script = source.setUpScript();
+      String script = source.admin().setUpScript();
       secured.execute(script, script);
 
-      assertThat(source.check()).isEmpty();
+      assertThat(source.admin().check()).isEmpty();
       try (Session session = source.connect("nöde");
           LogRecorder log = new LogRecorder(source.tail("relay"))) {
         session.setUp();
@@ -79,14 +79,15 @@ class SetUpIT {
         secured.execute("INSERT INTO " + quoted + " SELECT generate_series(1, 200000)");
         assertThat(log.events(session).size()).isEqualTo(200_000);
         assertThat(secured.query("SELECT count(*) FROM pg_stat_ssl WHERE ssl")).isEqualTo("3");
-        assertThat(session.yieldToWriters()).isZero();
+        assertThat(session.protection().yieldToWriters()).isZero();
         secured.execute("DROP TABLE " + quoted);
         assertThat(log.events(session)).isNotEmpty();
       }
-      assertThat(secured.source(url.replace("word", "ward"), "x").check().toString())
+      assertThat(secured.source(url.replace("word", "ward"), "x").admin().check().toString())
           .contains("password authentication failed")
           .doesNotContain("ward");
-      assertThatThrownBy(() -> source.destroy(true)).hasMessageContaining("only a superuser");
+      assertThatThrownBy(() -> source.admin().destroy(true))
+          .hasMessageContaining("only a superuser");
 
       secured.execute("CREATE TABLE " + quoted + " ()");
       script
@@ -103,13 +104,13 @@ class SetUpIT {
     database.execute("CREATE TABLE t (id int)", "ALTER TABLE t REPLICA IDENTITY FULL");
     String untouched = inventory(database);
     database.capture("t");
-    List<String> listed = database.source().destroy(false);
+    List<String> listed = database.source().admin().destroy(false);
     assertThat(listed).hasSize(9);
 
-    assertThat(database.source().destroy(true)).isEqualTo(listed);
+    assertThat(database.source().admin().destroy(true)).isEqualTo(listed);
 
     assertThat(inventory(database)).isEqualTo(untouched);
-    assertThat(database.source().destroy(false)).isEmpty();
+    assertThat(database.source().admin().destroy(false)).isEmpty();
   }
 
   @Test
@@ -169,7 +170,7 @@ class SetUpIT {
         database.source(SERVER.url(database.name).replace("postgres@", "reader@"), database.name);
     Session session = database.closeLater(source.connect("node"));
     assertThatThrownBy(session::setUp).hasMessageContaining("check --sql");
-    database.execute(source.setUpScript());
+    database.execute(source.admin().setUpScript());
     Session ready = database.closeLater(source.connect("node"));
     List<TableName> tables = List.of(new TableName("public", "t"));
     Shape shape = ((Description.Usable) ready.capture(tables).getFirst()).shape();
@@ -185,7 +186,7 @@ class SetUpIT {
           .isInstanceOf(TableException.class)
           .hasMessageContaining(step.getLast());
       assertThat(ready.capture(tables).toString()).contains("Refused", step.getLast());
-      assertThat(source.check().toString()).contains(step.getLast());
+      assertThat(source.admin().check().toString()).contains(step.getLast());
     }
   }
 

@@ -38,7 +38,7 @@ class StandbyIT {
         "CREATE ROLE " + role + " LOGIN",
         "CREATE TABLE t AS SELECT 1 AS id",
         "CREATE TABLE calm AS SELECT 1 AS id");
-    database.execute(source().setUpScript());
+    database.execute(source().admin().setUpScript());
     shape = database.capture("t");
     database.awaitReplay(STANDBY);
   }
@@ -198,7 +198,7 @@ class StandbyIT {
     connect(source).snapshot(shape);
     assertThat(readers(STANDBY)).isOne();
 
-    database.closeLater(source.connect("coordinator")).disconnect("node");
+    database.closeLater(source.connect("coordinator")).protection().disconnect("node");
 
     TestDatabase.await(() -> readers(STANDBY) == 0);
   }
@@ -230,7 +230,7 @@ class StandbyIT {
   }
 
   private static String problems(Source source) {
-    return source.check().stream()
+    return source.admin().check().stream()
         .filter(problem -> problem.cause().contains("source.replicas"))
         .toList()
         .toString();

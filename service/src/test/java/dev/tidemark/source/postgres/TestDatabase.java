@@ -205,7 +205,7 @@ final class TestDatabase implements AutoCloseable {
   @Override
   public void close() {
     disconnect();
-    source().destroy(true);
+    source().admin().destroy(true);
   }
 
   private Client shared() {

@@ -160,7 +160,7 @@ class TransactionIT {
       assertThat(opened.start())
           .isGreaterThan(database.log().drain(database.session()).getFirst().pos() - 1);
     }
-    second.destroy(true);
+    second.admin().destroy(true);
   }
 
   @Test

@@ -227,10 +227,10 @@ class ValuesIT {
               new LogRecorder.Changed(good.relation(), good.layout(), null, row));
       assertThat(odd.read(good)).containsOnlyKeys(row);
       assertThatThrownBy(() -> odd.read(bad)).isInstanceOf(TableException.class).hasMessage(reason);
-      assertThat(odd.source().check()).isEmpty();
+      assertThat(odd.source().admin().check()).isEmpty();
 
       odd.execute("DO $$ BEGIN EXECUTE format('CREATE TABLE %%I ()', %s); END $$".formatted(stray));
-      assertThat(odd.source().check())
+      assertThat(odd.source().admin().check())
           .singleElement()
           .matches(found -> found.remedy().equals("rename it"));
     }

@@ -35,7 +35,7 @@ class WorkloadIT {
       rig.checker()
           .rebase(() -> {
             server.pgbench("--initialize", "--scale=2");
-            server.execute(new PostgresSource(rig.config().sourceOptions()).setUpScript());
+            server.execute(new PostgresSource(rig.config().sourceOptions()).admin().setUpScript());
           });
       CompletableFuture<String> load =
           CompletableFuture.supplyAsync(

@@ -13,6 +13,7 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.store.EmbeddedStore;
 import dev.tidemark.store.protocol.Operation;
@@ -70,7 +71,9 @@ class StoreSourceTest {
         Description refused = session.capture(List.of(ORDERS)).getFirst();
         assertThat(refused).isInstanceOf(Description.Refused.class);
         assertThat(log.events(session)).containsOnly(new LogRecorder.Altered(table, refused, true));
-        assertThat(source.check()).extracting(Source.Problem::fatal).containsExactly(false);
+        assertThat(source.admin().check())
+            .extracting(SourceAdmin.Problem::fatal)
+            .containsExactly(false);
       }
     }
   }
@@ -83,16 +86,16 @@ class StoreSourceTest {
       try (Session session = source.connect("node");
           Session stranger = other.connect("node");
           LogRecorder log = new LogRecorder(source.tail("node"))) {
-        long headroom = session.headroomBytes().orElseThrow();
+        long headroom = session.protection().headroomBytes().orElseThrow();
         stranger.mark(List.of(new byte[100]));
-        stranger.disconnect("node");
+        stranger.protection().disconnect("node");
         assertThat(log.drain(session)).isEmpty();
-        assertThat(session.headroomBytes().orElseThrow()).isLessThan(headroom - 100);
+        assertThat(session.protection().headroomBytes().orElseThrow()).isLessThan(headroom - 100);
       }
-      assertThat(other.destroy(true)).isEmpty();
-      assertThat(source.destroy(false)).containsExactly("cursor orders");
-      assertThat(source.destroy(true)).containsExactly("cursor orders");
-      assertThat(source.destroy(false)).isEmpty();
+      assertThat(other.admin().destroy(true)).isEmpty();
+      assertThat(source.admin().destroy(false)).containsExactly("cursor orders");
+      assertThat(source.admin().destroy(true)).containsExactly("cursor orders");
+      assertThat(source.admin().destroy(false)).isEmpty();
     }
   }
 
@@ -111,7 +114,9 @@ class StoreSourceTest {
           assertThat(snapshot.share()).startsWith("/");
         }
       }
-      assertThat(source.check()).extracting(Source.Problem::fatal).containsExactly(false, false);
+      assertThat(source.admin().check())
+          .extracting(SourceAdmin.Problem::fatal)
+          .containsExactly(false, false);
     }
   }
 

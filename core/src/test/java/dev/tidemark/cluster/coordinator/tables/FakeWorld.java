@@ -20,6 +20,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.ShapeChangedException;
@@ -37,7 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A source, catalog and mergers that do just enough for a table keeper. */
-final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
+final class FakeWorld implements Session, Protection, Catalog, ProgressView, TableTopics {
   final Map<TableName, Listing> tables = new TreeMap<>();
   final Map<TableName, String> refusals = new HashMap<>();
   final List<TableName> released = new ArrayList<>();
@@ -261,6 +262,11 @@ final class FakeWorld implements Session, Catalog, ProgressView, TableTopics {
 
   @Override
   public void disconnect(String owner) {}
+
+  @Override
+  public Protection protection() {
+    return this;
+  }
 
   @Override
   public void close() {}

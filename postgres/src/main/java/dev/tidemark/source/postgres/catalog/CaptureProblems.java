@@ -2,7 +2,7 @@ package dev.tidemark.source.postgres.catalog;
 
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package dev.tidemark.source.postgres.catalog;
 
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;

@@ -1,6 +1,6 @@
 package dev.tidemark.source.postgres.connection;
 
-import dev.tidemark.source.Session;
+import dev.tidemark.source.Protection;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import java.time.Duration;
@@ -24,7 +24,7 @@ public record Backends(Database database, Names names, int maxConnections) {
   }
 
   /** A command that is over in a moment is not worth a reader's place. */
-  public Session.Places places() {
+  public Protection.Places places() {
     String sql =
         """
         SELECT count(*) FILTER (WHERE ours), count(*) FILTER (WHERE NOT ours),
@@ -42,7 +42,7 @@ public record Backends(Database database, Names names, int maxConnections) {
             row -> {
               int room =
                   row.getObject(4) == null ? share : Math.min(share, row.getInt(4) - row.getInt(2));
-              return new Session.Places(room - row.getInt(1), share - room + row.getInt(3));
+              return new Protection.Places(room - row.getInt(1), share - room + row.getInt(3));
             },
             names.application(Source.COMMAND))
         .getFirst();

@@ -1,6 +1,6 @@
 package dev.tidemark.source.postgres.connection;
 
-import dev.tidemark.source.Session.Writing;
+import dev.tidemark.source.Protection.Writing;
 import org.jspecify.annotations.Nullable;
 
 /** Samples what the application's connections are doing. */

@@ -1,7 +1,7 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.GeneratedColumns;

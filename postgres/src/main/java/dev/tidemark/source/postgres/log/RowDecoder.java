@@ -4,7 +4,7 @@ import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.connection.LogText;
@@ -86,11 +86,11 @@ final class RowDecoder {
           CaptureProblems.reason(CaptureProblems.badText(relation.name())));
     } else if (tooLarge || incomplete) {
       TableName name = relation.name();
-      Source.Problem why =
+      SourceAdmin.Problem why =
           tooLarge ? CaptureProblems.rowTooLarge(name) : CaptureProblems.partialIdentity(name);
       transaction.addRefusal(part, id, name, CaptureProblems.reason(why));
     } else if (length(oldRow) + length(newRow) > CHANGE_BYTES) {
-      Source.Problem why = CaptureProblems.changeTooLarge(relation.name(), CHANGE_BYTES);
+      SourceAdmin.Problem why = CaptureProblems.changeTooLarge(relation.name(), CHANGE_BYTES);
       transaction.addRefusal(part, id, relation.name(), CaptureProblems.reason(why));
     } else {
       transaction.addChange(part, id, relation.layout(), oldRow, newRow);

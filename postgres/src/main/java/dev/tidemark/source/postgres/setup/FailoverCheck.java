@@ -6,7 +6,7 @@ import static dev.tidemark.source.FailoverReadiness.Outcome.UNKNOWN;
 
 import dev.tidemark.source.FailoverReadiness;
 import dev.tidemark.source.Source;
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;

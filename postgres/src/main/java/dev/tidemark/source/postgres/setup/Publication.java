@@ -2,7 +2,7 @@ package dev.tidemark.source.postgres.setup;
 
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.Definition;

@@ -1,6 +1,6 @@
 package dev.tidemark.source.postgres.setup;
 
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;

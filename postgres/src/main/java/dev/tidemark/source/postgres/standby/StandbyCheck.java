@@ -1,6 +1,6 @@
 package dev.tidemark.source.postgres.standby;
 
-import dev.tidemark.source.Source.Problem;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;

@@ -1,6 +1,6 @@
 package dev.tidemark.source.postgres.standby;
 
-import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.Backends;
@@ -53,7 +53,7 @@ public final class Standbys {
     }
   }
 
-  public List<Source.Problem> problems(Database primary) {
+  public List<SourceAdmin.Problem> problems(Database primary) {
     return all.stream()
         .flatMap(standby -> new StandbyCheck(standby.url(), primary, names).problems().stream())
         .toList();

@@ -1,0 +1,119 @@
+package dev.tidemark.source.postgres;
+
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.SourceAdmin;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.connection.Connector;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.ServerErrors;
+import dev.tidemark.source.postgres.setup.FailoverCheck;
+import dev.tidemark.source.postgres.setup.Installation;
+import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import dev.tidemark.source.postgres.setup.ServerChecks;
+import dev.tidemark.source.postgres.setup.SetUpScript;
+import dev.tidemark.source.postgres.standby.Standbys;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks a database, writes its set-up script, and removes what Tidemark made in it. */
+final class PostgresAdmin implements SourceAdmin {
+  private final Connector connector;
+  private final Installation installation;
+  private final Standbys standbys;
+  private final SourceOptions options;
+  private final Names names;
+  private final String role;
+
+  PostgresAdmin(
+      Connector connector, Installation installation, Standbys standbys, SourceOptions options) {
+    this.connector = connector;
+    this.installation = installation;
+    this.standbys = standbys;
+    this.options = options;
+    names = installation.names();
+    role = installation.role();
+  }
+
+  @Override
+  public List<Problem> check() {
+    try (Database database = connector.openCommand()) {
+      List<Problem> problems = new ArrayList<>(checks(database).problems());
+      if (installation.guard(database).isEmpty()
+          && !database.test("SELECT current_setting('is_superuser')::boolean")) {
+        problems.add(
+            new Problem(
+                    installation.lack(database),
+                    "have an administrator run the script that `tidemark check --sql` prints",
+                    true)
+                .fixedByScript());
+      }
+      if (new ReplicationSlot(database, names).position().isEmpty()
+          && database.test(
+              """
+              SELECT prepared < now() - interval '1 minute' FROM pg_prepared_xacts
+              UNION ALL SELECT xact_start < now() - interval '1 minute' FROM pg_stat_activity
+              WHERE backend_xid IS NOT NULL
+              """)) {
+        problems.add(
+            new Problem(
+                "a transaction has been open for over a minute, and capture starts only after it",
+                "find it in pg_stat_activity or pg_prepared_xacts, and let it end",
+                false));
+      }
+      if (new ReplicationSlot(database, names).isLost()) {
+        problems.add(
+            new Problem(
+                "PostgreSQL has discarded log that the replication slot %s still needed"
+                    .formatted(names.object()),
+                "start a node, which reports a gap and repairs every table; raise max_slot_wal_keep_size to outlast a longer stop",
+                false));
+      }
+      problems.addAll(standbys.problems(database));
+      problems.addAll(FailoverCheck.of(database, connector.primary(), names).problems(database));
+      try {
+        problems.addAll(Inventory.take(database, options, role).problems());
+      } catch (SourceException e) {
+        // A name that cannot be read is among the problems already.
+        if (!ServerErrors.isBadText(e)) {
+          throw e;
+        }
+      }
+      return problems;
+    } catch (SourceException e) {
+      return List.of(
+          new Problem(
+              String.valueOf(e.getMessage()),
+              "check source.url, that the server runs, and that pg_hba.conf admits this role",
+              true));
+    }
+  }
+
+  @Override
+  public List<TableName> otherNames() {
+    try (Database database = connector.openCommand()) {
+      return Inventory.others(database);
+    }
+  }
+
+  @Override
+  public String setUpScript() {
+    try (Database database = connector.openCommand()) {
+      return SetUpScript.write(
+          checks(database), installation, Inventory.take(database, options, role));
+    }
+  }
+
+  @Override
+  public List<String> destroy(boolean remove) {
+    try (Database database = connector.openCommand()) {
+      return installation.destroy(database, remove);
+    }
+  }
+
+  ServerChecks checks(Database database) {
+    return new ServerChecks(database, names, options, role);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tidemark.source.postgres;
+
+import dev.tidemark.source.FailoverReadiness;
+import dev.tidemark.source.Protection;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.connection.Backends;
+import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.LoadSampler;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.Watchdog;
+import dev.tidemark.source.postgres.setup.ReplicationSlot;
+import dev.tidemark.source.postgres.standby.StandbyReads;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Watches the server, and ends Tidemark's own backends, over one session's connection. */
+final class PostgresProtection implements Protection {
+  private final Database database;
+  private final Names names;
+  private final Watchdog watchdog;
+  private final StandbyReads standbyReads;
+  private final FailoverMonitor failover;
+  private final LoadSampler load;
+  private final Backends backends;
+
+  PostgresProtection(
+      Database database,
+      Names names,
+      Watchdog watchdog,
+      StandbyReads standbyReads,
+      FailoverMonitor failover,
+      int maxConnections) {
+    this.database = database;
+    this.names = names;
+    this.watchdog = watchdog;
+    this.standbyReads = standbyReads;
+    this.failover = failover;
+    load = new LoadSampler(database, names);
+    backends = new Backends(database, names, maxConnections);
+  }
+
+  @Override
+  public OptionalLong headroomBytes() {
+    ReplicationSlot slot = new ReplicationSlot(database, names);
+    slot.logRestartPoint();
+    return slot.headroomBytes();
+  }
+
+  @Override
+  public Optional<FailoverReadiness> failoverReadiness() {
+    return failover.latest(database);
+  }
+
+  @Override
+  public int yieldToWriters() {
+    try {
+      watchdog.ensure();
+    } catch (SourceException e) {
+      // No read begins without it, and this connection may be needed to make room for it.
+      if (!e.isCrowded()) {
+        throw e;
+      }
+    }
+    return load.working();
+  }
+
+  @Override
+  public Writing writing() {
+    return load.writing();
+  }
+
+  @Override
+  public Places places() {
+    return backends.places();
+  }
+
+  @Override
+  public void expireWhenIdle() {
+    database.expireWhenIdle();
+  }
+
+  @Override
+  public void disconnect(String owner) {
+    standbyReads.disconnect(owner);
+    backends.end(owner);
+  }
+}
