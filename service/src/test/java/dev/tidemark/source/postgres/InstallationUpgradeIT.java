@@ -48,6 +48,31 @@ class InstallationUpgradeIT {
   }
 
   @Test
+  void sparePublicationsComeIntoUseOnceTheSlotIsPastTheirMaking() throws IOException {
+    assumeTrue(SERVER.majorVersion() >= 15);
+    installEarlierRelease("postgres");
+    run("CREATE TABLE whole (id int) PARTITION BY LIST (id)");
+    database.events();
+    String create =
+        "CREATE TABLE p%d PARTITION OF whole FOR VALUES IN (%1$d); INSERT INTO whole VALUES (%1$d)";
+    run(create.formatted(1));
+    assertThat(database.events()).filteredOn(Changed.class::isInstance).hasSize(1);
+
+    TestDatabase.await(
+        () -> {
+          run("CHECKPOINT");
+          database.log().tail().confirm(database.session().mark(List.of()));
+          database.events();
+          return run("SELECT @name@.spares_readable()").equals("t");
+        });
+    run(create.formatted(2));
+
+    assertThatThrownBy(database::events).hasMessageContaining("spare publications");
+    database.disconnect();
+    assertThat(database.events()).filteredOn(Changed.class::isInstance).hasSize(1);
+  }
+
+  @Test
   void aLogThatWasUnguardedBeforeIsStillPassedOver() throws IOException {
     long start = installEarlierRelease("postgres");
     run("ALTER EVENT TRIGGER @name@_end DISABLE", "ALTER EVENT TRIGGER @name@_end ENABLE ALWAYS");

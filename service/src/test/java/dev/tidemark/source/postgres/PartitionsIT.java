@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -189,18 +190,45 @@ class PartitionsIT {
   }
 
   @Test
-  void aPartitionThatFindsThePublicationBusyIsLeftReadyForTheCoordinator() {
+  void transactionsThatAreOpenTogetherEachLogTheirPartitionsFromTheFirstRow() {
+    database.execute("CREATE TABLE plain (id int)");
+    database.events();
+    int count = Names.SPARE_PUBLICATIONS;
+
+    List<TestDatabase.Client> creators = openCreators(count);
+    database.capture("plain");
+    creators.forEach(creator -> creator.execute("COMMIT"));
+
+    List<LogRecorder.Event> events = database.events();
+    assertThat(events).filteredOn(Changed.class::isInstance).hasSize(4 * count);
+    assertThat(events)
+        .filteredOn(event -> event instanceof Altered each && each.now() instanceof Description.Usable)
+        .hasSize(2 * count);
+  }
+
+  @Test
+  void aPartitionThatFindsEveryPublicationBusyIsLeftReadyForTheCoordinator() {
     database.session();
-    database.execute(WHOLE, WHOLE.replace("whole", "second"));
-    String begin = "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL lock_timeout = '5s'";
-    TestDatabase.Client one = database.client().execute(begin, partition("one", 1));
-    TestDatabase.Client two =
-        database.client().execute(begin, partition("two", 1).replace("whole", "second"));
+    int count = Names.SPARE_PUBLICATIONS + 2;
 
-    one.execute("ALTER TABLE whole DROP n", "COMMIT");
-    two.execute("ALTER TABLE second DROP n", "COMMIT");
+    openCreators(count).forEach(creator -> creator.execute("COMMIT"));
 
-    assertThat(database.describe("two")).isInstanceOf(Description.Usable.class);
+    assertThat(database.describe("first" + (count - 1))).isInstanceOf(Description.Usable.class);
+  }
+
+  @Test
+  void aTransactionThatBeganBeforeAnAttachStillLeavesThePartitionWritable() {
+    database.session();
+    database.execute(WHOLE, "CREATE TABLE late (LIKE whole)");
+    TestDatabase.Client migration =
+        database.client().execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+    database.execute("ALTER TABLE whole ATTACH PARTITION late DEFAULT");
+    assertThat(published()).isEqualTo("late");
+
+    migration.execute("ALTER TABLE late REPLICA IDENTITY DEFAULT", "COMMIT");
+
+    database.execute("DELETE FROM late");
+    assertThat(published()).isNull();
   }
 
   @Test
@@ -222,11 +250,13 @@ class PartitionsIT {
 
   @Test
   void ddlNeitherWaitsForABusyPublicationNorLeavesATableUnwritable() {
+    assumeTrue(SERVER.majorVersion() >= 15, "version 14 does not lock a publication");
     database.execute(
-        WHOLE, "CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless (id int)");
+        "CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless (id int)");
     Shape keyed = database.capture("keyed");
     database.capture("keyless");
-    TestDatabase.Client backfill = database.client().execute("BEGIN", partition("one", 1));
+    String add = Names.of(database.name).sql("ALTER PUBLICATION @name@ ADD TABLE one");
+    TestDatabase.Client backfill = database.client().execute("BEGIN", "CREATE TABLE one ()", add);
     TestDatabase.Client migration = database.client().execute("SET statement_timeout = '20s'");
 
     migration.execute("ALTER TABLE keyed REPLICA IDENTITY DEFAULT");
@@ -252,7 +282,7 @@ class PartitionsIT {
   @Test
   void aPartitionIsCreatedEvenIfCapturingItFails() throws SQLException {
     database.session();
-    database.execute(WHOLE, Names.of(database.name).sql("DROP PUBLICATION @name@"));
+    database.execute(WHOLE, "DROP PUBLICATION " + Names.of(database.name).publications());
 
     try (Statement statement = database.client().connection().createStatement()) {
       statement.execute(partition("one", 1));
@@ -260,6 +290,21 @@ class PartitionsIT {
     }
 
     assertThat(identityAndGrants("one")).isEqualTo("d");
+  }
+
+  /** Each has made two partitions of a table of its own, and two changes to each of them. */
+  private List<TestDatabase.Client> openCreators(int count) {
+    String script =
+        """
+        BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL lock_timeout = '5s';
+        CREATE TABLE whole# (id int, n int) PARTITION BY LIST (id);
+        CREATE TABLE first# PARTITION OF whole# FOR VALUES IN (1);
+        CREATE TABLE second# PARTITION OF whole# FOR VALUES IN (2);
+        INSERT INTO whole# VALUES (1), (2); UPDATE whole# SET n = 2
+        """;
+    return IntStream.range(0, count)
+        .mapToObj(each -> database.client().execute(script.replace("#", Integer.toString(each))))
+        .toList();
   }
 
   private String published() {

@@ -36,7 +36,8 @@ public record ConflictingPublication(String publication, boolean listed) {
             SELECT oid, false FROM pg_publication WHERE puballtables) taken (oid, listed)
           JOIN pg_publication p USING (oid)
           WHERE (pubupdate OR pubdelete)
-            AND pubname NOT IN (SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark_')
+            AND split_part(pubname, '$', 1) NOT IN (
+              SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark_')
             AND (listed OR EXISTS (
               SELECT FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
                 AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols'))

@@ -50,7 +50,8 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             UNION ALL
             SELECT concat('logged ', c.relreplident, a.virtual, ARRAY(
               SELECT oid FROM pg_publication_rel WHERE prrelid = c.oid
-                AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = '@name@')))
+                AND prpubid::bigint = ANY (ARRAY(
+                  SELECT oid::bigint FROM pg_publication WHERE split_part(pubname, '$', 1) = '@name@'))))
             UNION ALL
             SELECT concat('unlogged ', unnest(a.unlogged))
             UNION ALL

@@ -31,10 +31,10 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
   public static final String WITHHELD_COLUMNS =
       columns("NOT has_column_privilege(c.oid, attnum, 'SELECT')");
 
-  /** Whether {@code c} is in the publication that a parameter names. */
+  /** Whether {@code c} is in the publication that a parameter names, or in one of its spares. */
   public static final String PUBLISHED =
       "EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication b ON b.oid = prpubid"
-          + " WHERE prrelid = c.oid AND pubname = ?)";
+          + " WHERE prrelid = c.oid AND split_part(pubname, '$', 1) = ?)";
 
   /** The columns of {@code c} that print other objects' names. */
   public static final String NAMING_COLUMNS = columnsOfType("reg[a-z]+|aclitem");

@@ -3,14 +3,19 @@ package dev.tidemark.source.postgres.connection;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.model.table.TableName;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What a pipeline's objects and connections are called in the server, and how other names are
  * quoted.
  *
- * @param object the name of the schema, the publication and the slot; it never needs quotes
+ * @param object the name of the schema, the main publication and the slot; it never needs quotes
  */
 public record Names(String object) {
+  /** How many open transactions can each have added partitions; see spares.sql. */
+  public static final int SPARE_PUBLICATIONS = 32;
+
   /** Leaves room for a suffix within PostgreSQL's 63 bytes. */
   private static final int PIPELINE_CHARACTERS = 30;
 
@@ -19,6 +24,13 @@ public record Names(String object) {
   public static Names of(String pipeline) {
     String plain = pipeline.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9_]", "_");
     return new Names("tidemark_" + fit(pipeline, plain, PIPELINE_CHARACTERS));
+  }
+
+  /** The main publication and the spares, with commas. No pipeline's object has a {@code $}. */
+  public String publications() {
+    return IntStream.rangeClosed(1, SPARE_PUBLICATIONS)
+        .mapToObj(number -> ", " + object + "$" + number)
+        .collect(Collectors.joining("", object, ""));
   }
 
   /** How the {@code application_name} of each of this pipeline's connections begins. */

@@ -19,7 +19,7 @@ import java.security.NoSuchAlgorithmException;
  * </pre>
  *
  * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link TriggerMessage},
- * which up to 0.3.0 was {@code A}; and {@code G}, which says that the event triggers no longer
+ * which up to 0.3.0 was {@code A}; {@code S}, which says that a table has joined a spare publication; and {@code G}, which says that the event triggers no longer
  * match the guard in its payload.
  */
 public final class Messages {
@@ -35,10 +35,12 @@ public final class Messages {
   private final String prefix;
   private final Secrets secrets;
   private final String guard;
+  private final boolean readsSpares;
   private final MarkCipher cipher;
   private final MessageDigest sha256;
 
-  Messages(Names names, Secrets secrets, String guard) {
+  Messages(Names names, Secrets secrets, String guard, boolean readsSpares) {
+    this.readsSpares = readsSpares;
     this.prefix = names.object();
     this.secrets = secrets;
     this.guard = guard;
@@ -81,6 +83,11 @@ public final class Messages {
         TriggerMessage announcement = TriggerMessage.parse(payload);
         transaction.addAnnouncement(
             (int) announcement.subtransaction() - (int) txid, announcement, payload);
+      }
+      case 'S' -> {
+        if (!readsSpares) {
+          throw new SourceException("the spare publications are now in use, so the relay restarts");
+        }
       }
       case 'G' -> {
         if (payload.text().equals(guard)) {

@@ -58,7 +58,8 @@ public final class PostgresTail implements LogTail {
     timeline = Timelines.read(database);
     boot = database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
-    Messages messages = new Messages(names, Secrets.read(database, names), guard);
+    boolean readsSpares = database.test(names.sql("SELECT @name@.spares_readable()"));
+    Messages messages = new Messages(names, Secrets.read(database, names), guard, readsSpares);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     // A large transaction is sent ahead in pieces of this size, and each holds up the rest.
     database.execute(
@@ -75,7 +76,7 @@ public final class PostgresTail implements LogTail {
     wire.sendQuery(
         names.sql(
             "START_REPLICATION SLOT @name@ LOGICAL 0/0 (proto_version '2',"
-                + " publication_names '@name@', messages 'true', streaming 'true')"));
+                + " publication_names '%s', messages 'true', streaming 'true')".formatted(readsSpares ? names.publications() : names.object())));
     for (int type = wire.next(); type != 'W'; type = wire.next()) {
       if (type == 'E') {
         throw wire.readError();

@@ -8,7 +8,7 @@ import dev.tidemark.source.postgres.connection.ServerErrors;
 import java.util.List;
 import java.util.Optional;
 
-/** The schema, event triggers and publication of one pipeline. */
+/** The schema, event triggers and publications of one pipeline. */
 public record Installation(Names names, String role, SourceOptions.Patterns patterns) {
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
 
@@ -21,7 +21,8 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
 
   /** Why the script must be run, for a role that cannot run it itself. */
   public String lack(Database database) {
-    return version(database) == 1
+    long version = version(database);
+    return version > 0 && version < InstallationScript.VERSION
         ? "Tidemark's objects in the database are those of an earlier release"
         : "Tidemark's event triggers or publication are missing";
   }
@@ -55,6 +56,8 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
                 WHERE slot_name = '@name@' AND database = current_database()
                 UNION ALL SELECT 'publication ' || pubname FROM pg_publication
                 WHERE pubname = '@name@'
+                UNION ALL SELECT count(*) || ' spare publications, named @name@$ and a number'
+                FROM pg_publication WHERE pubname ^@ '@name@$' HAVING count(*) > 0
                 UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger
                 JOIN pg_proc p ON p.oid = evtfoid WHERE pronamespace = to_regnamespace('@name@')
                 UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = '@name@'
@@ -76,7 +79,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
   List<String> undo() {
     return List.of(
         names.sql("DROP SCHEMA IF EXISTS @name@ CASCADE;"),
-        names.sql("DROP PUBLICATION IF EXISTS @name@;"));
+        "DROP PUBLICATION IF EXISTS " + names.publications() + ";");
   }
 
   private boolean isCurrent(Database database) {

@@ -17,7 +17,7 @@ final class InstallationScript {
   /**
    * Rises whenever nodes need something that earlier scripts did not make. Up to 0.3.0 it was 1.
    */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private static final List<String> PARTS =
       List.of(
@@ -28,6 +28,7 @@ final class InstallationScript {
           "publication.sql",
           "identity.sql",
           "protection.sql",
+          "spares.sql",
           "partitions.sql",
           "event_triggers.sql",
           "standbys.sql",
@@ -60,6 +61,8 @@ final class InstallationScript {
         FRAME
             .replace("@parts@", parts)
             .replace("@version@", Integer.toString(VERSION))
+            .replace("@spares@", Integer.toString(Names.SPARE_PUBLICATIONS))
+            .replace("@publications@", installation.names().publications())
             .replace("@clash@", ConflictingPublication.SQL)
             .replace(
                 "@first_clash_version@", Integer.toString(ConflictingPublication.FIRST_VERSION))

@@ -51,7 +51,9 @@ BEGIN
     UNION ALL
     -- A filter makes the row longer. Version 14 has no such columns to name.
     SELECT array_agg(prrelid) FROM pg_publication_rel r
-    WHERE prrelid = ANY ((SELECT ids FROM present)::oid[]) GROUP BY prpubid, pg_column_size(r))
+    WHERE prrelid = ANY ((SELECT ids FROM present)::oid[])
+      AND prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])
+    GROUP BY pg_column_size(r))
   SELECT array_agg(relation) FROM (
     SELECT relation, array_agg(trait) AS traits, row_number() OVER () AS place FROM (
       SELECT unnest(relations), 0

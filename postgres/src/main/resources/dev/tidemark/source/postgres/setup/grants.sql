@@ -19,4 +19,4 @@ GRANT SELECT ON @name@.tidemark_state TO @role@;
 GRANT EXECUTE ON FUNCTION @name@.version, @name@.guard, @name@.has_secret, @name@.accepted_guard,
   @name@.accept_guard, @name@.mark, @name@.probe, @name@.log_restart_point, @name@.describe, @name@.bytewise,
   @name@.published, @name@.publish, @name@.clash, @name@.publish_generated_columns,
-  @name@.protect_writes, @name@.select_tables TO @role@;
+  @name@.protect_writes, @name@.select_tables, @name@.spares_readable TO @role@;

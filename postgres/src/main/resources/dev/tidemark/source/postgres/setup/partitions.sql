@@ -59,7 +59,7 @@ BEGIN
       UNION ALL
       SELECT member FROM family WHERE EXISTS (
         SELECT FROM pg_publication_rel WHERE prrelid = member
-          AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = '@name@'))) found (member)
+          AND prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[]))) found (member)
     WHERE has_any_column_privilege(reader, member, 'SELECT') LIMIT 1);
 END $$;
 
@@ -82,12 +82,14 @@ BEGIN
 END $$;
 
 -- Logs a new partition's changes from here on. One that has never had a row has lost none.
--- PostgreSQL lets one transaction at a time add to a publication. Writers may be queued behind this
--- one, so it waits only briefly; failing that, the coordinator adds the table and announces a gap.
+-- Writers may be queued behind this transaction, so with no spare free it waits only briefly for
+-- the main publication. Failing that, the coordinator adds the table and announces a gap.
 CREATE OR REPLACE FUNCTION @name@.publish_partition(relation regclass) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
 BEGIN
-  EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', relation);
+  IF NOT @name@.add_to_spare(relation) THEN
+    EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', relation);
+  END IF;
   PERFORM @name@.announce_alike(ARRAY[relation::oid], CASE
     WHEN pg_relation_size(relation) = 0 AND pg_relation_filenode(relation) = relation::oid
     THEN 'CREATED' ELSE 'ATTACHED' END);
@@ -140,7 +142,7 @@ BEGIN
     SELECT member FROM added JOIN pg_class c ON c.oid = member
     WHERE relispartition AND relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (
       SELECT FROM pg_publication_rel WHERE prrelid = member
-        AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = '@name@'))
+        AND prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[]))
     ORDER BY member
   LOOP
     PERFORM @name@.adopt(relation);

@@ -17,7 +17,7 @@ BEGIN
   END IF;
   -- DDL may hold the locks of 10,000 partitions, so a cheap test first rules most of them out.
   SELECT array_agg(prrelid) INTO with_lists FROM pg_publication_rel
-  WHERE prpubid = ANY (ARRAY(SELECT oid FROM pg_publication WHERE pubname <> '@name@'))
+  WHERE prpubid = ANY (ARRAY(SELECT oid FROM pg_publication WHERE split_part(pubname, '$', 1) <> '@name@'))
     AND prattrs IS NOT NULL;
   SELECT array_agg(kind) INTO unpublished FROM pg_publication p, unnest('{s,v}'::"char"[]) kind
   WHERE kind::text <> to_jsonb(p) ->> 'pubgencols';
@@ -64,11 +64,15 @@ END $$;
 -- refuses updates of the tables that have one. It runs none of our code, so a node calls this first.
 CREATE OR REPLACE FUNCTION @name@.publish_generated_columns() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  publication name;
 BEGIN
-  IF EXISTS (SELECT FROM pg_publication p
-             WHERE pubname = '@name@' AND to_jsonb(p) ->> 'pubgencols' <> 's') THEN
-    ALTER PUBLICATION @name@ SET (publish_generated_columns = stored);
-  END IF;
+  FOR publication IN
+    SELECT pubname FROM pg_publication p
+    WHERE split_part(pubname, '$', 1) = '@name@' AND to_jsonb(p) ->> 'pubgencols' <> 's'
+  LOOP
+    EXECUTE format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', publication);
+  END LOOP;
 END $$;
 
 -- For clashes that no DDL has brought: those from an upgrade of PostgreSQL, or from before 0.4.0.
@@ -83,7 +87,7 @@ SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
 BEGIN
   PERFORM @name@.publish_generated_columns();
-  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> '@name@') THEN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE split_part(pubname, '$', 1) <> '@name@') THEN
     RETURN;
   END IF;
   IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands()

@@ -22,14 +22,35 @@ LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   RETURN (SELECT to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL
           FROM pg_publication_rel r WHERE r.prrelid = relation
-            AND (SELECT pubname FROM pg_publication WHERE oid = r.prpubid) = '@name@');
+            AND (SELECT split_part(pubname, '$', 1) FROM pg_publication WHERE oid = r.prpubid) = '@name@'
+          LIMIT 1);
+END $$;
+
+-- The publications that may have the table. Above READ COMMITTED, a transaction does not see what
+-- was published after it began: in the main publication by a node, or in any by an ATTACH.
+CREATE OR REPLACE FUNCTION @name@.holders(relation oid) RETURNS name[]
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN coalesce(
+    (SELECT array_agg(pubname) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+     WHERE prrelid = relation AND split_part(pubname, '$', 1) = '@name@'),
+    (SELECT array_agg(pubname) FROM pg_publication
+     WHERE split_part(pubname, '$', 1) = '@name@' AND pg_partition_root(relation) IS NOT NULL
+       AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)),
+    '{@name@}');
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.unpublish(relation oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  holder name;
 BEGIN
-  EXECUTE format('ALTER PUBLICATION @name@ DROP TABLE ONLY %s', relation::regclass);
-EXCEPTION WHEN undefined_object THEN
-  NULL;
+  FOREACH holder IN ARRAY @name@.holders(relation) LOOP
+    BEGIN
+      EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, relation::regclass);
+    EXCEPTION WHEN undefined_object THEN
+      NULL;
+    END;
+  END LOOP;
 END $$;
 
 -- Puts a table in the publication or takes it out, under a lock that blocks no writer. False if
@@ -79,10 +100,22 @@ DECLARE
   options text := 'publish = ''insert, update, delete, truncate''' || CASE
     WHEN current_setting('server_version_num')::int >= 180000
     THEN ', publish_generated_columns = stored' ELSE '' END;
+  out_of_order CONSTANT boolean := @name@.guard() IS NULL;
+  publication name;
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@') THEN
-    EXECUTE format('CREATE PUBLICATION @name@ WITH (%s)', options);
-  ELSIF @name@.guard() IS NULL THEN
-    EXECUTE format('ALTER PUBLICATION @name@ SET (%s)', options);
-  END IF;
+  FOREACH publication IN ARRAY '{@publications@}'::name[] LOOP
+    IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = publication) THEN
+      EXECUTE format('CREATE PUBLICATION %I WITH (%s)', publication, options);
+      -- For spares_readable(). A slot that is made later never decodes the log from before now.
+      IF publication = '@name@$1'
+         AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '@name@') THEN
+        EXECUTE format('COMMENT ON PUBLICATION %I IS %L', publication, pg_current_xact_id());
+      END IF;
+    ELSIF out_of_order THEN
+      EXECUTE format('ALTER PUBLICATION %I SET (%s)', publication, options);
+    END IF;
+    -- A warning about wal_level would be the same for each.
+    SET LOCAL client_min_messages = error;
+  END LOOP;
+  SET LOCAL client_min_messages = warning;
 END $$;

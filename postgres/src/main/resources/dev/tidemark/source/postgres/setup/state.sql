@@ -4,7 +4,8 @@ BEGIN
   IF EXISTS (SELECT FROM pg_roles
              WHERE NOT rolsuper AND rolname <> current_user
                AND oid IN (SELECT nspowner FROM pg_namespace WHERE nspname = '@name@' UNION ALL
-                           SELECT pubowner FROM pg_publication WHERE pubname = '@name@')) THEN
+                           SELECT pubowner FROM pg_publication
+                           WHERE split_part(pubname, '$', 1) = '@name@')) THEN
     RAISE 'the schema or publication @name@ belongs to another user; drop it first';
   END IF;
 END $$;
@@ -91,7 +92,15 @@ BEGIN
            || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body);
 END $$;
 
--- Changes whenever an event trigger or the publication is touched; null while one is out of order.
+-- The main publication and the spares of spares.sql. The ids are numbers, so that a test against
+-- them is a filter on a table's few rows in pg_publication_rel, and not an index probe for each.
+CREATE OR REPLACE FUNCTION @name@.publications() RETURNS bigint[]
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT oid::bigint FROM pg_publication WHERE split_part(pubname, '$', 1) = '@name@');
+END $$;
+
+-- Changes whenever an event trigger or a publication is touched; null while one is out of order.
 CREATE OR REPLACE FUNCTION @name@.guard() RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -100,9 +109,10 @@ BEGIN
     WHERE evtfoid = to_regproc('@name@.on_ddl') AND evtenabled = 'A'
     UNION ALL
     SELECT oid, xmin FROM pg_publication p
-    WHERE pubname = '@name@' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
+    WHERE split_part(pubname, '$', 1) = '@name@'
+      AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
       AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's') parts
-    HAVING count(*) = 5 AND @name@.has_secret());
+    HAVING count(*) = 5 + @spares@ AND @name@.has_secret());
 END $$;
 
 -- What guard() gave when the slot was made. It is no secret, so a comment can hold it.

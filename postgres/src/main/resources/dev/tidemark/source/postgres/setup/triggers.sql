@@ -80,7 +80,7 @@ BEGIN
     -- Above READ COMMITTED, this transaction may not see that a table has been published.
     WHERE CASE WHEN current_setting('transaction_isolation') = 'read committed'
       THEN EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = relation
-                   AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = '@name@'))
+                   AND prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[]))
       ELSE EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p')
       END
     GROUP BY cause
@@ -92,19 +92,26 @@ BEGIN
   END LOOP;
 END $$;
 
--- One command takes all out, unless one of them turns out not to be in the publication.
--- A transaction that has made a partition keeps the publication locked to its end, and these tables'
+-- One command takes all out of a publication, unless one of them turns out not to be in it.
+-- A transaction that has made a partition keeps a publication locked to its end, and these tables'
 -- writers are queued behind this one, so it waits only briefly. Tables with a key as their identity
 -- can stay until a node takes them out. Others could not be updated, so their DDL must not commit.
 CREATE OR REPLACE FUNCTION @name@.unpublish_all(relations oid[]) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+DECLARE
+  holder name;
+  members regclass[];
 BEGIN
-  BEGIN
-    EXECUTE 'ALTER PUBLICATION @name@ DROP TABLE ONLY '
-      || array_to_string(relations::regclass[], ', ONLY ');
-  EXCEPTION WHEN undefined_object THEN
-    PERFORM @name@.unpublish(relation) FROM unnest(relations) relation;
-  END;
+  FOR holder, members IN
+    SELECT publication, array_agg(relation)
+    FROM unnest(relations) relation, unnest(@name@.holders(relation)) publication GROUP BY publication
+  LOOP
+    BEGIN
+      EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, array_to_string(members, ', ONLY '));
+    EXCEPTION WHEN undefined_object THEN
+      PERFORM @name@.unpublish(relation) FROM unnest(members) relation;
+    END;
+  END LOOP;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   IF EXISTS (SELECT FROM pg_class c WHERE oid = ANY (relations) AND NOT EXISTS (
     SELECT FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indimmediate
@@ -135,7 +142,7 @@ BEGIN
                to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid) AS relation
     FROM pg_event_trigger_dropped_objects()
     WHERE NOT is_temporary AND (objsubid > 0 OR object_type IN ('table', 'default value')
-      OR object_type = 'publication relation' AND address_args = '{@name@}')
+      OR object_type = 'publication relation' AND split_part(address_args[1], '$', 1) = '@name@')
     GROUP BY address_names[1], address_names[2]) tables
   WHERE relation IS NOT NULL;
   PERFORM @name@.announce(departed, 'VALUES'),
@@ -174,8 +181,8 @@ WHEN OTHERS THEN
   RAISE WARNING 'Tidemark could not follow this command (%), and will read its tables again', SQLERRM;
   BEGIN
     PERFORM @name@.announce(ARRAY(
-      SELECT prrelid FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
-      WHERE pubname = '@name@'), 'UNKNOWN');
+      SELECT prrelid FROM pg_publication_rel
+      WHERE prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])), 'UNKNOWN');
   EXCEPTION WHEN OTHERS THEN
     RAISE WARNING 'Tidemark could not say so either (%); run tidemark resnapshot --all', SQLERRM;
   END;

@@ -1,0 +1,50 @@
+-- From PostgreSQL 15 on, a transaction that adds a table to a publication keeps that publication
+-- locked until it ends. A new partition must be added by the transaction that makes it, which must
+-- not wait for another. So there are spare publications, named with "$" and a number, and the relay
+-- reads them all. Nodes add to the main one, which a long migration therefore leaves free.
+
+-- Whether the relay can name the spares. Before 18, decoding fails at a change from before a named
+-- publication was made. So spares that were added beside an existing slot are left empty until the
+-- slot needs no catalog from before them. Once one has a table, that must have been so.
+--
+-- Version 14 takes no such lock, and must not be given several names: if another transaction changes
+-- a publication while it goes through them for a partition, it leaves that partition's changes out.
+CREATE OR REPLACE FUNCTION @name@.spares_readable() RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  made CONSTANT xid8 := (SELECT obj_description(oid, 'pg_publication') FROM pg_publication
+                         WHERE pubname = '@name@$1');
+  since CONSTANT bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint - made::text::bigint;
+BEGIN
+  IF current_setting('server_version_num')::int < 150000 THEN
+    RETURN false;
+  END IF;
+  -- age() is good for 2^31 transactions, and a restored dump brings another cluster's id.
+  RETURN NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '@name@'
+                       AND since BETWEEN 0 AND 2147483647 AND age(made::xid) <= age(catalog_xmin))
+    OR EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+               WHERE pubname ^@ '@name@$');
+END $$;
+
+-- False if no spare is free. A transaction with many partitions keeps to the one that it holds.
+CREATE OR REPLACE FUNCTION @name@.add_to_spare(relation regclass) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+DECLARE
+  held CONSTANT text := current_setting('@name@.spare', true);
+  spare name;
+BEGIN
+  FOR spare IN
+    SELECT pubname FROM pg_publication WHERE pubname ^@ '@name@$' AND (SELECT @name@.spares_readable())
+    ORDER BY pubname IS DISTINCT FROM held, random()
+  LOOP
+    BEGIN
+      EXECUTE format('ALTER PUBLICATION %I ADD TABLE ONLY %s', spare, relation);
+      -- A relay that began before the spares were readable must begin again.
+      PERFORM @name@.emit('S', ''), set_config('@name@.spare', spare, true);
+      RETURN true;
+    EXCEPTION WHEN lock_not_available THEN
+      NULL;
+    END;
+  END LOOP;
+  RETURN false;
+END $$;
