@@ -42,10 +42,25 @@ lane must take it.
 - **Go live at once**, as the table is empty. The relay would have to wait for Kafka to make and vet a topic.
   The first changes go to `early` instead, which needs only a route.
 
-We had assumed that two transactions could add to a publication at once. A test showed that the second
-waits for the first to end. Waiting would hold up the writers behind its lock, so it gives up after
-200 ms, and the coordinator adds the table with a gap. A pool of publications would close that hole, at
-the price of changing every place that names the publication. It was not built.
+## Several transactions that make partitions at once
+We had assumed that two transactions could add to a publication at once. From 15 on, `ALTER PUBLICATION` takes an
+exclusive lock on it, so the second waits for the first to end. It gave up after 200 ms, and its partition began with a gap.
+A long backfill also kept the nodes from adding any table.
+
+- **Publish the parent as well.** There is no limit and no lock, but PostgreSQL then refuses the updates of every keyless partition
+  that lacks full identity: an excluded one, one of another owner, one made while the triggers are off. A parent that is made in the
+  same transaction would still need the lock. Not built.
+- **Publish at commit,** from a deferred trigger. The lock is brief, but the transaction's own rows are not logged.
+- **Insert into `pg_publication_rel`.** It needs a superuser, which managed services do not give.
+- **Spare publications (chosen).** The trigger takes the first of 32 that is free within a millisecond. No write can break, as
+  only tables with full identity are ever members. The limit is 33 such transactions open at once, each on another parent, since
+  PostgreSQL lines up those on the same one. The price is 32 more objects, and a longer undo.
+
+Two things were not foreseen. Before 18, decoding fails at a change that is older than a publication which it was given, so after an
+upgrade the spares stay empty until the slot has passed their making, and the relay then connects again. And on 14.23, with 33 names,
+the test of 32 open transactions lost 4 to 22 of its 128 changes in most runs, even with every table in the main publication, while a later
+pass over the same log had them all. Our reading is that 14 clears a table's cached actions when a publication changes, which can now
+happen half-way through the list. It has no lock to avoid, so it is given one name as before. 15 and 18 lost none.
 
 ## Forgetting dropped tables
 A hundred dropped tables took a checkpoint from 1.4 to 91 KB. A lane cannot simply go: its name can come

@@ -58,13 +58,12 @@ class InstallationUpgradeIT {
     run(create.formatted(1));
     assertThat(database.events()).filteredOn(Changed.class::isInstance).hasSize(1);
 
-    TestDatabase.await(
-        () -> {
-          run("CHECKPOINT");
-          database.log().tail().confirm(database.session().mark(List.of()));
-          database.events();
-          return run("SELECT @name@.spares_readable()").equals("t");
-        });
+    TestDatabase.await(() -> {
+      run("CHECKPOINT");
+      database.log().tail().confirm(database.session().mark(List.of()));
+      database.events();
+      return run("SELECT @name@.spares_readable()").equals("t");
+    });
     run(create.formatted(2));
 
     assertThatThrownBy(database::events).hasMessageContaining("spare publications");

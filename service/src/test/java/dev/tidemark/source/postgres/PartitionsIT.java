@@ -202,7 +202,8 @@ class PartitionsIT {
     List<LogRecorder.Event> events = database.events();
     assertThat(events).filteredOn(Changed.class::isInstance).hasSize(4 * count);
     assertThat(events)
-        .filteredOn(event -> event instanceof Altered each && each.now() instanceof Description.Usable)
+        .filteredOn(
+            event -> event instanceof Altered each && each.now() instanceof Description.Usable)
         .hasSize(2 * count);
   }
 
@@ -251,8 +252,7 @@ class PartitionsIT {
   @Test
   void ddlNeitherWaitsForABusyPublicationNorLeavesATableUnwritable() {
     assumeTrue(SERVER.majorVersion() >= 15, "version 14 does not lock a publication");
-    database.execute(
-        "CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless (id int)");
+    database.execute("CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless (id int)");
     Shape keyed = database.capture("keyed");
     database.capture("keyless");
     String add = Names.of(database.name).sql("ALTER PUBLICATION @name@ ADD TABLE one");

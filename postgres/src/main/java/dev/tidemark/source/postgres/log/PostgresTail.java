@@ -76,7 +76,8 @@ public final class PostgresTail implements LogTail {
     wire.sendQuery(
         names.sql(
             "START_REPLICATION SLOT @name@ LOGICAL 0/0 (proto_version '2',"
-                + " publication_names '%s', messages 'true', streaming 'true')".formatted(readsSpares ? names.publications() : names.object())));
+                + " publication_names '%s', messages 'true', streaming 'true')"
+                    .formatted(readsSpares ? names.publications() : names.object())));
     for (int type = wire.next(); type != 'W'; type = wire.next()) {
       if (type == 'E') {
         throw wire.readError();
