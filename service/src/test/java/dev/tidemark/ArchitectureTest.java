@@ -57,6 +57,34 @@ class ArchitectureTest {
         .check(CODE);
   }
 
+  /** The embedded broker is no client: its plug-ins implement the server's own interfaces. */
+  @Test
+  void onlyOnePackageUsesWhatKafkasClientDoesNotPublish() {
+    String[] published =
+        Stream.of(
+                "clients.admin",
+                "clients.consumer",
+                "clients.producer",
+                "common",
+                "common.acl",
+                "common.config",
+                "common.errors",
+                "common.header",
+                "common.resource",
+                "common.serialization")
+            .map(name -> "org.apache.kafka." + name)
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAnyPackage(own("kafka"))
+        .and()
+        .resideOutsideOfPackages(own("kafka.protocol"))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("org.apache.kafka..").and(not(resideInAnyPackage(published))))
+        .check(CODE);
+  }
+
   @Test
   void packagesFormLayers() {
     slices().matching("dev.tidemark.(**)").should().beFreeOfCycles().check(CODE);

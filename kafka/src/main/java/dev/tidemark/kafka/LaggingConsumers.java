@@ -1,7 +1,7 @@
 package dev.tidemark.kafka;
 
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +12,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
@@ -73,7 +72,7 @@ final class LaggingConsumers {
           .forEach((partition, reached) ->
               offsets.put(partition, reached == null ? 0 : reached.offset()));
     }
-    if (group.protocol().equals(ConsumerProtocol.PROTOCOL_TYPE)) {
+    if (group.protocol().equals("consumer")) {
       // A member that has committed nothing yet may be anywhere in its partitions.
       Futures.await(what, admin.describeConsumerGroups(List.of(name)).all()).values().stream()
           .flatMap(description -> description.members().stream())

@@ -2,13 +2,13 @@ package dev.tidemark.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
-import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Futures;
-import dev.tidemark.kafka.readback.CommittedReads;
+import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;

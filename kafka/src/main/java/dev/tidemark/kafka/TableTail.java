@@ -3,8 +3,8 @@ package dev.tidemark.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.batch.Headers;
-import dev.tidemark.kafka.readback.CommittedReads;
+import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.arrow.ArrowCodec;

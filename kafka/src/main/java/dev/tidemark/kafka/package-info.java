@@ -3,9 +3,9 @@
  * this one: {@link dev.tidemark.kafka.Pipeline} hands out their classes as the roles' interfaces.
  *
  * <pre>
- * shard     staging    readback      the ports
- * send      topics                   ordered writes; names, settings and the catalog
- * batch     connection               bytes; requests and retries
+ * shard    staging    readback    the ports
+ * topics                          names, settings and the catalog
+ * protocol                        batches, requests, retries and transactions
  * </pre>
  *
  * <p>Each shard has its own transactional id, and its own partition of the checkpoint, progress,

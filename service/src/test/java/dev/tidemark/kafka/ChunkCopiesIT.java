@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.mark.Staged;

@@ -3,12 +3,12 @@ package dev.tidemark.kafka;
 import static dev.tidemark.kafka.Observe.await;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.batch.BatchBuilder;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.Appends;
-import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.batch.BatchBuilder;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.testing.Programs;

@@ -3,7 +3,7 @@ package dev.tidemark.kafka;
 import static dev.tidemark.output.Samples.placement;
 
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
 import dev.tidemark.model.table.Format;

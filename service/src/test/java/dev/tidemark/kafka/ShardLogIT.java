@@ -16,7 +16,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.mark.Staged;

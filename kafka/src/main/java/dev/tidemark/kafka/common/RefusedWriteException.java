@@ -2,7 +2,11 @@ package dev.tidemark.kafka.common;
 
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.TableException;
-import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** A topic refuses a write, and will do so until an operator changes something. */
@@ -10,11 +14,11 @@ public final class RefusedWriteException extends PipelineException {
   private static final long serialVersionUID = 1;
 
   private final String topic;
-  private final Errors error;
+  private final ApiException error;
   private final @Nullable String table;
 
   /** {@code table} is null unless Kafka objects to one record, and that has a table's header. */
-  public RefusedWriteException(String topic, @Nullable String table, Errors error) {
+  public RefusedWriteException(String topic, @Nullable String table, ApiException error) {
     super("the topic " + topic + explain(error));
     this.topic = topic;
     this.table = table;
@@ -40,22 +44,24 @@ public final class RefusedWriteException extends PipelineException {
 
   /** For a write of one table's copied rows, where no other table is to blame for their size. */
   public RuntimeException whileCopying() {
-    return error == Errors.MESSAGE_TOO_LARGE
+    return error instanceof RecordTooLargeException
         ? new TableException(
             "a row is too large for the topic %s; shorten it, exclude its large column, or raise that topic's max.message.bytes"
                 .formatted(topic))
         : this;
   }
 
-  private static String explain(Errors error) {
+  private static String explain(ApiException error) {
     return switch (error) {
-      case MESSAGE_TOO_LARGE -> " refuses a record as too large; raise its max.message.bytes";
-      case RECORD_LIST_TOO_LARGE -> " refuses a record as too large; raise its segment.bytes";
-      case INVALID_RECORD ->
+      case RecordTooLargeException _ ->
+          " refuses a record as too large; raise its max.message.bytes";
+      case RecordBatchTooLargeException _ ->
+          " refuses a record as too large; raise its segment.bytes";
+      case InvalidRecordException _ ->
           " refuses a record, as a compacted one does if it has no key; set its cleanup.policy to delete";
-      case TOPIC_AUTHORIZATION_FAILED ->
+      case TopicAuthorizationException _ ->
           " is denied to this Kafka user; grant all operations on it";
-      default -> " refuses a write: " + error.message();
+      default -> " refuses a write: " + error.getMessage();
     };
   }
 }

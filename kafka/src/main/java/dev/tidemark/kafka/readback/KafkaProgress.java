@@ -2,7 +2,7 @@ package dev.tidemark.kafka.readback;
 
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
-import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LatestProgress;

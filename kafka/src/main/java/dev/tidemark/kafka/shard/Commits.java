@@ -1,10 +1,10 @@
 package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.kafka.batch.Headers;
 import dev.tidemark.kafka.common.Topic;
-import dev.tidemark.kafka.send.PendingBatch;
-import dev.tidemark.kafka.send.PendingBatches;
+import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.send.PendingBatch;
+import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.ProgressJson;

@@ -4,19 +4,19 @@ import dev.tidemark.bytes.LargeBuffers;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.Topic;
-import dev.tidemark.kafka.connection.BrokerClientPool;
-import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.send.PendingBatch;
-import dev.tidemark.kafka.send.Sender;
-import dev.tidemark.kafka.send.Writes;
+import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.kafka.protocol.connection.ClientSettings;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.send.PendingBatch;
+import dev.tidemark.kafka.protocol.send.Sender;
+import dev.tidemark.kafka.protocol.send.Writes;
 import dev.tidemark.kafka.topics.Topics;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 
 /** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
 public final class KafkaJournalWriter implements JournalWriter {
@@ -27,7 +27,7 @@ public final class KafkaJournalWriter implements JournalWriter {
 
   private final Topics topics;
   private final BrokerClientPool brokerClients;
-  private final Compression compression;
+  private final ClientSettings settings;
   private final Executor encoders;
   private final int shards;
   private final Sender sender;
@@ -36,7 +36,7 @@ public final class KafkaJournalWriter implements JournalWriter {
   public KafkaJournalWriter(Clients clients, Topics topics) {
     this.topics = topics;
     brokerClients = clients.brokerClients();
-    compression = clients.settings().compression();
+    settings = clients.settings();
     encoders = clients.encoders();
     shards = topics.shards();
     sender =
@@ -65,9 +65,11 @@ public final class KafkaJournalWriter implements JournalWriter {
 
   @Override
   public void append(int shard, byte[] batch) {
-    Compression codec = batch.length > PLAIN_ABOVE_BYTES ? Compression.NONE : compression;
+    TopicPartition partition = topics.names().partition(Topic.JOURNAL, shard);
     PendingBatch pendingBatch =
-        new PendingBatch(topics.names().partition(Topic.JOURNAL, shard), codec, encoders);
+        batch.length > PLAIN_ABOVE_BYTES
+            ? PendingBatch.uncompressed(partition, encoders)
+            : new PendingBatch(partition, settings.compression(), encoders);
     pendingBatch.add(batch.length + 16L, true, builder -> builder.add(null, Slice.of(batch)));
     sender.awaitRoom();
     sender.commit(List.of(pendingBatch), durable::incrementAndGet);

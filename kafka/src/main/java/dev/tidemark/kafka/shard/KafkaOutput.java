@@ -1,9 +1,9 @@
 package dev.tidemark.kafka.shard;
 
 import dev.tidemark.bytes.LargeBuffers;
-import dev.tidemark.kafka.batch.BatchBuilder;
-import dev.tidemark.kafka.batch.Headers;
-import dev.tidemark.kafka.send.PendingBatches;
+import dev.tidemark.kafka.protocol.batch.BatchBuilder;
+import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.model.row.Segment;

@@ -3,12 +3,13 @@ package dev.tidemark.kafka.shard;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import dev.tidemark.kafka.connection.BrokerClient;
-import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.TopicMetadata;
-import dev.tidemark.kafka.send.Committer;
-import dev.tidemark.kafka.send.PendingBatch;
-import dev.tidemark.kafka.send.Transactions;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.TopicMetadata;
+import dev.tidemark.kafka.protocol.read.TailReader;
+import dev.tidemark.kafka.protocol.send.Committer;
+import dev.tidemark.kafka.protocol.send.PendingBatch;
+import dev.tidemark.kafka.protocol.send.Transactions;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,8 +111,7 @@ record KafkaPartitions(
             brokerClient, absent.stream().map(TopicPartition::topic).distinct().toList());
     found.removeIf(partition ->
         missing.contains(partition.topic())
-            || (absent.contains(partition)
-                && brokerClient.absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED));
+            || (absent.contains(partition) && brokerClient.isDenied(partition)));
     return found;
   }
 

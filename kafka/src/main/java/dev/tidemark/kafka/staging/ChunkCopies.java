@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.BrokerClient;
-import dev.tidemark.kafka.connection.BrokerClientPool;
-import dev.tidemark.kafka.connection.Retries;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.kafka.protocol.connection.Retries;
+import dev.tidemark.kafka.protocol.connection.SingleRequests;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.Staged;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,8 +26,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,9 +61,9 @@ final class ChunkCopies {
   }
 
   /** Empty unless two brokers have stored the batch. Any copy that was stored is trimmed later. */
-  List<Staged.Copy> write(int shard, MemoryRecords batch) {
+  List<Staged.Copy> write(int shard, EncodedBatch batch) {
     if (!open) {
-      if (declinedBytes.addAndGet(batch.sizeInBytes()) >= TRY_AFTER_BYTES
+      if (declinedBytes.addAndGet(batch.bytes().remaining()) >= TRY_AFTER_BYTES
           && opening.compareAndSet(false, true)) {
         Thread.ofPlatform().name("chunk-topic").daemon().start(this::prepare);
       }
@@ -81,32 +82,15 @@ final class ChunkCopies {
    */
   Optional<Slice> read(List<Staged.Copy> copies, Predicate<Slice> isIntact) {
     return brokerClients.use(brokerClient -> {
-      List<Staged.Copy> left = new ArrayList<>(copies);
+      Map<TopicPartition, Long> left = new LinkedHashMap<>();
+      copies.forEach(copy -> left.put(new TopicPartition(topic, copy.partition()), copy.offset()));
       Retries retries =
           brokerClient.retries("read " + topic).ifTopicIsMissing(() -> forgetIfDeleted(left));
-      while (!left.isEmpty()) {
-        Errors passing = Errors.NONE;
-        for (Staged.Copy copy : List.copyOf(left)) {
-          SingleRequests.Answer answer =
-              SingleRequests.fetch(
-                  brokerClient, new TopicPartition(topic, copy.partition()), copy.offset());
-          if (answer.value().filter(isIntact).isPresent()) {
-            return answer.value();
-          } else if (answer.error() == Errors.NONE) {
-            left.remove(copy);
-          } else {
-            passing = answer.error();
-          }
-        }
-        if (passing != Errors.NONE) {
-          retries.failed(passing);
-        }
-      }
-      return Optional.empty();
+      return SingleRequests.fetchAny(brokerClient, left, isIntact, retries);
     });
   }
 
-  private void forgetIfDeleted(List<Staged.Copy> copies) {
+  private void forgetIfDeleted(Map<TopicPartition, Long> copies) {
     if (!topics.exists(topic)) {
       copies.clear();
     }
@@ -125,8 +109,8 @@ final class ChunkCopies {
     }
   }
 
-  /** A link may not have heard of the topic yet, or of a broker's loss, so it tries twice. */
-  private List<Staged.Copy> write(BrokerClient brokerClient, int shard, MemoryRecords batch) {
+  /** A client may not have heard of the topic yet, or of a broker's loss, so it tries twice. */
+  private List<Staged.Copy> write(BrokerClient brokerClient, int shard, EncodedBatch batch) {
     for (int attempt = 0; attempt < 2; attempt++) {
       Map<TopicPartition, Node> pair = pair(brokerClient, shard);
       Map<TopicPartition, Long> offsets = SingleRequests.produce(brokerClient, pair, batch);

@@ -6,13 +6,13 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingCodec;
-import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.common.Topic;
-import dev.tidemark.kafka.connection.Appends;
-import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.RunAddress;
 import java.util.ArrayList;
@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /**
  * Keeps scans' runs in the topic {@code _runs}, one block per batch so that each is fetched alone.
@@ -58,10 +57,9 @@ public final class KafkaRuns implements RunStore {
     List<RunAddress> addresses = new ArrayList<>();
     for (int first = 0; first < blocks.size(); first += PARTITIONS_PER_SHARD) {
       int end = Math.min(blocks.size(), first + PARTITIONS_PER_SHARD);
-      Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
+      Map<TopicPartition, EncodedBatch> batches = new HashMap<>();
       for (int index = first; index < end; index++) {
-        batches.put(
-            partition(shard, spread + index), EncodedBatch.of(Slice.of(blocks.get(index))).seal());
+        batches.put(partition(shard, spread + index), EncodedBatch.of(Slice.of(blocks.get(index))));
       }
       Map<TopicPartition, Long> offsets = append(batches);
       for (int index = first; index < end; index++) {
@@ -110,11 +108,12 @@ public final class KafkaRuns implements RunStore {
     return CompletableFuture.runAsync(empty, Thread::startVirtualThread).exceptionally(_ -> null);
   }
 
-  private Map<TopicPartition, Long> append(Map<TopicPartition, MemoryRecords> batches) {
+  private Map<TopicPartition, Long> append(Map<TopicPartition, EncodedBatch> batches) {
     try {
       return clients
           .brokerClients()
-          .use(brokerClient -> new Appends(brokerClient, null, this::create).append(batches));
+          .use(brokerClient ->
+              new Appends(brokerClient, null, this::create).appendUnnumbered(batches));
     } catch (RefusedWriteException e) {
       throw e.whileCopying();
     }

@@ -6,14 +6,14 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.copy.staging.StagingWriter;
-import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.common.Topic;
-import dev.tidemark.kafka.connection.Appends;
-import dev.tidemark.kafka.connection.BrokerClient;
-import dev.tidemark.kafka.connection.BrokerClientPool;
-import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.row.Segment;
@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +80,8 @@ public final class KafkaStaging implements StagingWriter {
         encoded.getLast().add(part);
       }
     }
-    Map<TopicPartition, MemoryRecords> batches = new HashMap<>();
-    parts.forEach(
-        (partition, some) -> batches.put(partition, EncodedBatch.of(Bundles.join(some)).seal()));
+    Map<TopicPartition, EncodedBatch> batches = new HashMap<>();
+    parts.forEach((partition, some) -> batches.put(partition, EncodedBatch.of(Bundles.join(some))));
     parts.clear();
     Map<TopicPartition, Staged> records = store(batches);
     return encoded.stream()
@@ -116,9 +114,9 @@ public final class KafkaStaging implements StagingWriter {
   }
 
   /** Where each batch went, without a hash. */
-  private Map<TopicPartition, Staged> store(Map<TopicPartition, MemoryRecords> batches) {
+  private Map<TopicPartition, Staged> store(Map<TopicPartition, EncodedBatch> batches) {
     Map<TopicPartition, Staged> records = new HashMap<>();
-    Map<TopicPartition, MemoryRecords> left = new HashMap<>();
+    Map<TopicPartition, EncodedBatch> left = new HashMap<>();
     batches.forEach((partition, batch) -> {
       List<Staged.Copy> written = copies.write(partition.partition(), batch);
       if (written.isEmpty()) {
@@ -145,7 +143,7 @@ public final class KafkaStaging implements StagingWriter {
         .map(Fetches.Fetched::value);
   }
 
-  private Map<TopicPartition, Long> append(int shard, Map<TopicPartition, MemoryRecords> batches) {
+  private Map<TopicPartition, Long> append(int shard, Map<TopicPartition, EncodedBatch> batches) {
     Semaphore turns = writes.computeIfAbsent(shard, _ -> new Semaphore(WRITES_PER_SHARD, true));
     try {
       turns.acquire();
@@ -153,8 +151,8 @@ public final class KafkaStaging implements StagingWriter {
       throw PipelineException.of("stage a chunk", e);
     }
     try {
-      return brokerClients.use(
-          brokerClient -> new Appends(brokerClient, null, topics::createFixed).append(batches));
+      return brokerClients.use(brokerClient ->
+          new Appends(brokerClient, null, topics::createFixed).appendUnnumbered(batches));
     } catch (RefusedWriteException e) {
       throw e.whileCopying();
     } finally {
@@ -173,8 +171,9 @@ public final class KafkaStaging implements StagingWriter {
     if (!found.isEmpty()) {
       return found;
     }
-    MemoryRecords nothing = EncodedBatch.of(Slice.utf8("")).seal();
-    new Appends(brokerClient, null, topics::createFixed).append(Map.of(partition, nothing));
+    EncodedBatch nothing = EncodedBatch.of(Slice.utf8(""));
+    new Appends(brokerClient, null, topics::createFixed)
+        .appendUnnumbered(Map.of(partition, nothing));
     return fetches.from(partition, offset, 1);
   }
 

@@ -9,14 +9,14 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Epochs;
-import dev.tidemark.kafka.batch.EncodedBatch;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
-import dev.tidemark.kafka.connection.Appends;
-import dev.tidemark.kafka.connection.BrokerClientPool;
-import dev.tidemark.kafka.connection.Fetches;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -31,7 +31,6 @@ import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,9 +176,9 @@ public final class KafkaCatalog implements Catalog {
   }
 
   private void append(Addition addition) {
-    MemoryRecords batch = EncodedBatch.of(Slice.of(Envelope.sealJson(VERSION, addition))).seal();
+    EncodedBatch batch = EncodedBatch.of(Slice.of(Envelope.sealJson(VERSION, addition)));
     brokerClients.use(brokerClient ->
-        new Appends(brokerClient, null, this::missing).append(Map.of(partition, batch)));
+        new Appends(brokerClient, null, this::missing).appendUnnumbered(Map.of(partition, batch)));
     catchUp();
   }
 

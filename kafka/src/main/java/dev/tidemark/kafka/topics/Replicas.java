@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.topics;
 
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

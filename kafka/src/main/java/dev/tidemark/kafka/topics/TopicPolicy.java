@@ -2,8 +2,8 @@ package dev.tidemark.kafka.topics;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

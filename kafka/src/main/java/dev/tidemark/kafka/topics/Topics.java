@@ -7,10 +7,11 @@ import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
-import dev.tidemark.kafka.connection.Clients;
-import dev.tidemark.kafka.connection.Fetches;
-import dev.tidemark.kafka.connection.Futures;
-import dev.tidemark.kafka.connection.TopicMetadata;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.TopicMetadata;
+import dev.tidemark.kafka.protocol.connection.Trimmer;
 import dev.tidemark.model.table.Placement;
 import java.util.Arrays;
 import java.util.Collection;
@@ -35,7 +36,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, finds, trims and deletes a pipeline's topics. Safe to share between threads. */
@@ -168,12 +168,11 @@ public final class Topics {
 
   /** The id of a fixed topic, which is created anew if it has been deleted. */
   public Uuid id(String topic) {
-    var found =
-        clients.brokerClients().use(brokerClient -> TopicMetadata.describe(brokerClient, topic));
-    if (found.error() == Errors.NONE
-        && found.partitionMetadata().size()
-            >= (topic.equals(names.of(Topic.CATALOG)) ? 1 : shards())) {
-      return found.topicId();
+    int partitions = topic.equals(names.of(Topic.CATALOG)) ? 1 : shards();
+    Optional<Uuid> found =
+        clients.brokerClients().use(client -> TopicMetadata.id(client, topic, partitions));
+    if (found.isPresent()) {
+      return found.get();
     }
     createFixed();
     return requireNonNull(maker().awaitAll(List.of(topic), _ -> true).get(topic)).topicId();

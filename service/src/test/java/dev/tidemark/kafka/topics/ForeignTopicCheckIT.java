@@ -3,7 +3,7 @@ package dev.tidemark.kafka.topics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.kafka.common.KafkaOptions;
-import dev.tidemark.kafka.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.Ports;
 import dev.tidemark.testing.Programs;

@@ -1,0 +1,168 @@
+package dev.tidemark.kafka.protocol.batch;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.RecordSink;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lays records out as one Kafka batch, with no object per record. All varints are signed, and a
+ * length of -1 stands for null.
+ *
+ * <pre>
+ * record = varint length | attributes: 0 | time delta: 0 | varint index
+ *          | varint length, key | varint length, value | varint headers | header*
+ * header = varint length, name | varint length, value
+ * </pre>
+ */
+public final class BatchBuilder implements RecordSink {
+  private static final int FLUSH_BYTES = 32 << 10;
+
+  private final Compression compression;
+  private final int expectedBytes;
+  private final ByteBufferOutputStream batch;
+  private final OutputStream compressor;
+  private final ByteWriter pending = new ByteWriter(256);
+  private final ByteWriter key = new ByteWriter(32);
+  private final ByteWriter value = new ByteWriter(256);
+  private final ByteWriter headers = new ByteWriter(96);
+
+  /** The same for all of a chunk's records. */
+  private final ByteWriter posHeader = new ByteWriter(32);
+
+  private long lastPos;
+  private int headerCount;
+  private Headers.Fixed fixed = Headers.NONE;
+  private int records;
+
+  public BatchBuilder(Compression compression, int expectedBytes) {
+    this.compression = compression;
+    this.expectedBytes = expectedBytes + 2 * DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    // The rest is taken at the first write, when a codec has let go of its copies of a large row.
+    batch = new ByteBufferOutputStream(Math.min(this.expectedBytes, FLUSH_BYTES));
+    batch.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    compressor = compression.wrapForOutput(batch, RecordBatch.MAGIC_VALUE_V2);
+  }
+
+  /** Sets the headers that name the table, for the records that are finished from now on. */
+  public BatchBuilder about(Headers.Fixed table) {
+    fixed = table;
+    return this;
+  }
+
+  @Override
+  public ByteWriter key() {
+    return key;
+  }
+
+  @Override
+  public ByteWriter value() {
+    return value;
+  }
+
+  @Override
+  public void header(Slice name, long number) {
+    Headers.write(headers, name, number);
+    headerCount++;
+  }
+
+  @Override
+  public void header(Slice name, Slice text) {
+    Headers.writeSized(headers, name);
+    Headers.writeSized(headers, text);
+    headerCount++;
+  }
+
+  @Override
+  public void finish(long seq, long pos) {
+    headers.write(fixed.bytes());
+    headerCount += fixed.count();
+    header(Headers.SEQ, seq);
+    if (posHeader.length() == 0 || pos != lastPos) {
+      lastPos = pos;
+      posHeader.setLength(0);
+      Headers.write(posHeader, Headers.POS, pos);
+    }
+    headers.write(posHeader.slice());
+    headerCount++;
+    add(key.length() == 0 ? null : key.slice(), value.length() == 0 ? null : value.slice());
+    key.setLength(0);
+    value.setLength(0);
+  }
+
+  /** Adds a record that has only the headers given since the last one. */
+  public void add(@Nullable Slice recordKey, @Nullable Slice recordValue) {
+    pending.writeSignedVarLong(
+        2L
+            + ByteUtils.sizeOfVarint(records)
+            + sizeOf(recordKey)
+            + sizeOf(recordValue)
+            + ByteUtils.sizeOfVarint(headerCount)
+            + headers.length());
+    pending.writeByte(0);
+    pending.writeByte(0);
+    pending.writeSignedVarLong(records++);
+    writeSized(recordKey);
+    writeSized(recordValue);
+    pending.writeSignedVarLong(headerCount);
+    pending.write(headers.slice());
+    headers.setLength(0);
+    headerCount = 0;
+    if (pending.length() >= FLUSH_BYTES) {
+      flush();
+    }
+  }
+
+  public EncodedBatch build() {
+    flush();
+    try {
+      compressor.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new EncodedBatch(batch.buffer().flip(), records, compression.type());
+  }
+
+  private static int sizeOf(@Nullable Slice bytes) {
+    return bytes == null ? 1 : ByteUtils.sizeOfVarint(bytes.length()) + bytes.length();
+  }
+
+  private void writeSized(@Nullable Slice bytes) {
+    if (bytes == null) {
+      pending.writeSignedVarLong(-1);
+      return;
+    }
+    pending.writeSignedVarLong(bytes.length());
+    if (bytes.length() < FLUSH_BYTES) {
+      pending.write(bytes);
+    } else {
+      flush();
+      compress(bytes);
+    }
+  }
+
+  private void flush() {
+    compress(pending.slice());
+    pending.setLength(0);
+  }
+
+  private void compress(Slice bytes) {
+    // Left to itself the stream grows by a tenth at a time, and copies everything each time.
+    if (batch.remaining() < Math.min(bytes.length(), FLUSH_BYTES)) {
+      batch.ensureRemaining(Math.max(expectedBytes - batch.position(), batch.position() / 2));
+    }
+    try {
+      compressor.write(bytes.array(), bytes.offset(), bytes.length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

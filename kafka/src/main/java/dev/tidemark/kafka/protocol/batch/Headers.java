@@ -1,0 +1,48 @@
+package dev.tidemark.kafka.protocol.batch;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Decimal;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.output.Lane;
+
+/** The Kafka headers of output records. Numbers are in decimal. */
+public final class Headers {
+  public static final Slice TABLE = Slice.utf8("table");
+  static final Slice LANE = Slice.utf8("lane");
+  private static final Slice FRESH_SEQ = Slice.utf8("fresh_seq");
+  public static final Slice SEQ = Slice.utf8("seq");
+  public static final Slice POS = Slice.utf8("pos");
+  static final Fixed NONE = new Fixed(Slice.utf8(""), 0);
+
+  /** Headers that many records share, already laid out. */
+  public record Fixed(Slice bytes, int count) {}
+
+  private Headers() {}
+
+  public static Fixed of(Lane lane) {
+    ByteWriter out = new ByteWriter(64);
+    writeSized(out, TABLE);
+    writeSized(out, Slice.utf8(lane.capture().name().toString()));
+    int count = 1;
+    if (lane.capture().placement().lanes() > 1) {
+      write(out, LANE, lane.index());
+      count++;
+    }
+    if (lane.freshSeq() > 0) {
+      write(out, FRESH_SEQ, lane.freshSeq());
+      count++;
+    }
+    return new Fixed(out.slice(), count);
+  }
+
+  static void write(ByteWriter out, Slice name, long number) {
+    writeSized(out, name);
+    out.writeSignedVarLong(Decimal.length(number));
+    Decimal.write(out, number);
+  }
+
+  static void writeSized(ByteWriter out, Slice bytes) {
+    out.writeSignedVarLong(bytes.length());
+    out.write(bytes);
+  }
+}

@@ -1,0 +1,286 @@
+package dev.tidemark.kafka.protocol.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.common.PipelineException;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connections to the brokers, for one thread at a time, with one request in flight on each. Kafka's
+ * own network client does the connecting, security and version checks. An interrupt ends any wait.
+ */
+public final class BrokerClient implements AutoCloseable {
+  private static final int POLL_MILLIS = 100;
+  private static final int DOUBT_MILLIS = 500;
+
+  /** A write that only waited for a lost broker's replicas is answered within this. */
+  private static final int GRACE_MILLIS = 250;
+
+  private final Set<Node> used = new HashSet<>();
+  private final Map<String, Integer> refusedBytes = new HashMap<>();
+  private final Metrics metrics = new Metrics();
+  private final BrokerMonitor brokerMonitor;
+  private final MetadataCache metadata;
+  private final NetworkClient client;
+  private final String bootstrap;
+  private final int requestTimeoutMillis;
+
+  BrokerClient(
+      Map<String, Object> properties, int requestTimeoutMillis, BrokerMonitor brokerMonitor) {
+    this.brokerMonitor = brokerMonitor;
+    ProducerConfig config = new ProducerConfig(properties);
+    List<String> servers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
+    bootstrap = String.join(",", servers);
+    this.requestTimeoutMillis = requestTimeoutMillis;
+    LogContext context = new LogContext();
+    long maxAgeMillis = config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG);
+    metadata = new MetadataCache(maxAgeMillis, context, brokerMonitor);
+    ClientUtils.maybeBootstrapMetadataSynchronously(config, servers, metadata);
+    client =
+        ClientUtils.createNetworkClient(
+            config,
+            servers,
+            metrics,
+            "link",
+            context,
+            new ApiVersions(),
+            MonotonicTime.CLOCK,
+            1,
+            metadata,
+            null,
+            null);
+    FetchMemoryPool.budget(client);
+  }
+
+  /** Starts the clock on one operation. {@code what} completes "cannot ...". */
+  public Retries retries(String what) {
+    return new Retries(this, what + " at " + bootstrap, 2L * requestTimeoutMillis);
+  }
+
+  /** The leaders that are known. Topics not seen before are first looked up, all in one request. */
+  public Map<TopicPartition, Node> leaders(Collection<TopicPartition> partitions) {
+    heedBrokerMonitor();
+    if (metadata.want(partitions.stream().map(TopicPartition::topic).toList())) {
+      refresh();
+    }
+    Cluster cluster = metadata.fetch();
+    Map<TopicPartition, Node> leaders = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      Node leader = cluster.leaderFor(partition);
+      if (leader != null) {
+        leaders.put(partition, leader);
+      }
+    }
+    return leaders;
+  }
+
+  /**
+   * A broker that has been cut off still claims what it led, and answers reads from its old copy.
+   * Kafka's client keeps the later of two leaders, so a second broker's word exposes it.
+   */
+  public void confirmLeaders(Collection<TopicPartition> partitions) {
+    List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
+    metadata.want(names);
+    for (MetadataResponse answer : TopicMetadata.ofTwo(this, names)) {
+      metadata.updateWithCurrentRequestVersion(answer, true, now());
+    }
+  }
+
+  /** The smallest batch that each topic has refused as too large on this link. */
+  Map<String, Integer> refusedBytes() {
+    return refusedBytes;
+  }
+
+  /** A hash of the topic's id as it was last heard of, or zero. */
+  public int topicId(String topic) {
+    return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID).hashCode();
+  }
+
+  /** Why {@link #leaders} left this partition out. */
+  public Errors absence(TopicPartition partition) {
+    if (metadata.absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED) {
+      // A denial is not tried again, so it must not be an old one.
+      refresh();
+    }
+    return metadata.absence(partition);
+  }
+
+  public boolean isDenied(TopicPartition partition) {
+    return absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED;
+  }
+
+  public @Nullable Node anyBroker() {
+    heedBrokerMonitor();
+    return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
+  }
+
+  /** Connects if need be. If this is false, a request would not have left. */
+  public boolean reaches(Node broker) {
+    heedBrokerMonitor();
+    try {
+      return !metadata.isDropped(broker)
+          && NetworkClientUtils.awaitReady(
+              client, broker, MonotonicTime.CLOCK, requestTimeoutMillis);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Null if there is no such broker or no answer came; the request may then still take effect. */
+  public @Nullable AbstractResponse call(
+      @Nullable Node broker, AbstractRequest.Builder<?> request) {
+    return broker == null ? null : call(Map.of(broker, request)).get(broker);
+  }
+
+  /** Asks these brokers side by side. One that gives no answer is left out of the result. */
+  public Map<Node, AbstractResponse> call(Map<Node, AbstractRequest.Builder<?>> requests) {
+    Map<Node, AbstractResponse> answers = new HashMap<>();
+    Map<Node, ClientResponse> ended = new HashMap<>();
+    Map<Node, AbstractRequest.Builder<?>> unsent = new HashMap<>(requests);
+    long startedAt = now();
+    long connectBy = startedAt + requestTimeoutMillis;
+    long doubtAt = startedAt + DOUBT_MILLIS;
+    long giveUpAt = Long.MAX_VALUE;
+    int version = metadata.updateVersion();
+    used.addAll(requests.keySet());
+    // A request to a living broker may be waiting for one that it has sent to a dead one.
+    List<Node> involved =
+        Stream.concat(metadata.fetch().nodes().stream(), requests.keySet().stream()).toList();
+    int sent = 0;
+    while (true) {
+      for (Node broker : List.copyOf(unsent.keySet())) {
+        long now = now();
+        if (client.ready(broker, now)) {
+          client.send(
+              client.newClientRequest(
+                  broker.idString(),
+                  requireNonNull(unsent.remove(broker)),
+                  now,
+                  true,
+                  requestTimeoutMillis,
+                  response -> ended.put(broker, response)),
+              now);
+          sent++;
+        } else if (client.connectionFailed(broker) || now > connectBy) {
+          NetworkClientUtils.maybeThrowAuthFailure(client, broker);
+          unsent.remove(broker);
+        }
+      }
+      if (unsent.isEmpty() && ended.size() == sent) {
+        break;
+      }
+      if (now() > doubtAt) {
+        doubtAt = now() + DOUBT_MILLIS;
+        brokerMonitor.watch(now());
+        metadata.requestUpdate(false);
+      }
+      if (metadata.updateVersion() != version && involved.stream().anyMatch(metadata::isDropped)) {
+        giveUpAt = Math.min(giveUpAt, Math.max(now() + GRACE_MILLIS, startedAt + DOUBT_MILLIS));
+      }
+      if (now() > giveUpAt) {
+        requests.keySet().forEach(broker -> client.disconnect(broker.idString()));
+      }
+      poll(POLL_MILLIS);
+      if (unsent.isEmpty() && ended.size() == sent) {
+        break;
+      }
+    }
+    ended.forEach((broker, response) -> {
+      if (response.versionMismatch() != null) {
+        throw response.versionMismatch();
+      }
+      if (response.hasResponse()) {
+        answers.put(broker, response.responseBody());
+      }
+    });
+    return answers;
+  }
+
+  /** Whether Kafka has given up a broker that this link has used. Asks it afresh. */
+  public boolean missesBroker() {
+    refresh();
+    return used.stream().anyMatch(metadata::isDropped);
+  }
+
+  /** Asks for the topics' leaders again, and waits a little for the answer. */
+  public void refresh() {
+    int version = metadata.requestUpdate(false);
+    long until = now() + 5 * POLL_MILLIS;
+    while (metadata.updateVersion() == version && now() < until) {
+      poll(POLL_MILLIS);
+    }
+    try {
+      metadata.maybeThrowAnyException();
+    } catch (TopicAuthorizationException e) {
+      // One topic must not stop the link's others. Whoever needs it learns why from its absence.
+    }
+  }
+
+  public void pause(long millis) {
+    long until = now() + millis;
+    for (long left = millis; left > 0; left = until - now()) {
+      poll(left);
+    }
+  }
+
+  /**
+   * Kafka's client keeps each answer, which may be megabytes, until it next polls. The next
+   * borrower is unlikely to want the same topics.
+   */
+  void forgetAnswers() {
+    poll(0);
+    metadata.forgetIfMany();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+
+  private void poll(long millis) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new PipelineException("interrupted while waiting for Kafka");
+    }
+    heedBrokerMonitor();
+    client.poll(millis, now());
+  }
+
+  private void heedBrokerMonitor() {
+    for (Node gone : metadata.heedBrokerMonitor(now())) {
+      // The delay is zero for a broker that was never called, and disconnecting that would throw.
+      if (client.connectionDelay(gone, now()) > 0) {
+        client.disconnect(gone.idString());
+      }
+    }
+  }
+
+  private static long now() {
+    return MonotonicTime.CLOCK.milliseconds();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.kafka.protocol.connection;
+
+import dev.tidemark.bytes.LargeBuffers;
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.memory.MemoryPool;
+
+/**
+ * Has a client take the memory for answers from {@link LargeBuffers}. A broker sends a record
+ * whole, whatever limit a fetch names, and only here is its size known before it is in memory.
+ * Kafka's clients have no setting for their pool, so it is put in by reflection.
+ */
+public final class FetchMemoryPool implements MemoryPool {
+  private FetchMemoryPool() {}
+
+  /** Before its first connection, as is the other form. */
+  static <C extends KafkaConsumer<?, ?>> C budget(C consumer) {
+    install(consumer, List.of("delegate", "client", "client", "selector"));
+    return consumer;
+  }
+
+  static void budget(NetworkClient client) {
+    install(client, List.of("selector"));
+  }
+
+  /** A consumer keeps its last answer until the next, which may have to wait for another turn. */
+  public static void letGoIfLarge(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
+    if (LargeBuffers.hasTurn()) {
+      long position = consumer.position(partition);
+      consumer.unsubscribe();
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, position);
+    }
+  }
+
+  private static void install(Object client, List<String> pathToSelector) {
+    try {
+      Object owner = client;
+      for (String name : pathToSelector) {
+        owner = field(owner, name).get(owner);
+      }
+      field(owner, "memoryPool").set(owner, new FetchMemoryPool());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Kafka's client hides its memory pool", e);
+    }
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  @Override
+  public ByteBuffer tryAllocate(int bytes) {
+    return ByteBuffer.wrap(LargeBuffers.allocate(bytes));
+  }
+
+  @Override
+  public void release(ByteBuffer buffer) {}
+
+  @Override
+  public long size() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public long availableMemory() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean isOutOfMemory() {
+    return false;
+  }
+}

@@ -1,0 +1,257 @@
+package dev.tidemark.kafka.protocol.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/**
+ * Reads exactly the asked part of a partition, whether committed or not. A consumer would read
+ * ahead and copy, which is waste when each record is megabytes and the next one wanted is
+ * elsewhere.
+ */
+public final class Fetches {
+  /**
+   * The last version that only a leader answers. A follower that is behind would say that it has no
+   * such offset, which passes for lost data.
+   */
+  public static final short FETCH_VERSION = 10;
+
+  /** A compressed answer is opened only this far, and the rest is fetched again. */
+  private static final int OPENED_BYTES = 1 << 20;
+
+  private static final int BULK_BYTES = OPENED_BYTES / 8;
+  private static final int SETTLE_MILLIS = 50;
+
+  private final BrokerClient brokerClient;
+  private final Runnable recreateTopics;
+
+  /** A transaction's marker has an empty value. */
+  public record Fetched(long offset, Slice value) {}
+
+  public Fetches(BrokerClient brokerClient, Runnable recreateTopics) {
+    this.brokerClient = brokerClient;
+    this.recreateTopics = recreateTopics;
+  }
+
+  /** Above every write that was acknowledged before the call, even just after a new election. */
+  public long end(TopicPartition partition) {
+    return offset(partition, ListOffsetsRequest.LATEST_TIMESTAMP);
+  }
+
+  public long start(TopicPartition partition) {
+    return offset(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+  }
+
+  /**
+   * Gives the value of each record that was there before the call, and is not trimmed meanwhile.
+   */
+  public void all(TopicPartition partition, Consumer<Slice> sink) {
+    long end = end(partition);
+    for (long offset = 0; offset < end; ) {
+      List<Fetched> records = from(partition, offset, BULK_BYTES);
+      records.stream().map(Fetched::value).filter(value -> value.length() > 0).forEach(sink);
+      offset =
+          records.isEmpty()
+              ? Math.max(offset + 1, start(partition))
+              : records.getLast().offset() + 1;
+    }
+  }
+
+  /** As {@link #end}, with one request to each leader. */
+  public Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
+    return offsets(
+        partitions,
+        ListOffsetsRequest.LATEST_TIMESTAMP,
+        brokerClient.retries("read the ends of topics"));
+  }
+
+  private long offset(TopicPartition partition, long timestamp) {
+    return requireNonNull(offsets(Set.of(partition), timestamp, retries(partition)).get(partition));
+  }
+
+  private Map<TopicPartition, Long> offsets(
+      Set<TopicPartition> partitions, long timestamp, Retries retries) {
+    Map<TopicPartition, Long> found = new HashMap<>();
+    Set<TopicPartition> left = new HashSet<>(partitions);
+    while (!left.isEmpty()) {
+      Errors error = Errors.NETWORK_EXCEPTION;
+      Map<TopicPartition, Node> leaders = brokerClient.leaders(left);
+      Map<Node, List<ListOffsetsRequestData.ListOffsetsTopic>> questions = new HashMap<>();
+      for (TopicPartition partition : left) {
+        Node leader = leaders.get(partition);
+        if (leader == null) {
+          error = brokerClient.absence(partition);
+          continue;
+        }
+        var wanted =
+            new ListOffsetsRequestData.ListOffsetsPartition()
+                .setPartitionIndex(partition.partition())
+                .setTimestamp(timestamp);
+        questions
+            .computeIfAbsent(leader, _ -> new ArrayList<>())
+            .add(
+                new ListOffsetsRequestData.ListOffsetsTopic()
+                    .setName(partition.topic())
+                    .setPartitions(List.of(wanted)));
+      }
+      Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+      questions.forEach((leader, topics) ->
+          requests.put(
+              leader,
+              ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+                  .setTargetTimes(topics)));
+      for (AbstractResponse answer : brokerClient.call(requests).values()) {
+        for (var topic : ((ListOffsetsResponse) answer).topics()) {
+          var result = topic.partitions().getFirst();
+          TopicPartition partition = new TopicPartition(topic.name(), result.partitionIndex());
+          if (result.errorCode() == Errors.NONE.code()) {
+            found.put(partition, result.offset());
+            left.remove(partition);
+          } else {
+            error = Errors.forCode(result.errorCode());
+          }
+        }
+      }
+      if (!left.isEmpty()) {
+        retries.failed(error);
+      }
+    }
+    return found;
+  }
+
+  /**
+   * The records from {@code offset} on: at least one, and about {@code maxBytes} at most. Empty if
+   * the partition has no such offset.
+   *
+   * @throws DamagedDataException if what is stored there fails Kafka's checksum
+   */
+  public List<Fetched> from(TopicPartition partition, long offset, int maxBytes) {
+    Retries retries = retries(partition);
+    while (true) {
+      var answer = fetch(partition, offset, maxBytes, IsolationLevel.READ_UNCOMMITTED, retries);
+      if (answer.isEmpty()) {
+        return List.of();
+      }
+      List<Fetched> records = parse(FetchResponse.recordsOrFail(answer.get()), offset);
+      // A new leader hides records that it holds until its followers have checked in.
+      if (!records.isEmpty() || offset >= end(partition)) {
+        return records;
+      }
+      retries.failed(Errors.OFFSET_NOT_AVAILABLE);
+    }
+  }
+
+  /**
+   * The batches from {@code offset} on whose transactions have ended, still compressed, and which
+   * of those were aborted. It waits a moment if there are none. Empty if there is no such offset.
+   */
+  public Optional<FetchResponseData.PartitionData> settled(
+      TopicPartition partition, long offset, int maxBytes) {
+    return fetch(partition, offset, maxBytes, IsolationLevel.READ_COMMITTED, retries(partition));
+  }
+
+  private Optional<FetchResponseData.PartitionData> fetch(
+      TopicPartition partition,
+      long offset,
+      int maxBytes,
+      IsolationLevel isolation,
+      Retries retries) {
+    var wanted =
+        new FetchRequest.PartitionData(Uuid.ZERO_UUID, offset, -1, maxBytes, Optional.empty());
+    int waitMillis = isolation == IsolationLevel.READ_COMMITTED ? SETTLE_MILLIS : 0;
+    while (true) {
+      var request =
+          FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, Map.of(partition, wanted))
+              .isolationLevel(isolation);
+      FetchResponse response = (FetchResponse) call(partition, request, retries);
+      Errors error = response.error();
+      if (error == Errors.NONE) {
+        var result = response.data().responses().getFirst().partitions().getFirst();
+        error = Errors.forCode(result.errorCode());
+        if (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE) {
+          return error == Errors.NONE ? Optional.of(result) : Optional.empty();
+        }
+      }
+      retries.failed(error);
+    }
+  }
+
+  public Optional<Slice> last(TopicPartition partition) {
+    while (true) {
+      long end = end(partition);
+      List<Fetched> found = end == 0 ? List.of() : from(partition, end - 1, 1);
+      // Others may have appended meanwhile, and trimmed what was the last.
+      if (!found.isEmpty() || end(partition) == end) {
+        return found.stream().findFirst().map(Fetched::value);
+      }
+    }
+  }
+
+  private Retries retries(TopicPartition partition) {
+    return brokerClient.retries("read " + partition).ifTopicIsMissing(recreateTopics);
+  }
+
+  private AbstractResponse call(
+      TopicPartition partition, AbstractRequest.Builder<?> request, Retries retries) {
+    while (true) {
+      Node leader = brokerClient.leaders(List.of(partition)).get(partition);
+      AbstractResponse response = brokerClient.call(leader, request);
+      if (response != null) {
+        return response;
+      }
+      retries.failed(leader == null ? brokerClient.absence(partition) : Errors.NETWORK_EXCEPTION);
+    }
+  }
+
+  private static List<Fetched> parse(Records stored, long offset) {
+    List<Fetched> records = new ArrayList<>();
+    long[] openedBytes = {0};
+    for (RecordBatch batch : stored.batches()) {
+      Predicate<Record> keep =
+          record -> {
+            if (record.offset() >= offset) {
+              ByteBuffer value =
+                  record.hasValue() && !batch.isControlBatch()
+                      ? record.value()
+                      : ByteBuffer.allocate(0);
+              openedBytes[0] += value.remaining();
+              int start = value.arrayOffset() + value.position();
+              records.add(
+                  new Fetched(record.offset(), new Slice(value.array(), start, value.remaining())));
+            }
+            return openedBytes[0] < OPENED_BYTES;
+          };
+      if (!StoredRecords.visit(batch, keep)) {
+        break;
+      }
+    }
+    return records;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tidemark.kafka.protocol.connection;
+
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A process's limits on memory for records on their way to and from Kafka. They follow the heap.
+ */
+public final class MemoryLimits {
+  /** Enough to keep every encoder busy on one table while a commit is under way. */
+  private static final int BATCHES_PER_SENDER = 12;
+
+  /** Twice a chunk of the default size, as it is held compressed and plain for a moment. */
+  private static final long CHUNK_BYTES = 8 << 20;
+
+  private final long batchBytes;
+  private final long sharedBytes;
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final Semaphore prefetches;
+
+  MemoryLimits(long heapBytes) {
+    batchBytes = Math.clamp(heapBytes / 256, 128 << 10, 8 << 20);
+    sharedBytes = heapBytes / 16;
+    prefetches = new Semaphore((int) Math.clamp(heapBytes / 12 / CHUNK_BYTES, 1, 32));
+  }
+
+  /** A broker takes one batch of a partition at a time, so large ones are the way to go fast. */
+  public long batchBytes() {
+    return batchBytes;
+  }
+
+  /** A sender that holds little always has room, so it waits only for its own writes. */
+  public boolean hasRoom(long senderBytes) {
+    return senderBytes < batchBytes / 2
+        || (senderBytes < BATCHES_PER_SENDER * batchBytes && heldBytes.get() < sharedBytes);
+  }
+
+  public void hold(long bytes) {
+    heldBytes.addAndGet(bytes);
+  }
+
+  /** One permit for each staged chunk that may be fetched before it is needed. */
+  public Semaphore prefetches() {
+    return prefetches;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.kafka.protocol.connection;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one {@link BrokerClient} knows of the brokers, and of the topics that it has been asked
+ * about.
+ */
+final class MetadataCache extends Metadata {
+  private static final int MANY_TOPICS = 32;
+
+  private final BrokerMonitor brokerMonitor;
+  private final Set<String> wanted = new HashSet<>();
+  private final Set<String> answered = new HashSet<>();
+  private Set<String> forgotten = Set.of();
+  private BrokerMonitor.@Nullable Loss heeded;
+
+  MetadataCache(long maxAgeMillis, LogContext context, BrokerMonitor brokerMonitor) {
+    super(5, 250, maxAgeMillis, context, new ClusterResourceListeners());
+    this.brokerMonitor = brokerMonitor;
+    heeded = brokerMonitor.loss();
+  }
+
+  /** Returns whether any of them is new. */
+  boolean want(Collection<String> topics) {
+    return wanted.addAll(topics);
+  }
+
+  /** Each new topic costs a request and an update as long as the list of those that are wanted. */
+  void forgetIfMany() {
+    if (wanted.size() > MANY_TOPICS) {
+      forgotten = Set.copyOf(wanted);
+      wanted.clear();
+      answered.clear();
+    }
+  }
+
+  @Override
+  protected boolean retainTopic(String topic, boolean isInternal, long nowMillis) {
+    return wanted.contains(topic) || !forgotten.contains(topic);
+  }
+
+  @Override
+  protected MetadataRequest.Builder newMetadataRequestBuilder() {
+    return new MetadataRequest.Builder(List.copyOf(wanted), false);
+  }
+
+  @Override
+  public synchronized void update(
+      int requestVersion, MetadataResponse answer, boolean partial, long nowMillis) {
+    super.update(requestVersion, answer, partial, nowMillis);
+    if (!partial) {
+      answered.clear();
+      brokerMonitor.hear(answer, nowMillis);
+    }
+    answer.topicMetadata().forEach(topic -> answered.add(topic.topic()));
+  }
+
+  /** Takes in a loss that another link has heard of, and returns the brokers that are gone. */
+  List<Node> heedBrokerMonitor(long nowMillis) {
+    BrokerMonitor.Loss loss = brokerMonitor.loss();
+    if (loss == null || loss.equals(heeded)) {
+      return List.of();
+    }
+    heeded = loss;
+    if (loss.millis() <= lastSuccessfulUpdate()) {
+      return List.of();
+    }
+    List<Node> before = fetch().nodes();
+    updateWithCurrentRequestVersion(loss.brokersOnly(), true, nowMillis);
+    requestUpdate(true);
+    return before.stream().filter(this::isDropped).toList();
+  }
+
+  /** Whether Kafka has given this broker up. */
+  boolean isDropped(Node broker) {
+    Cluster cluster = fetch();
+    return broker.id() >= 0
+        && !cluster.isBootstrapConfigured()
+        && cluster.nodeById(broker.id()) == null;
+  }
+
+  /** Why the partition has no leader here. Only a broker's word makes a topic count as missing. */
+  Errors absence(TopicPartition partition) {
+    Cluster cluster = fetch();
+    if (cluster.unauthorizedTopics().contains(partition.topic())) {
+      return Errors.TOPIC_AUTHORIZATION_FAILED;
+    }
+    if (cluster.isBootstrapConfigured() || !answered.contains(partition.topic())) {
+      return Errors.NETWORK_EXCEPTION;
+    }
+    return cluster.partition(partition) == null
+        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+        : Errors.LEADER_NOT_AVAILABLE;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.tidemark.kafka.protocol.read;
+
+import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.StoredRecords;
+import dev.tidemark.kafka.topics.Topics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Reads the committed records of a partition once through, with one of them open at a time. Kafka's
+ * consumer opens a number of records at once, whatever their size. Safe to share between threads.
+ */
+public final class CommittedReads {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int FETCH_BYTES = 2 << 20;
+  private static final long STOPPED = Long.MAX_VALUE;
+
+  private final BrokerClientPool brokerClients;
+  private final Topics topics;
+
+  public CommittedReads(BrokerClientPool brokerClients, Topics topics) {
+    this.brokerClients = brokerClients;
+    this.topics = topics;
+  }
+
+  /**
+   * Visits records from this offset, or the oldest that is kept, until the visitor returns false or
+   * all that was written before the call is settled. A commit reaches its partitions one by one, so
+   * the last stable offset would be too early an end: progress may already tell of records above
+   * it.
+   */
+  public void committed(
+      TopicPartition partition,
+      long fromOffset,
+      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
+    Topics.Extent extent = topics.extent(partition);
+    long next = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
+    long movedNanos = System.nanoTime();
+    boolean stalled = false;
+    while (next < extent.end()) {
+      long reached = visit(partition, fetch(partition, next, stalled), next, visitor);
+      LargeBuffers.endTurn();
+      stalled = reached == next;
+      next = reached;
+      if (!stalled) {
+        movedNanos = System.nanoTime();
+      } else if (System.nanoTime() - movedNanos > PATIENCE.toNanos()) {
+        throw new PipelineException(
+            "cannot read " + partition + ": Kafka does not answer, or a transaction stays open");
+      }
+    }
+  }
+
+  /** A deposed leader answers with nothing new, so after such an answer others are asked. */
+  private FetchResponseData.PartitionData fetch(
+      TopicPartition partition, long offset, boolean stalled) {
+    Optional<FetchResponseData.PartitionData> answer =
+        stalled
+            ? Optional.empty()
+            : brokerClients.use(brokerClient ->
+                new Fetches(brokerClient, () -> {}).settled(partition, offset, FETCH_BYTES));
+    return answer
+        .or(() ->
+            topics.fromLeader(
+                partition, fetches -> fetches.settled(partition, offset, FETCH_BYTES)))
+        .orElseThrow(() ->
+            new PipelineException(
+                "cannot read %s: offset %d has been deleted".formatted(partition, offset)));
+  }
+
+  /** Returns the offset to go on from. */
+  private static long visit(
+      TopicPartition partition,
+      FetchResponseData.PartitionData answer,
+      long from,
+      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
+    boolean isLarge = LargeBuffers.isLarge(FetchResponse.recordsSize(answer));
+    Predicate<Record> each =
+        record -> {
+          boolean goesOn = record.offset() < from || visitor.test(copy(partition, record));
+          if (!isLarge) {
+            LargeBuffers.endTurn();
+          }
+          return goesOn;
+        };
+    var aborted =
+        new ArrayList<>(Optional.ofNullable(answer.abortedTransactions()).orElse(List.of()));
+    long next = from;
+    for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
+      // An aborted transaction lasts from its first offset to its producer's next marker.
+      Predicate<FetchResponseData.AbortedTransaction> includesBatch =
+          one -> one.producerId() == batch.producerId() && one.firstOffset() <= batch.lastOffset();
+      if (batch.isControlBatch()) {
+        aborted.removeIf(includesBatch);
+      } else if (!(batch.isTransactional() && aborted.stream().anyMatch(includesBatch))
+          && !open(partition, batch, each)) {
+        return STOPPED;
+      }
+      next = batch.nextOffset();
+    }
+    return next;
+  }
+
+  private static boolean open(TopicPartition partition, RecordBatch batch, Predicate<Record> each) {
+    if (!batch.isValid()) {
+      throw new PipelineException("cannot read " + partition + ": a batch fails its checksum");
+    }
+    return StoredRecords.visit(batch, each);
+  }
+
+  private static ConsumerRecord<byte[], byte[]> copy(TopicPartition partition, Record record) {
+    return new ConsumerRecord<>(
+        partition.topic(),
+        partition.partition(),
+        record.offset(),
+        ConsumerRecord.NO_TIMESTAMP,
+        TimestampType.NO_TIMESTAMP_TYPE,
+        record.keySize(),
+        record.valueSize(),
+        Utils.toNullableArray(record.key()),
+        Utils.toNullableArray(record.value()),
+        new RecordHeaders(record.headers()),
+        Optional.empty());
+  }
+}

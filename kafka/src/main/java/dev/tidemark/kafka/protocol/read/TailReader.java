@@ -1,0 +1,144 @@
+package dev.tidemark.kafka.protocol.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.Decimal;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.Retries;
+import dev.tidemark.kafka.protocol.connection.StoredRecords;
+import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.delivery.TailScan;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/** Reads the tails of many partitions side by side. A consumer would show no producer or marker. */
+public final class TailReader {
+  private static final int PARTITION_BYTES = 1 << 20;
+  private static final int ANSWER_BYTES = 2 << 20;
+
+  private final BrokerClient brokerClient;
+  private final Topics topics;
+  private final Map<TopicPartition, TailScan> scans;
+
+  /** The next offset of each partition that is still being read. */
+  private final Map<TopicPartition, Long> left = new LinkedHashMap<>();
+
+  public TailReader(BrokerClient brokerClient, Topics topics, Map<TopicPartition, TailScan> scans) {
+    this.brokerClient = brokerClient;
+    this.topics = topics;
+    this.scans = scans;
+    scans.forEach((partition, scan) -> left.put(partition, scan.from()));
+  }
+
+  public void read() {
+    Retries retries = brokerClient.retries("read the latest output");
+    while (!left.isEmpty()) {
+      Map<TopicPartition, Long> before = Map.copyOf(left);
+      Errors error = Errors.NETWORK_EXCEPTION;
+      for (AbstractResponse answer : brokerClient.call(requests()).values()) {
+        for (var topic : ((FetchResponse) answer).data().responses()) {
+          for (var result : topic.partitions()) {
+            take(new TopicPartition(topic.topic(), result.partitionIndex()), result);
+            error = result.errorCode() == 0 ? error : Errors.forCode(result.errorCode());
+          }
+        }
+      }
+      if (left.equals(before)) {
+        retries.failed(error == Errors.OFFSET_OUT_OF_RANGE ? Errors.OFFSET_NOT_AVAILABLE : error);
+      } else {
+        retries.progressed();
+      }
+    }
+  }
+
+  private Map<Node, AbstractRequest.Builder<?>> requests() {
+    Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> wishes = new HashMap<>();
+    brokerClient
+        .leaders(left.keySet())
+        .forEach((partition, leader) -> {
+          long offset = requireNonNull(left.get(partition));
+          wishes
+              .computeIfAbsent(leader, _ -> new HashMap<>())
+              .put(
+                  partition,
+                  new FetchRequest.PartitionData(
+                      Uuid.ZERO_UUID, offset, -1, PARTITION_BYTES, Optional.empty()));
+        });
+    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+    wishes.forEach((leader, wanted) ->
+        requests.put(
+            leader,
+            FetchRequest.Builder.forConsumer(Fetches.FETCH_VERSION, 0, 1, wanted)
+                .setMaxBytes(ANSWER_BYTES)));
+    return requests;
+  }
+
+  private void take(TopicPartition partition, FetchResponseData.PartitionData result) {
+    TailScan scan = requireNonNull(scans.get(partition));
+    long offset = requireNonNull(left.get(partition));
+    Errors error = Errors.forCode(result.errorCode());
+    if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+      left.remove(partition);
+    } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      // A deposed leader gives the same answer.
+      brokerClient.confirmLeaders(List.of(partition));
+      Topics.Extent extent = topics.extent(partition);
+      long nearest = Math.clamp(offset, Math.min(extent.start(), extent.end()), extent.end());
+      if (nearest != offset) {
+        scan.begin(nearest);
+        left.put(partition, nearest);
+      }
+    } else if (error == Errors.NONE) {
+      scan.begin(scan.from());
+      for (RecordBatch batch : FetchResponse.recordsOrFail(result).batches()) {
+        take(batch, offset, scan);
+        offset = batch.nextOffset();
+      }
+      left.put(partition, offset);
+      if (scan.isFenced() || offset >= result.highWatermark()) {
+        left.remove(partition);
+      }
+    }
+  }
+
+  private static void take(RecordBatch batch, long from, TailScan scan) {
+    if (batch.isControlBatch()) {
+      scan.marker(batch.lastOffset(), batch.producerId(), batch.producerEpoch());
+    } else if (scan.wants(batch.producerId(), batch.isTransactional())) {
+      StoredRecords.visit(
+          batch,
+          record -> {
+            if (record.offset() >= from) {
+              RecordHeaders headers = new RecordHeaders(record.headers());
+              scan.record(
+                  record.offset(),
+                  header(headers, Headers.TABLE).text(),
+                  Decimal.parse(header(headers, Headers.SEQ)),
+                  Decimal.parse(header(headers, Headers.POS)));
+            }
+            return true;
+          });
+    }
+  }
+
+  private static Slice header(RecordHeaders headers, Slice name) {
+    return Slice.of(headers.lastHeader(name.text()).value());
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tidemark.kafka.protocol.send;
+
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.common.RefusedWriteException;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Writes each turn into the open transaction, and ends that if the turn ends with a commit. */
+public final class Committer implements Sender.Worker {
+  private final Transactions transactions;
+  private final Runnable recreateTopics;
+  private final Writes writes;
+  private final Map<TopicPartition, Long> ends = new HashMap<>();
+
+  /** Takes over the link, which is that of the transactions. */
+  public Committer(
+      BrokerClient brokerClient,
+      BrokerClientPool spareLinks,
+      Transactions transactions,
+      Runnable recreateTopics) {
+    this.transactions = transactions;
+    this.recreateTopics = recreateTopics;
+    writes =
+        new Writes(
+            brokerClient,
+            spareLinks,
+            on -> new Appends(on, transactions.id(), recreateTopics),
+            transactions::number);
+  }
+
+  @Override
+  public void work(Sender.Turn turn) {
+    transactions.join(turn.queues().keySet(), recreateTopics);
+    // The commit's marker will take one more offset.
+    writes.store(turn.queues(), turn.release()).forEach((at, end) -> ends.put(at, end + 1));
+    if (turn.commits()) {
+      transactions.commit();
+      turn.afterCommit().forEach(Runnable::run);
+      // Before the next turn is taken, so that it carries what arrives meanwhile.
+      transactions.awaitCompletion();
+    }
+  }
+
+  /**
+   * Commits the pending batch, if there is one, with a marker of the main id in each of these
+   * partitions. Returns those that were not denied. Call it only before the first turn.
+   */
+  public Set<TopicPartition> commitOver(
+      Set<TopicPartition> partitions, @Nullable PendingBatch pendingBatch) {
+    Set<TopicPartition> allowed = new HashSet<>(partitions);
+    while (true) {
+      Set<TopicPartition> all = new HashSet<>(allowed);
+      Map<TopicPartition, Deque<PendingBatch>> queues = new HashMap<>();
+      if (pendingBatch != null) {
+        all.add(pendingBatch.partition());
+        queues.put(pendingBatch.partition(), new ArrayDeque<>(List.of(pendingBatch)));
+      }
+      try {
+        transactions.join(all, recreateTopics);
+      } catch (RefusedWriteException e) {
+        if (allowed.removeIf(partition -> partition.topic().equals(e.topic()))) {
+          continue;
+        }
+        throw e;
+      }
+      if (transactions.isOnSpare()) {
+        throw new PipelineException(
+            "cannot take over with " + transactions.id() + ": a broker has died");
+      }
+      work(new Sender.Turn(queues, false, List.of(() -> {}), _ -> {}));
+      return allowed;
+    }
+  }
+
+  /** Where the partitions written since the last call end. Call it only between turns. */
+  Map<TopicPartition, Long> takeEnds() {
+    Map<TopicPartition, Long> taken = Map.copyOf(ends);
+    ends.clear();
+    return taken;
+  }
+
+  @Override
+  public void close() {
+    writes.close();
+  }
+}

@@ -1,0 +1,161 @@
+package dev.tidemark.kafka.protocol.send;
+
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.merge.delivery.Delivery;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a shard's turns out as {@link Delivery} decides. It stores plain batches itself, and
+ * hands all else to a second sender, so that a commit holds up no later batch.
+ */
+public final class Dispatcher implements Sender.Worker {
+  /**
+   * What a shard commits besides its output.
+   *
+   * @param partitions those of checkpoints, reports and schemas, which take no plain batches
+   * @param offsets makes the pending batch that saves them
+   */
+  public record Bookkeeping(
+      Set<TopicPartition> partitions, Function<Offsets, PendingBatch> offsets) {}
+
+  private final Delivery delivery;
+  private final Bookkeeping bookkeeping;
+  private final Committer committer;
+  private final Sender commits;
+  private final BrokerClient brokerClient;
+  private final Writes writes;
+  private volatile Runnable guard = () -> {};
+
+  /** Takes over the link and the committer. */
+  public Dispatcher(
+      Delivery delivery,
+      Bookkeeping bookkeeping,
+      Committer committer,
+      Transactions transactions,
+      BrokerClient brokerClient,
+      Clients clients,
+      Runnable recreateTopics) {
+    this.delivery = delivery;
+    this.bookkeeping = bookkeeping;
+    this.committer = committer;
+    this.brokerClient = brokerClient;
+    commits = new Sender("committer", committer, clients.buffers());
+    writes =
+        new Writes(
+            brokerClient,
+            clients.brokerClients(),
+            on -> new Appends(on, null, recreateTopics).guardedBy(() -> guard.run()),
+            transactions::numberPlain);
+  }
+
+  @Override
+  public void work(Sender.Turn turn) {
+    Steps steps = new Steps(turn);
+    delivery.deliver(steps);
+    if (!turn.commits()) {
+      steps.handOver(List.of(), null);
+    }
+  }
+
+  @Override
+  public void check() {
+    commits.check();
+  }
+
+  @Override
+  public void close() {
+    commits.close();
+    writes.close();
+  }
+
+  private Map<Destination, Offsets.Next> next(Map<TopicPartition, Long> ends) {
+    Map<Destination, Offsets.Next> next = new HashMap<>();
+    ends.forEach((partition, end) -> {
+      if (!bookkeeping.partitions().contains(partition)) {
+        next.put(
+            new Destination(partition.topic(), partition.partition()),
+            new Offsets.Next(brokerClient.topicId(partition.topic()), end));
+      }
+    });
+    return next;
+  }
+
+  /** What stays in the turn's queues goes to the second sender at its end, all at once. */
+  private final class Steps implements Delivery.Turn {
+    private final Sender.Turn turn;
+
+    Steps(Sender.Turn turn) {
+      this.turn = turn;
+    }
+
+    @Override
+    public boolean isWithheld() {
+      return turn.withheld();
+    }
+
+    @Override
+    public boolean commits() {
+      return turn.commits();
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> writePlain(Runnable leaseGuard) {
+      guard =
+          () -> {
+            commits.check();
+            leaseGuard.run();
+          };
+      Map<TopicPartition, Deque<PendingBatch>> output = new HashMap<>(turn.queues());
+      output.keySet().removeAll(bookkeeping.partitions());
+      turn.queues().keySet().retainAll(bookkeeping.partitions());
+      return next(writes.store(output, turn.release()));
+    }
+
+    @Override
+    public void writeInTransaction() {}
+
+    @Override
+    public void commit(@Nullable Offsets offsets, Runnable then) {
+      handOver(
+          offsets == null ? List.of() : List.of(bookkeeping.offsets().apply(offsets)),
+          () -> {
+            then.run();
+            turn.afterCommit().forEach(Runnable::run);
+          });
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> awaitCommits() {
+      commits.awaitIdle();
+      return next(committer.takeEnds());
+    }
+
+    void handOver(List<PendingBatch> more, @Nullable Runnable afterCommit) {
+      List<PendingBatch> pendingBatches = new ArrayList<>();
+      turn.queues().values().forEach(pendingBatches::addAll);
+      turn.queues().clear();
+      long bytes = pendingBatches.stream().mapToLong(PendingBatch::bytes).sum();
+      pendingBatches.addAll(more);
+      if (afterCommit == null) {
+        commits.write(pendingBatches);
+      } else {
+        commits.commit(pendingBatches, afterCommit);
+      }
+      pendingBatches.clear();
+      commits.awaitRoom();
+      turn.release().accept(bytes);
+    }
+  }
+}

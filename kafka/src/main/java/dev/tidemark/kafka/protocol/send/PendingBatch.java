@@ -1,0 +1,109 @@
+package dev.tidemark.kafka.protocol.send;
+
+import dev.tidemark.kafka.protocol.batch.BatchBuilder;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records for one partition that will be one batch. They are encoded as late as possible, so that a
+ * merger's thread never does it and small pending batches can still be joined. One thread holds it
+ * at a time.
+ */
+public final class PendingBatch {
+  /** Below this, a batch has too few records to repeat much. */
+  private static final int COMPRESS_BYTES = 512;
+
+  /** Below this, handing the work to another thread does. */
+  private static final int ENCODE_AHEAD_BYTES = 64 << 10;
+
+  private final TopicPartition partition;
+  private final Compression compression;
+  private final Executor encoders;
+  private final List<Consumer<BatchBuilder>> parts = new ArrayList<>();
+  private final List<LongConsumer> offsetListeners = new ArrayList<>();
+  private long bytes;
+  private boolean compressible;
+  private @Nullable CompletableFuture<EncodedBatch> encoding;
+
+  public PendingBatch(TopicPartition partition, Compression compression, Executor encoders) {
+    this.partition = partition;
+    this.compression = compression;
+    this.encoders = encoders;
+  }
+
+  public static PendingBatch uncompressed(TopicPartition partition, Executor encoders) {
+    return new PendingBatch(partition, Compression.NONE, encoders);
+  }
+
+  TopicPartition partition() {
+    return partition;
+  }
+
+  /** About how much memory it holds. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** {@code part} writes at least one record, and may run on any thread. */
+  public void add(long partBytes, boolean partCompressible, Consumer<BatchBuilder> part) {
+    parts.add(part);
+    bytes += partBytes;
+    compressible |= partCompressible;
+  }
+
+  /**
+   * The listener learns, on the sender's thread, an offset at or below the pending batch's records.
+   */
+  public void whenStored(LongConsumer listener) {
+    offsetListeners.add(listener);
+  }
+
+  void stored(long offset) {
+    offsetListeners.forEach(listener -> listener.accept(offset));
+  }
+
+  /** Call when nothing more is to be added. */
+  void encodeAhead() {
+    if (encoding == null && bytes >= ENCODE_AHEAD_BYTES) {
+      encoding = CompletableFuture.supplyAsync(this::encode, encoders);
+    }
+  }
+
+  /**
+   * Takes over the records of the pending batch that follows this one, if that is still possible.
+   */
+  boolean absorb(PendingBatch next, long maxBytes) {
+    if (encoding != null
+        || next.encoding != null
+        || bytes + next.bytes > maxBytes
+        || !compression.equals(next.compression)) {
+      return false;
+    }
+    parts.addAll(next.parts);
+    offsetListeners.addAll(next.offsetListeners);
+    bytes += next.bytes;
+    compressible |= next.compressible;
+    return true;
+  }
+
+  EncodedBatch batch() {
+    return encoding == null ? encode() : encoding.join();
+  }
+
+  private EncodedBatch encode() {
+    boolean compress = compressible && bytes >= COMPRESS_BYTES;
+    BatchBuilder builder =
+        new BatchBuilder(compress ? compression : Compression.NONE, Math.toIntExact(bytes));
+    parts.forEach(part -> part.accept(builder));
+    parts.clear();
+    return builder.build();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.tidemark.kafka.protocol.send;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Retries;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a transactional id's earlier producer epochs, and writes the {@link TransactionMarkers} that
+ * Kafka has lost.
+ *
+ * <p>An owner never aborts by itself, and each request to fence raises the producer epoch by one.
+ * So the coordinator's state tells how the last transaction of epoch {@code e} ended:
+ *
+ * <pre>
+ * CompleteCommit         committed, if it was open before that was said
+ * CompleteAbort          aborted
+ * Empty, epoch e + 1     committed
+ * Empty, a later epoch   unknown
+ * </pre>
+ *
+ * <p>Each request is therefore preceded by a look. The outcome stays unknown only if the
+ * transaction ends after that look, and successors fence at the same moment. Nothing is guessed
+ * then: the shard's output is declared lost.
+ *
+ * <p>Markers are written only for an producer epoch that has ended, so a late copy of one can touch
+ * nothing.
+ */
+public final class ProducerFencer {
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerFencer.class);
+
+  /**
+   * What earlier owners have written.
+   *
+   * @param partitions gives all that they can have written to
+   * @param disown makes sure, durably, that no owner will go on from their output
+   */
+  public record Past(Supplier<Set<TopicPartition>> partitions, Runnable disown) {}
+
+  /**
+   * What was seen before a request to fence.
+   *
+   * @param committed has no markers yet, and can get none before its producer epoch has ended
+   * @param witness the broker that said so
+   */
+  record Look(
+      TransactionState state, Set<TransactionMarkers.Open> committed, @Nullable Node witness) {}
+
+  private final BrokerClient brokerClient;
+  private final String id;
+  private final TransactionCoordinator coordinator;
+  private final TransactionMarkers markers;
+  private final Past past;
+
+  ProducerFencer(BrokerClient brokerClient, String id, Past past) {
+    this.brokerClient = brokerClient;
+    this.id = id;
+    coordinator = new TransactionCoordinator(brokerClient, id);
+    this.past = past;
+    markers = new TransactionMarkers(brokerClient);
+  }
+
+  /** Returns the new producer epoch, once no earlier one has anything open. */
+  ProducerEpoch raise(int timeoutMillis) {
+    Retries retries = brokerClient.retries("fence " + id);
+    while (true) {
+      Optional<ProducerEpoch> granted = request(look(), timeoutMillis, retries);
+      if (granted.isPresent()) {
+        return granted.get();
+      }
+    }
+  }
+
+  /**
+   * Acts on, or notes, an outcome that the next request would erase. It also waits until every
+   * partition's leader answers, as an abort marker sent to a silent one would block the id for 30
+   * s.
+   */
+  Look look() {
+    TransactionState state = coordinator.state();
+    while (state.errorCode() == Errors.NONE.code()) {
+      Set<TransactionMarkers.Open> left = leftOpen(state.producerId());
+      for (TransactionMarkers.Open open : left) {
+        int raised = state.producerEpoch() - open.producerEpoch();
+        if (is(state, "Empty") && raised == 1) {
+          end(open, true);
+        } else if (is(state, "CompleteAbort") && raised > 0) {
+          end(open, false);
+        }
+      }
+      // That can have waited long for a partition's leader, and so can another successor.
+      TransactionState latest = coordinator.state();
+      if (latest.producerEpoch() == state.producerEpoch()) {
+        left.removeIf(open ->
+            !is(latest, "CompleteCommit") || open.producerEpoch() != latest.producerEpoch());
+        return new Look(latest, left, coordinator.broker());
+      }
+      state = latest;
+    }
+    return new Look(state, Set.of(), null);
+  }
+
+  /** Empty if it is time to look and ask again. */
+  Optional<ProducerEpoch> request(Look earlier, int timeoutMillis, Retries retries) {
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(id)
+            .setTransactionTimeoutMs(timeoutMillis);
+    AbstractResponse response =
+        coordinator.ask(new InitProducerIdRequest.Builder(request), retries);
+    if (Retries.cause(response) != Errors.NONE) {
+      coordinator.failed(Retries.cause(response), retries);
+      return Optional.empty();
+    }
+    var granted = ((InitProducerIdResponse) requireNonNull(response)).data();
+    if (earlier.state().errorCode() == Errors.NONE.code()) {
+      // A deposed coordinator could have spoken of an earlier commit, but could grant no producer
+      // epoch.
+      boolean trusted = Objects.equals(earlier.witness(), coordinator.broker());
+      settleBelow(granted, earlier.state().producerId(), trusted ? earlier.committed() : Set.of());
+    }
+    return Optional.of(
+        new ProducerEpoch(id, coordinator, granted.producerId(), granted.producerEpoch()));
+  }
+
+  /**
+   * The producer id changes when its producer epochs run out. A later producer epoch is a
+   * successor's.
+   */
+  private void settleBelow(
+      InitProducerIdResponseData granted,
+      long earlierId,
+      Set<TransactionMarkers.Open> seenCommitted) {
+    boolean sameId = granted.producerId() == earlierId;
+    List<TransactionMarkers.Open> left =
+        leftOpen(earlierId).stream()
+            .filter(open -> !sameId || open.producerEpoch() < granted.producerEpoch())
+            .toList();
+    boolean committed =
+        seenCommitted.containsAll(left)
+            || left.stream()
+                .allMatch(open -> sameId && open.producerEpoch() + 1 == granted.producerEpoch());
+    if (!committed) {
+      LOG.warn("Kafka lost a transaction's markers, and no longer knows how it ended");
+      past.disown().run();
+    }
+    left.forEach(open -> end(open, committed));
+  }
+
+  private static boolean is(TransactionState state, String name) {
+    return state.transactionState().equals(name);
+  }
+
+  private Set<TransactionMarkers.Open> leftOpen(long producerId) {
+    List<TopicPartition> suspects =
+        markers.missing(past.partitions().get(), producerId).stream()
+            .map(TransactionMarkers.Open::partition)
+            .toList();
+    if (!suspects.isEmpty()) {
+      brokerClient.confirmLeaders(suspects);
+    }
+    return markers.missing(suspects, producerId);
+  }
+
+  private void end(TransactionMarkers.Open open, boolean commit) {
+    LOG.warn(
+        "Kafka left a transaction open in {}; {} it",
+        open.partition(),
+        commit ? "committing" : "aborting");
+    markers.write(open, commit);
+  }
+}

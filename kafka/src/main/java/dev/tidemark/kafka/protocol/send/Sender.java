@@ -1,0 +1,213 @@
+package dev.tidemark.kafka.protocol.send;
+
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.connection.MemoryLimits;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has pending batches written in order, on a thread of its own.
+ *
+ * <p>Each turn takes everything up to the newest waiting commit, and joins each partition's pending
+ * batches. So a commit never queues behind others: the slower Kafka is, the more each turn carries.
+ */
+public final class Sender implements PendingBatches.Outlet, AutoCloseable {
+  /**
+   * The pending batches that are written together, in order for each partition.
+   *
+   * @param withheld as {@link #withhold} asks
+   * @param afterCommit empty unless it ends with a commit
+   * @param release takes the bytes of pending batches that are no longer held
+   */
+  public record Turn(
+      Map<TopicPartition, Deque<PendingBatch>> queues,
+      boolean withheld,
+      List<Runnable> afterCommit,
+      LongConsumer release) {
+    boolean commits() {
+      return !afterCommit.isEmpty();
+    }
+  }
+
+  /** Works and is closed on the sender's thread. */
+  public interface Worker extends AutoCloseable {
+    void work(Turn turn);
+
+    /** Throws if work that it has passed on has failed. May be called from any thread. */
+    default void check() {}
+
+    @Override
+    void close();
+  }
+
+  private sealed interface Job {}
+
+  private record Write(PendingBatch pendingBatch) implements Job {}
+
+  private record Withhold() implements Job {}
+
+  private record Commit(Runnable then) implements Job {}
+
+  private final Worker worker;
+  private final MemoryLimits buffers;
+  private final Thread thread;
+  private final Deque<Job> jobs = new ArrayDeque<>();
+
+  private int waitingCommits;
+  private long heldBytes;
+  private boolean working;
+  private @Nullable Throwable failure;
+
+  public Sender(String name, Worker worker, MemoryLimits buffers) {
+    this.worker = worker;
+    this.buffers = buffers;
+    thread = Thread.ofPlatform().name(name).daemon().start(this::run);
+  }
+
+  /** Blocks while this sender holds more than its share of memory. */
+  @Override
+  public synchronized void awaitRoom() {
+    await(() -> buffers.hasRoom(heldBytes));
+  }
+
+  /** Blocks until all that it has been given is done. */
+  synchronized void awaitIdle() {
+    await(() -> jobs.isEmpty() && !working);
+  }
+
+  @Override
+  public synchronized void write(Collection<PendingBatch> pendingBatches) {
+    check();
+    for (PendingBatch pendingBatch : pendingBatches) {
+      hold(pendingBatch.bytes());
+      jobs.add(new Write(pendingBatch));
+    }
+    notifyAll();
+  }
+
+  @Override
+  public synchronized void withhold() {
+    if (!(jobs.peekLast() instanceof Withhold)) {
+      jobs.add(new Withhold());
+    }
+  }
+
+  /**
+   * Writes these pending batches and commits. {@code then} runs on the sender's thread once that is
+   * done.
+   */
+  @Override
+  public synchronized void commit(Collection<PendingBatch> pendingBatches, Runnable then) {
+    write(pendingBatches);
+    jobs.add(new Commit(then));
+    waitingCommits++;
+    notifyAll();
+  }
+
+  @Override
+  public synchronized boolean hasBacklog() {
+    return heldBytes >= 2 * buffers.batchBytes();
+  }
+
+  /** Throws if a write or a commit has failed. */
+  public synchronized void check() {
+    Throwable cause = failure;
+    if (cause != null) {
+      throw PipelineException.of("write to Kafka", cause);
+    }
+    worker.check();
+  }
+
+  /** Does not wait. What is not committed yet may or may not be. */
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        worker.work(join(take()));
+      }
+    } catch (Throwable e) {
+      synchronized (this) {
+        failure = e;
+        jobs.clear();
+        hold(-heldBytes);
+        notifyAll();
+      }
+    } finally {
+      // Only now, as closing makes the worker fail too, which would hide the cause.
+      worker.close();
+    }
+  }
+
+  private synchronized List<Job> take() throws InterruptedException {
+    working = false;
+    notifyAll();
+    while (jobs.isEmpty()) {
+      wait();
+    }
+    working = true;
+    List<Job> taken = new ArrayList<>();
+    boolean commits = waitingCommits > 0;
+    while (commits ? waitingCommits > 0 : !jobs.isEmpty()) {
+      Job job = jobs.remove();
+      taken.add(job);
+      waitingCommits -= job instanceof Commit ? 1 : 0;
+    }
+    return taken;
+  }
+
+  private Turn join(List<Job> taken) {
+    boolean withheld = false;
+    Map<TopicPartition, Deque<PendingBatch>> queues = new LinkedHashMap<>();
+    List<Runnable> afterCommit = new ArrayList<>();
+    for (Job job : taken) {
+      switch (job) {
+        case Commit(Runnable then) -> afterCommit.add(then);
+        case Withhold _ -> withheld = true;
+        case Write(PendingBatch pendingBatch) -> {
+          Deque<PendingBatch> queue =
+              queues.computeIfAbsent(pendingBatch.partition(), _ -> new ArrayDeque<>());
+          if (queue.isEmpty() || !queue.getLast().absorb(pendingBatch, buffers.batchBytes())) {
+            queue.add(pendingBatch);
+          }
+        }
+      }
+    }
+    taken.clear();
+    queues.values().forEach(queue -> queue.forEach(PendingBatch::encodeAhead));
+    return new Turn(queues, withheld, afterCommit, this::release);
+  }
+
+  private synchronized void await(BooleanSupplier condition) {
+    while (failure == null && !condition.getAsBoolean()) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        throw PipelineException.of("write to Kafka", e);
+      }
+    }
+    check();
+  }
+
+  private synchronized void release(long bytes) {
+    hold(-bytes);
+    notifyAll();
+  }
+
+  private void hold(long bytes) {
+    heldBytes += bytes;
+    buffers.hold(bytes);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tidemark.kafka.protocol.send;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Retries;
+import java.util.List;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.jspecify.annotations.Nullable;
+
+/** The broker that keeps the state of one transactional id, wherever it moves. */
+final class TransactionCoordinator {
+  private final BrokerClient brokerClient;
+  private final String id;
+  private @Nullable Node broker;
+
+  TransactionCoordinator(BrokerClient brokerClient, String id) {
+    this.brokerClient = brokerClient;
+    this.id = id;
+  }
+
+  /** The one that was asked last, unless that failed. */
+  @Nullable Node broker() {
+    return broker;
+  }
+
+  /** Sends the request until it succeeds, or fails with {@code accepted}. */
+  AbstractResponse insist(AbstractRequest.Builder<?> request, Errors accepted, Retries retries) {
+    while (true) {
+      AbstractResponse response = ask(request, retries);
+      Errors error = Retries.cause(response);
+      if (error == Errors.NONE || error == accepted) {
+        return requireNonNull(response);
+      }
+      failed(error, retries);
+    }
+  }
+
+  /** Sends the request once, when there is a connection. Null if no answer came. */
+  @Nullable AbstractResponse ask(AbstractRequest.Builder<?> request, Retries retries) {
+    while (broker == null || !brokerClient.reaches(broker)) {
+      if (broker != null) {
+        failed(Errors.NETWORK_EXCEPTION, retries);
+      }
+      FindCoordinatorRequestData query =
+          new FindCoordinatorRequestData()
+              .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+              .setKey(id);
+      AbstractResponse response =
+          brokerClient.call(brokerClient.anyBroker(), new FindCoordinatorRequest.Builder(query));
+      Errors error = Retries.cause(response);
+      if (error == Errors.NONE) {
+        var found = ((FindCoordinatorResponse) requireNonNull(response)).coordinators().getFirst();
+        broker = new Node(found.nodeId(), found.host(), found.port());
+      } else {
+        retries.failed(error);
+      }
+    }
+    return brokerClient.call(broker, request);
+  }
+
+  /** Waits while the coordinator is sending markers. */
+  DescribeTransactionsResponseData.TransactionState state() {
+    Retries retries = brokerClient.retries("look up " + id);
+    while (true) {
+      var state = presentState();
+      if (!state.transactionState().startsWith("Prepare")) {
+        return state;
+      }
+      retries.failed(Errors.CONCURRENT_TRANSACTIONS);
+    }
+  }
+
+  DescribeTransactionsResponseData.TransactionState presentState() {
+    var request = new DescribeTransactionsRequestData().setTransactionalIds(List.of(id));
+    var response =
+        (DescribeTransactionsResponse)
+            insist(
+                new DescribeTransactionsRequest.Builder(request),
+                Errors.TRANSACTIONAL_ID_NOT_FOUND,
+                brokerClient.retries("look up " + id));
+    return response.data().transactionStates().getFirst();
+  }
+
+  void failed(Errors error, Retries retries) {
+    if (error != Errors.CONCURRENT_TRANSACTIONS) {
+      broker = null;
+    }
+    retries.failed(error);
+  }
+}

@@ -1,0 +1,256 @@
+package dev.tidemark.kafka.protocol.send;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.kafka.protocol.connection.Appends;
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Retries;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One owner's run of transactions, of which at most one is open.
+ *
+ * <p>It speaks the protocol in which the client names its partitions. There, a late copy of a
+ * commit request could commit the next transaction half way. So a commit request that got no answer
+ * is never sent again: the producer epoch ends, and the next one learns from the checkpoint what
+ * happened.
+ *
+ * <p>Kafka can lose {@link TransactionMarkers}. No transaction begins before the last has all of
+ * its markers, so only the last can lack any, and the next producer epoch's {@link ProducerFencer}
+ * writes them.
+ *
+ * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. So
+ * there is a spare id, and the owner writes the markers itself and goes on under that. Every owner
+ * fences first the main id and then the spare, and changes over only after a commit. Whoever fences
+ * the main id after that commit therefore also fences the spare later than this owner did.
+ */
+public final class Transactions {
+  /** A commit that takes longer than this to complete may never, or only much later. */
+  private static final long OVERDUE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * A partition forgets an producer epoch that has been idle there for a day, and the coordinator
+   * forgets the spare id after a week. A new run renews both.
+   */
+  private static final Duration RUN = Duration.ofHours(12);
+
+  private static final Duration RUN_ON_SPARE = Duration.ofMinutes(1);
+  private static final long MAX_MARKER_MILLIS = 20;
+  private static final String SPARE = "-spare";
+  private static final int STUCK_LOOKS = 3;
+  private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
+
+  private final BrokerClient brokerClient;
+  private final TransactionMarkers markers;
+  private final Set<TopicPartition> joined = new HashSet<>();
+  private final ProducerEpoch main;
+  private final SequenceNumbers mainNumbering;
+  private SequenceNumbers sequenceNumbers;
+  private volatile ProducerEpoch own;
+  private @Nullable ProducerEpoch spare;
+  private long renewNanos = System.nanoTime() + RUN.toNanos();
+  private List<TopicPartition> unsettled = List.of();
+  private long committedNanos;
+
+  /** Whether there has been a commit, and no transaction has begun since. */
+  private boolean lastWasCommit;
+
+  private int overdueLooks;
+
+  /** How long markers have lately taken. Asking for them sooner only loads the brokers. */
+  private long markerMillis;
+
+  /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
+  public Transactions(
+      BrokerClient brokerClient, String id, int timeoutMillis, ProducerFencer.Past past) {
+    this.brokerClient = brokerClient;
+    markers = new TransactionMarkers(brokerClient);
+    main = new ProducerFencer(brokerClient, id, past).raise(timeoutMillis);
+    own = main;
+    mainNumbering = new SequenceNumbers(main);
+    sequenceNumbers = mainNumbering;
+    spare = new ProducerFencer(brokerClient, id + SPARE, past).raise(timeoutMillis);
+  }
+
+  /** It changes only between transactions. May be called from any thread. */
+  String id() {
+    return own.id();
+  }
+
+  /** Whether nobody has fenced it. May be called from any thread, with a link of that thread's. */
+  public boolean isCurrent(BrokerClient other) {
+    ProducerEpoch mine = own;
+    var state = new TransactionCoordinator(other, mine.id()).presentState();
+    return state.producerId() == mine.producerId() && state.producerEpoch() == mine.producerEpoch();
+  }
+
+  /** Brings partitions into the open transaction, or opens one. */
+  void join(Collection<TopicPartition> partitions, Runnable recreateTopics) {
+    settle();
+    if (joined.isEmpty() && System.nanoTime() - renewNanos > 0) {
+      throw new PipelineException("it is time to renew " + id() + ", which is no fault");
+    }
+    List<TopicPartition> fresh = partitions.stream().filter(one -> !joined.contains(one)).toList();
+    Retries retries = brokerClient.retries("write for " + id()).ifTopicIsMissing(recreateTopics);
+    while (!fresh.isEmpty()) {
+      var request =
+          AddPartitionsToTxnRequest.Builder.forClient(
+              id(), own.producerId(), own.producerEpoch(), fresh);
+      AbstractResponse response = own.coordinator().ask(request, retries);
+      if (response instanceof AddPartitionsToTxnResponse answer) {
+        // If the internal topics are denied too, no table is to blame.
+        answer.errors().values().stream()
+            .flatMap(errors -> errors.entrySet().stream())
+            .sorted(Comparator.comparing(error -> !error.getKey().topic().contains("._")))
+            .forEach(error -> Appends.refuseIfDenied(error.getKey(), error.getValue()));
+      }
+      Errors error = Retries.cause(response);
+      if (error == Errors.NONE) {
+        joined.addAll(fresh);
+        lastWasCommit = false;
+        return;
+      }
+      own.coordinator().failed(error, retries);
+      if (error == Errors.CONCURRENT_TRANSACTIONS && isStuck()) {
+        changeOver(Set.of());
+      }
+    }
+  }
+
+  /** For a batch of the open transaction. */
+  MemoryRecords number(TopicPartition partition, EncodedBatch batch) {
+    return sequenceNumbers.number(partition, batch, true);
+  }
+
+  /**
+   * Plain batches stay under the main id, as that is the one whose markers a successor writes. May
+   * be called from any thread.
+   */
+  MemoryRecords numberPlain(TopicPartition partition, EncodedBatch batch) {
+    return mainNumbering.number(partition, batch, false);
+  }
+
+  public long mainProducerId() {
+    return main.producerId();
+  }
+
+  public int mainProducerEpoch() {
+    return main.producerEpoch();
+  }
+
+  boolean isOnSpare() {
+    return spare == null;
+  }
+
+  /** Call only when every batch has been acknowledged. */
+  void commit() {
+    EndTxnRequestData request =
+        new EndTxnRequestData()
+            .setTransactionalId(id())
+            .setProducerId(own.producerId())
+            .setProducerEpoch(own.producerEpoch())
+            .setCommitted(true);
+    Retries retries = brokerClient.retries("commit for " + id());
+    while (!joined.isEmpty()) {
+      AbstractResponse response =
+          own.coordinator().ask(new EndTxnRequest.Builder(request, false), retries);
+      Errors error = Retries.cause(response);
+      if (response == null) {
+        throw retries.fatal(error);
+      } else if (error == Errors.NONE) {
+        unsettled = List.copyOf(joined);
+        committedNanos = System.nanoTime();
+        lastWasCommit = true;
+        overdueLooks = 0;
+        joined.clear();
+      } else {
+        own.coordinator().failed(error, retries);
+      }
+    }
+  }
+
+  /** Returns once the coordinator would let the next transaction begin. */
+  void awaitCompletion() {
+    settle();
+    Retries retries = brokerClient.retries("complete a commit for " + id());
+    while (isCompleting()) {
+      retries.failed(Errors.CONCURRENT_TRANSACTIONS);
+      if (isStuck()) {
+        changeOver(Set.of());
+      }
+    }
+  }
+
+  /** Returns once the last commit has reached all its partitions. */
+  void settle() {
+    Retries retries = brokerClient.retries("complete a commit for " + id());
+    long startNanos = System.nanoTime();
+    if (!unsettled.isEmpty()) {
+      brokerClient.pause(markerMillis - (startNanos - committedNanos) / 1_000_000);
+      markerMillis = markerMillis * 3 / 4;
+    }
+    while (!unsettled.isEmpty()) {
+      Set<TransactionMarkers.Open> open = markers.missing(unsettled, own.producerId());
+      open.removeIf(one -> one.producerEpoch() != own.producerEpoch());
+      unsettled = open.stream().map(TransactionMarkers.Open::partition).toList();
+      if (!open.isEmpty()) {
+        markerMillis =
+            Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
+        retries.failed(Errors.CONCURRENT_TRANSACTIONS);
+        if (System.nanoTime() - startNanos > OVERDUE_NANOS && areLost(open)) {
+          throw new PipelineException("Kafka lost part of a commit for " + id());
+        } else if (isStuck()) {
+          changeOver(open);
+        }
+      }
+    }
+  }
+
+  /** What is still open after the coordinator has sent all its markers will get none. */
+  private boolean areLost(Set<TransactionMarkers.Open> before) {
+    return !isCompleting()
+        && !Collections.disjoint(before, markers.missing(unsettled, own.producerId()));
+  }
+
+  private boolean isCompleting() {
+    return own.coordinator().presentState().transactionState().startsWith("Prepare");
+  }
+
+  /** A commit that only waited for the dead broker's replicas completes within a few looks. */
+  private boolean isStuck() {
+    return lastWasCommit
+        && spare != null
+        && System.nanoTime() - committedNanos > OVERDUE_NANOS
+        && brokerClient.missesBroker()
+        && ++overdueLooks > STUCK_LOOKS;
+  }
+
+  private void changeOver(Set<TransactionMarkers.Open> open) {
+    LOG.warn("A commit for {} waits for a dead broker; going on under its spare id", id());
+    open.forEach(one -> markers.write(one, true));
+    own = requireNonNull(spare);
+    spare = null;
+    unsettled = List.of();
+    sequenceNumbers = new SequenceNumbers(own);
+    renewNanos = System.nanoTime() + RUN_ON_SPARE.toNanos();
+  }
+}

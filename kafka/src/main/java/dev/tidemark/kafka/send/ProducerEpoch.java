@@ -1,5 +1,0 @@
-package dev.tidemark.kafka.send;
-
-/** What a {@link ProducerFencer} grants: the sole right to write under a transactional id. */
-record ProducerEpoch(
-    String id, TransactionCoordinator coordinator, long producerId, short producerEpoch) {}

@@ -1,0 +1,105 @@
+package dev.tidemark.kafka.protocol.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+class MetadataCacheTest {
+  private static final TopicPartition PARTITION = new TopicPartition("t", 0);
+  private static final String BOOTSTRAP = "b0:9092, b1:9092,balancer:9092";
+
+  private final BrokerMonitor brokerMonitor = new BrokerMonitor(Assertions::fail);
+  private final MetadataCache map = newMap();
+
+  /** A fence passes over the partitions of missing topics, and so over what is open in them. */
+  @Test
+  void aTopicIsMissingOnlyWhenABrokerHasSaidSo() {
+    map.want(List.of("t"));
+    // The answer to a request that left before the topic was wanted.
+    hear(map, brokers(0, 1), 1);
+    assertThat(map.absence(PARTITION)).isEqualTo(Errors.NETWORK_EXCEPTION);
+
+    MetadataResponseData denial = brokers(0, 1);
+    denial
+        .topics()
+        .add(
+            new MetadataResponseTopic()
+                .setName("t")
+                .setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
+    hear(map, denial, 2);
+    assertThat(map.absence(PARTITION)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  @Test
+  void aLossThatAnotherLinkHeardOfTakesTheLeaderAndLeavesTheTopic() {
+    hear(map, ledBy(1, brokers(0, 1)), 1);
+    hear(newMap(), brokers(0), 2);
+
+    assertThat(map.heedBrokerMonitor(3)).map(Node::id).containsExactly(1);
+    assertThat(map.fetch().leaderFor(PARTITION)).isNull();
+    assertThat(map.absence(PARTITION)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    assertThat(map.updateRequested()).isTrue();
+    assertThat(map.heedBrokerMonitor(4)).isEmpty();
+  }
+
+  @Test
+  void laterNewsOutranksALoss() {
+    hear(map, brokers(0, 1), 1);
+    hear(newMap(), brokers(0), 2);
+    hear(map, ledBy(1, brokers(0, 1)), 3);
+
+    assertThat(map.heedBrokerMonitor(4)).isEmpty();
+    assertThat(map.fetch().leaderFor(PARTITION).id()).isEqualTo(1);
+  }
+
+  @Test
+  void newClientsAvoidALostBrokerUntilItReturns() {
+    hear(map, brokers(0, 1), 1);
+    hear(map, brokers(0), 2);
+    assertThat(brokerMonitor.withoutLost(BOOTSTRAP)).isEqualTo("b0:9092,balancer:9092");
+    assertThat(brokerMonitor.withoutLost("b1:9092")).isEqualTo("b1:9092");
+    hear(map, brokers(0, 1), 3);
+    assertThat(brokerMonitor.withoutLost(BOOTSTRAP)).isEqualTo(BOOTSTRAP);
+  }
+
+  private MetadataCache newMap() {
+    return new MetadataCache(300_000, new LogContext(), brokerMonitor);
+  }
+
+  private static void hear(MetadataCache listener, MetadataResponseData answer, long nowMillis) {
+    listener.updateWithCurrentRequestVersion(
+        new MetadataResponse(answer, ApiKeys.METADATA.latestVersion()), false, nowMillis);
+  }
+
+  private static MetadataResponseData brokers(int... ids) {
+    MetadataResponseData answer = new MetadataResponseData().setClusterId("c");
+    for (int id : ids) {
+      answer
+          .brokers()
+          .add(new MetadataResponseBroker().setNodeId(id).setHost("b" + id).setPort(9092));
+    }
+    return answer;
+  }
+
+  private static MetadataResponseData ledBy(int leader, MetadataResponseData answer) {
+    answer
+        .topics()
+        .add(
+            new MetadataResponseTopic()
+                .setName("t")
+                .setPartitions(List.of(new MetadataResponsePartition().setLeaderId(leader))));
+    return answer;
+  }
+}
