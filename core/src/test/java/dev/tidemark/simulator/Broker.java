@@ -47,9 +47,12 @@ final class Broker {
 
     /** As when the transactional id has expired, or has run out of epochs. */
     boolean nextOwnerGetsNewId;
+
+    /** While this is set, the id lasts only until an owner has got through its takeover. */
+    boolean inLastEpochs;
   }
 
-  /** Longer than a message can be under way. */
+  /** Longer than a message can be under way, and as long as a connection may be idle. */
   static final long LEASE_MILLIS = 1600;
 
   /** A partition that forgets an epoch has known it for at least this long. */

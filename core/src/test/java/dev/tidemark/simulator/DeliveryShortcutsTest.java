@@ -23,13 +23,27 @@ class DeliveryShortcutsTest {
         "KILL", "merge/delivery/Delivery", "next.putAll(turn.awaitCommits());", ""),
     NO_LEASE(
         "FORGET_EPOCHS",
-        "merge/delivery/Delivery",
+        "merge/delivery/Lease",
         "nowMillis() - provenMillis.get()",
         "provenMillis.get() == NEVER ? Long.MAX_VALUE : 0"),
+    NEVER_ASK_THE_COORDINATOR(
+        "DELETE_BEFORE_A_BATCH",
+        "merge/delivery/Lease",
+        "!recent || !known.entrySet().containsAll(leaders.entrySet())",
+        "false"),
+    TRUST_AN_OLD_ANSWER("REGAIN_REPLICA", "merge/delivery/Lease", "!recent || ", ""),
+    RESEND_TO_ANY_REPLICA(
+        "DELETE_TAIL DELETE_BEFORE_A_BATCH", "merge/delivery/Lease", "!now.equals(before)", "false"),
+    PLAIN_TO_AN_UNNAMED_TOPIC("DELETE_TAIL", "merge/delivery/Delivery", "nameTopics(turn) || ", ""),
+    PLAIN_IN_THE_LAST_EPOCHS(
+        "RUN_OUT_OF_EPOCHS LOSE_CHECKPOINTS",
+        "merge/delivery/Takeover",
+        " && partitions.epochsLeft() >= LAST_EPOCHS",
+        ""),
     NO_WAIT_UNDER_A_NEW_ID(
         "NEW_PRODUCER_ID",
         "merge/delivery/Takeover",
-        "partitions.pause(delivery.lingerMillis());",
+        "partitions.pause(delivery.lease().lingerMillis());",
         ""),
     READ_BEFORE_FENCING(
         "PAUSE_BEFORE_A_BATCH",

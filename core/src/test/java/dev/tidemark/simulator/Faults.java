@@ -40,6 +40,9 @@ final class Faults {
     FORGET_EPOCHS,
     NEW_PRODUCER_ID,
     DELETE_TAIL,
+    DELETE_BEFORE_A_BATCH,
+    REGAIN_REPLICA,
+    RUN_OUT_OF_EPOCHS,
     RENAME_OR_REFUSE
   }
 
@@ -52,10 +55,11 @@ final class Faults {
           Kind.LOSE_STAGING,
           Kind.LOSE_OUTPUT,
           Kind.DELETE_TAIL,
+          Kind.DELETE_BEFORE_A_BATCH,
           Kind.LOSE_CHECKPOINTS,
           Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
-  /** Only a checkpoint names the predecessor's producer id, so these never meet a change of it. */
+  /** Only a checkpoint names the predecessor's producer id, so these never meet its expiry. */
   private static final Set<Kind> LOSE_NOTE =
       Set.of(Kind.LOSE_CHECKPOINTS, Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
@@ -136,19 +140,21 @@ final class Faults {
         broker.oracle.kafkaLostData = true;
         inject(Kind.KILL_ALL);
       }
-      case PAUSE_BEFORE_A_BATCH ->
-          host.ambush = () -> host.pausedUntil = world.now() + Broker.LEASE_MILLIS * 7 / 8;
-      case FORGET_EPOCHS -> {
-        if (simulation.nodes.stream().allMatch(node -> node.host.pausedUntil < world.now())) {
-          host.ambush = () -> pauseWhileEpochsAreForgotten(host);
-        }
-      }
+      case PAUSE_BEFORE_A_BATCH -> ambush(host, Broker.LEASE_MILLIS * 7 / 8, _ -> {});
+      case FORGET_EPOCHS ->
+          ambush(host, Broker.MEMORY_MILLIS + 1500, one -> one.forgetEpochs(Broker.MEMORY_MILLIS));
+      case REGAIN_REPLICA -> ambush(host, Broker.LEASE_MILLIS * 7 / 8, this::regain);
+      case DELETE_BEFORE_A_BATCH -> ambush(host, Broker.LEASE_MILLIS * 7 / 8, this::deleteTail);
       case NEW_PRODUCER_ID -> {
-        shard.nextOwnerGetsNewId = kinds.stream().noneMatch(LOSE_NOTE::contains);
+        shard.nextOwnerGetsNewId |= kinds.stream().noneMatch(LOSE_NOTE::contains);
+        inject(Kind.PAUSE_BEFORE_A_BATCH);
+      }
+      case RUN_OUT_OF_EPOCHS -> {
+        shard.inLastEpochs = true;
         inject(Kind.PAUSE_BEFORE_A_BATCH);
       }
       case DELETE_TAIL -> {
-        shard.output.forEach((destination, partition) -> deleteTail(shard, destination, partition));
+        shard.output.values().forEach(this::deleteTail);
         inject(world.pick(List.of(Kind.KILL, Kind.PAUSE)));
       }
       case LOSE_BINDING -> loseBinding();
@@ -196,26 +202,34 @@ final class Faults {
     }
   }
 
-  private void pauseWhileEpochsAreForgotten(Host host) {
-    long millis = Broker.MEMORY_MILLIS + 1500;
-    host.pausedUntil = world.now() + millis;
-    world.after(
-        millis - 1,
-        () ->
-            broker.shards.forEach(
-                one -> one.output.values().forEach(OutputPartition::forgetEpochs)));
+  /** Pauses the host at its next plain batch. Every partition is struck just before it wakes. */
+  private void ambush(Host host, long millis, Consumer<OutputPartition> strike) {
+    host.ambushStep = world.random.nextInt(3);
+    host.ambush =
+        () -> {
+          host.pausedUntil = world.now() + millis;
+          world.after(
+              millis - 1, () -> broker.shards.forEach(one -> one.output.values().forEach(strike)));
+        };
   }
 
-  /** A topic can be known for another only once a commit has named its id. */
-  private void deleteTail(Broker.Topics shard, Destination destination, OutputPartition partition) {
+  /**
+   * As when a broker loses a replica and gets it back after a trim, which takes a while. Nothing
+   * would stop a request that was under way all that time.
+   */
+  private void regain(OutputPartition partition) {
+    if (partition.underWay == 0) {
+      partition.forgetEpochs(Broker.LEASE_MILLIS / 4);
+    }
+  }
+
+  private void deleteTail(OutputPartition partition) {
     broker.oracle.kafkaLostData = true;
     broker.oracle.outputWasDeleted = true;
-    Offsets.Next saved =
-        shard.offsets == null
-            ? null
-            : Offsets.decode(Slice.of(shard.offsets)).next().get(destination);
-    if (saved != null && world.chance(0.3)) {
+    if (world.chance(0.3)) {
       partition.recreate();
+    } else if (world.chance(0.3)) {
+      partition.emptyAndMove();
     } else {
       partition.log.trim(partition.log.end() - world.random.nextInt(3));
     }

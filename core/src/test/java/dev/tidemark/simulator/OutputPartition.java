@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.merge.delivery.Lease;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,12 @@ final class OutputPartition {
   /** Differs in a topic that was made again. */
   int topicId = 1;
 
+  /** Each move gives it to a broker that has not had it before. */
+  private int leader;
+
+  /** Requests that have passed their first check of the lease, and have not arrived. */
+  int underWay;
+
   private final World world;
   private final Consumer<Oracle.Sent> consumer;
   private final Map<Long, Memory> memories = new HashMap<>();
@@ -38,7 +45,12 @@ final class OutputPartition {
   }
 
   /** Returns the offset after the batch, unless it is refused. Batches are numbered from zero. */
-  OptionalLong appendPlain(Producer producer, int number, List<Oracle.Sent> records) {
+  OptionalLong appendPlain(
+      Lease.Replica to, Producer producer, int number, List<Oracle.Sent> records) {
+    if (!to.equals(replica())) {
+      world.count("plain batch to a replica that is gone");
+      return OptionalLong.empty();
+    }
     Memory memory = memories.get(producer.id());
     if (memory != null && memory.epoch() > producer.epoch()) {
       world.count("plain batch fenced");
@@ -62,19 +74,32 @@ final class OutputPartition {
     return log.end();
   }
 
-  /**
-   * As when producer ids expire, or a replica leads that began after a trim. Neither happens to
-   * what a partition has only just learnt.
-   */
-  void forgetEpochs() {
-    memories.values().removeIf(memory -> memory.learntAt() < world.now() - Broker.MEMORY_MILLIS);
+  Lease.Replica replica() {
+    return new Lease.Replica(topicId, leader);
+  }
+
+  /** As when producer ids expire. */
+  void forgetEpochs(long afterMillis) {
+    memories.values().removeIf(memory -> memory.learntAt() < world.now() - afterMillis);
+  }
+
+  /** As when all records are deleted, and a replica leads that began after that. */
+  void emptyAndMove() {
+    log.trim(log.end());
+    leader++;
+    forgetAll();
   }
 
   /** As when the topic is deleted and made again. */
   void recreate() {
     log.recreate();
     topicId++;
-    forgetEpochs();
+    forgetAll();
+  }
+
+  private void forgetAll() {
+    memories.clear();
+    batches.clear();
   }
 
   private void append(Producer producer, boolean transactional, List<Oracle.Sent> records) {

@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.TailScan;
@@ -26,6 +27,7 @@ final class SimulatedProducer implements Takeover.Partitions {
   private final Broker.Topics topics;
   private final OutputPartition.Producer own;
   private final Map<Destination, Integer> batches = new HashMap<>();
+  private int epochsLeft;
 
   /** Tells only the coordinator, as Kafka does. */
   SimulatedProducer(Broker broker, Host host, int shard) {
@@ -39,7 +41,9 @@ final class SimulatedProducer implements Takeover.Partitions {
             host,
             () -> {
               topics.producerId += topics.nextOwnerGetsNewId ? 1 : 0;
+              topics.inLastEpochs &= !topics.nextOwnerGetsNewId;
               topics.nextOwnerGetsNewId = false;
+              epochsLeft = topics.inLastEpochs ? 0 : Short.MAX_VALUE;
               return new OutputPartition.Producer(topics.producerId, ++topics.owner);
             });
   }
@@ -59,27 +63,32 @@ final class SimulatedProducer implements Takeover.Partitions {
    * A request is under way whatever becomes of its sender. It may arrive long after it was sent
    * again, and its answer may be lost.
    */
-  Offsets.Next write(Destination destination, List<Oracle.Sent> records, Runnable guard) {
+  Offsets.Next write(Destination destination, List<Oracle.Sent> records, Lease lease) {
     OutputPartition partition = broker.partition(destination);
     int number = batches.merge(destination, 1, Integer::sum) - 1;
-    Runnable ambush = host.ambush;
-    if (ambush != null && world.stormy) {
-      host.ambush = null;
-      ambush.run();
-      world.sleep(0);
-    }
+    Lease.Replica first = partition.replica();
     for (int attempt = 0; attempt < TRIES; attempt++) {
-      guard.run();
+      Lease.Replica to = partition.replica();
+      lease.requireResendable(destination, first, to, partition.log::start);
+      ambush(0);
+      partition.underWay++;
+      lease.require(Map.of(destination, to), () -> broker.call(host, this::isOwner));
+      ambush(1);
+      lease.requireUnexpired();
+      long connectedAt = world.now();
+      ambush(2);
       Offsets.Next[] answer = {null};
       long latency = world.latency();
-      boolean reachable = broker.reachable(host);
+      boolean reachable =
+          broker.reachable(host) && world.now() + latency < connectedAt + Broker.LEASE_MILLIS;
       if (reachable) {
         world.spawn(
             wire,
             () -> {
               world.sleep(latency);
+              partition.underWay--;
               partition
-                  .appendPlain(own, number, records)
+                  .appendPlain(to, own, number, records)
                   .ifPresent(end -> answer[0] = new Offsets.Next(partition.topicId, end));
             });
       }
@@ -89,6 +98,19 @@ final class SimulatedProducer implements Takeover.Partitions {
       }
     }
     throw new Broker.Unreachable("a batch was not acknowledged");
+  }
+
+  void tookOver() {
+    topics.nextOwnerGetsNewId |= isOwner() && epochsLeft == 0;
+  }
+
+  private void ambush(int step) {
+    Runnable ambush = host.ambush;
+    if (ambush != null && host.ambushStep == step && world.stormy) {
+      host.ambush = null;
+      ambush.run();
+      world.sleep(0);
+    }
   }
 
   Offsets.Next commit(Destination destination, List<Oracle.Sent> records) {
@@ -104,6 +126,11 @@ final class SimulatedProducer implements Takeover.Partitions {
   @Override
   public int producerEpoch() {
     return own.epoch();
+  }
+
+  @Override
+  public int epochsLeft() {
+    return epochsLeft;
   }
 
   @Override

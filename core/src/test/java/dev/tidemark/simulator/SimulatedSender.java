@@ -1,5 +1,8 @@
 package dev.tidemark.simulator;
 
+import java.util.TreeSet;
+import java.util.Set;
+import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
@@ -25,6 +28,7 @@ final class SimulatedSender {
   private final Broker broker;
   private final World world;
   private final Host host;
+  private final int shard;
   private final Broker.Topics topics;
   private final SimulatedProducer producer;
   private final Delivery delivery;
@@ -41,6 +45,7 @@ final class SimulatedSender {
   SimulatedSender(Broker broker, Host host, int shard, SimulatedProducer producer) {
     this.broker = broker;
     this.host = host;
+    this.shard = shard;
     this.producer = producer;
     world = broker.world;
     topics = broker.shards.get(shard);
@@ -113,7 +118,7 @@ final class SimulatedSender {
         queue.remove();
         changed.fire();
       }
-    } catch (Broker.Unreachable | Delivery.LeaseExpiredException e) {
+    } catch (Broker.Unreachable | Lease.LostException e) {
       close();
     }
   }
@@ -135,7 +140,19 @@ final class SimulatedSender {
     }
 
     @Override
-    public Map<Destination, Offsets.Next> writePlain(Runnable guard) {
+    public Set<Destination> destinations() {
+      Set<Destination> all = new TreeSet<>(records.keySet());
+      schemas.forEach(table -> all.add(broker.destination(table, false, shard)));
+      return all;
+    }
+
+    @Override
+    public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
+      return producer.topicIds(destinations);
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> writePlain() {
       Map<Destination, Offsets.Next> ends = new TreeMap<>();
       records.forEach((destination, all) -> {
         all.forEach(broker.oracle::sent);
@@ -144,7 +161,7 @@ final class SimulatedSender {
         }
         for (int from = 0, to; from < all.size(); from = to) {
           to = world.chance(0.7) ? all.size() : from + 1 + world.random.nextInt(all.size() - from);
-          ends.put(destination, producer.write(destination, all.subList(from, to), guard));
+          ends.put(destination, producer.write(destination, all.subList(from, to), delivery.lease()));
         }
       });
       return ends;

@@ -72,6 +72,7 @@ final class SimulatedShardLog implements ShardLog, Output {
     producer.started = started;
     tails =
         new Takeover(producer, sender.delivery()).run(hasCheckpoint, savedOffsets, broker.plain);
+    producer.tookOver();
     return tails;
   }
 
@@ -145,7 +146,7 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public boolean isPlain() {
-    return broker.plain;
+    return sender.delivery().isPlain();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.kafka.connection.Futures;
 import static dev.tidemark.kafka.Observe.await;
 import static dev.tidemark.kafka.Observe.commit;
 import static dev.tidemark.kafka.Observe.committed;
@@ -101,9 +102,10 @@ class TailsIT extends OnOneBroker {
     assertThat(seqs("public.orders")).isEqualTo(upTo(4));
   }
 
-  @Test
-  void aDeletedTailGivesItsTableUp() throws Exception {
-    Lane lane = lane("orders", Format.JSON);
+  @ParameterizedTest
+  @EnumSource
+  void aDeletedTailGivesItsTableUp(Format format) throws Exception {
+    Lane lane = lane("orders", format);
     try (ShardLog first = owner(pipeline)) {
       commit(pipeline, first, 5);
       write(first, lane, 1, 2);
@@ -140,6 +142,55 @@ class TailsIT extends OnOneBroker {
       commit(pipeline, second, 30);
     }
     assertThat(seqs("public.orders")).isEqualTo(upTo(3));
+  }
+
+  @Test
+  void aZombieGetsNothingIntoATopicThatWasMadeAgain() throws Exception {
+    Lane lane = lane("orders", Format.JSON);
+    try (ShardLog first = owner(pipeline)) {
+      commit(pipeline, first, 5);
+      try (ShardLog second = owner(pipeline)) {
+        write(second, lane, 1, 3);
+        commit(pipeline, second, 30);
+        makeAgain(lane);
+        assertThatThrownBy(
+                () -> {
+                  write(first, lane, 1, 3);
+                  await(() -> first.poll(10).size() > 1);
+                })
+            .hasMessageContaining("another node");
+      }
+    }
+    assertThat(seqs("public.orders")).isEmpty();
+  }
+
+  @Test
+  void aNewTablesFirstRecordsDoNotComeAgainInATopicThatWasMadeAgain() throws Exception {
+    Lane lane;
+    try (ShardLog first = pipeline.openShard(0, "node")) {
+      first.recover();
+      first.readTails(List.of());
+      lane = lane("orders", Format.JSON);
+      first.output().withhold();
+      first.output().schema(lane, 1, 5);
+      commit(pipeline, first, 5);
+      write(first, lane, 1, 2);
+      await(() -> seqs("public.orders").size() == 2);
+    }
+    makeAgain(lane);
+    try (ShardLog second = owner(pipeline)) {
+      write(second, lane, 1, 3);
+      commit(pipeline, second, 30);
+      assertThat(seqs("public.orders")).isEmpty();
+      assertThat(tails.broken()).containsExactly("public.orders");
+    }
+  }
+
+  private void makeAgain(Lane lane) throws Exception {
+    String topic = lane.capture().placement().topic();
+    admin.deleteTopics(List.of(topic)).all().get();
+    await(() -> !Futures.await("list topics", admin.listTopics().names()).contains(topic));
+    pipeline.createTopics(List.of(lane.capture().placement()));
   }
 
   private ShardLog owner(Pipeline on) {

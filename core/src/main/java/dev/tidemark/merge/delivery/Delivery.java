@@ -1,22 +1,20 @@
 package dev.tidemark.merge.delivery;
 
-import dev.tidemark.failure.Retryable;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an owner's records go as plain batches or into its transaction, and orders its
  * commits after them. For one thread.
  *
- * <p>A partition refuses an old producer epoch only while it remembers a later one, and it forgets
- * when producer ids expire or its records are deleted. So plain batches also need a lease: a commit
- * that succeeds proves that there was no successor when it was asked for, and none leaves long
- * after.
+ * <p>Plain batches need a {@link Lease}. They also go only to topics whose ids a commit has named,
+ * as a successor could not tell a topic that was deleted with its tail from one that had none.
  */
 public final class Delivery {
   /** Records that are ready to go, and perhaps a commit of all records up to their end. */
@@ -26,8 +24,14 @@ public final class Delivery {
 
     boolean commits();
 
-    /** Returns once they are stored. {@code guard} runs before each request. */
-    Map<Destination, Offsets.Next> writePlain(Runnable guard);
+    /** Where its records go, and where those will that follow its schemas. */
+    Set<Destination> destinations();
+
+    /** The present ids, as in {@link Offsets.Next}. */
+    Map<Destination, Integer> topicIds(Set<Destination> destinations);
+
+    /** Returns once they are stored. */
+    Map<Destination, Offsets.Next> writePlain();
 
     void writeInTransaction();
 
@@ -38,20 +42,7 @@ public final class Delivery {
     Map<Destination, Offsets.Next> awaitCommits();
   }
 
-  /** A batch has taken so long that the shard may have another owner by now. */
-  public static final class LeaseExpiredException extends RuntimeException implements Retryable {
-    private static final long serialVersionUID = 1;
-
-    LeaseExpiredException() {
-      super("cannot write to Kafka: it has taken no commit for too long");
-    }
-  }
-
-  private static final long NEVER = Long.MIN_VALUE / 2;
-
-  private final LongSupplier nowMillis;
-  private final long leaseMillis;
-  private final AtomicLong provenMillis = new AtomicLong(NEVER);
+  private final Lease lease;
   private final SortedMap<Destination, Offsets.Next> next = new TreeMap<>();
 
   /** Null while all records go in transactions. */
@@ -59,23 +50,30 @@ public final class Delivery {
 
   private boolean inTransaction;
 
-  /** No request may take as long as {@code leaseMillis} to reach its partition. */
   public Delivery(LongSupplier nowMillis, long leaseMillis) {
-    this.nowMillis = nowMillis;
-    this.leaseMillis = leaseMillis;
+    lease = new Lease(nowMillis, leaseMillis);
+  }
+
+  public Lease lease() {
+    return lease;
+  }
+
+  /** Whether the takeover has allowed plain batches. */
+  public boolean isPlain() {
+    return producerId != null;
   }
 
   public void deliver(Turn turn) {
-    // Two thirds of the lease are left for retries, which may have to outlast a broker's failover.
-    inTransaction |= producerId == null || turn.isWithheld() || unprovenMillis() > leaseMillis / 3;
+    inTransaction |= !isPlain() || nameTopics(turn) || turn.isWithheld() || !lease.isFresh();
     if (inTransaction) {
       turn.writeInTransaction();
     } else {
-      next.putAll(turn.writePlain(this::requireLease));
+      next.putAll(turn.writePlain());
     }
     if (turn.commits()) {
-      long askedMillis = nowMillis();
-      turn.commit(offsets(), () -> prove(askedMillis));
+      long askedMillis = lease.nowMillis();
+      Offsets offsets = offsets();
+      turn.commit(offsets, () -> lease.prove(askedMillis, offsets));
       if (inTransaction) {
         // A plain batch may follow only what is sure to stay, and Kafka refuses it before the
         // marker.
@@ -91,31 +89,19 @@ public final class Delivery {
     next.putAll(ends);
   }
 
-  /** A commit that was asked for at this time has succeeded, and has saved offsets. */
-  void prove(long askedMillis) {
-    provenMillis.accumulateAndGet(askedMillis, Math::max);
-  }
-
-  long nowMillis() {
-    return nowMillis.getAsLong();
-  }
-
-  /** This long after an owner has lost its producer epoch, its last plain batch has arrived. */
-  long lingerMillis() {
-    return 2 * leaseMillis;
+  /** Has the next commit name the turn's topics, and returns whether the last one lacks any. */
+  private boolean nameTopics(Turn turn) {
+    Set<Destination> unnamed =
+        turn.destinations().stream().filter(one -> lease.saved(one).topicId() == 0).collect(Collectors.toSet());
+    if (unnamed.isEmpty()) {
+      return false;
+    }
+    unnamed.removeIf(one -> next.getOrDefault(one, Offsets.Next.START).topicId() != 0);
+    turn.topicIds(unnamed).forEach((one, id) -> next.put(one, new Offsets.Next(id, 0)));
+    return true;
   }
 
   private @Nullable Offsets offsets() {
     return producerId == null ? null : new Offsets(List.of(producerId), new TreeMap<>(next));
-  }
-
-  private void requireLease() {
-    if (unprovenMillis() > leaseMillis) {
-      throw new LeaseExpiredException();
-    }
-  }
-
-  private long unprovenMillis() {
-    return nowMillis() - provenMillis.get();
   }
 }

@@ -66,10 +66,7 @@ public final class Tails {
     return false;
   }
 
-  /**
-   * Whether the lane's next record for this partition is left out. A format without a truncate has
-   * no way to start afresh by itself, so in doubt its records are written again, alike.
-   */
+  /** Whether the lane's next record for this partition is left out. */
   public boolean open(Destination destination, Lane lane) {
     if (awaited.isEmpty() && doubted.isEmpty()) {
       return false;
@@ -77,8 +74,7 @@ public final class Tails {
     Key key = key(destination, lane);
     return awaited.containsKey(key)
         || (doubted.contains(destination)
-            && !matched.contains(key)
-            && lane.capture().settings().format().hasTruncate());
+            && !matched.contains(key));
   }
 
   /** Whether a merger at this place has gone past all that earlier owners can have written. */

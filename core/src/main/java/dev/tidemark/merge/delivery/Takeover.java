@@ -22,6 +22,9 @@ public final class Takeover {
 
     int producerEpoch();
 
+    /** How many more owners there can be before the producer id changes. */
+    int epochsLeft();
+
     /** All that an earlier owner can have written to. */
     Set<Destination> destinations();
 
@@ -47,6 +50,12 @@ public final class Takeover {
     void pause(long millis);
   }
 
+  /**
+   * No marker can fence another producer id. So the last owners under an id keep to transactions,
+   * and the first of them that gets through a takeover shuts out all who did not.
+   */
+  public static final int LAST_EPOCHS = 64;
+
   private final Partitions partitions;
   private final Delivery delivery;
 
@@ -60,7 +69,7 @@ public final class Takeover {
    *
    * @param saved the last commit's offsets; null if its owner wrote no plain batches, or if there
    *     is no checkpoint
-   * @param plain whether this owner may write plain batches
+   * @param plain whether the broker and the config allow plain batches
    */
   public Tails run(boolean hasCheckpoint, @Nullable Offsets saved, boolean plain) {
     if (saved == null && !plain) {
@@ -70,9 +79,8 @@ public final class Takeover {
     List<Long> producers = new ArrayList<>(saved == null ? List.of() : saved.producers());
     if (!producers.contains(own)) {
       if (!producers.isEmpty()) {
-        // The id changes when it expires or runs out of producer epochs, and no marker can fence
-        // another id.
-        partitions.pause(delivery.lingerMillis());
+        // The id has expired, or none of its last owners got as far as a commit.
+        partitions.pause(delivery.lease().lingerMillis());
       }
       producers.add(own);
     }
@@ -85,7 +93,7 @@ public final class Takeover {
     }
     // The same offsets are saved again: until the tails are made anew, a successor needs them too.
     fenceAndRead(scans, hasCheckpoint ? start : null);
-    if (plain) {
+    if (plain && partitions.epochsLeft() >= LAST_EPOCHS) {
       Map<Destination, Offsets.Next> ends = new TreeMap<>();
       scans.forEach((destination, scan) -> ends.put(destination, scan.end()));
       delivery.allowPlain(own, ends);
@@ -105,11 +113,9 @@ public final class Takeover {
   private void fenceAndRead(SortedMap<Destination, TailScan> scans, @Nullable Offsets offsets) {
     SortedMap<Destination, TailScan> left = new TreeMap<>(scans);
     do {
-      long askedMillis = delivery.nowMillis();
+      long askedMillis = delivery.lease().nowMillis();
       left.keySet().retainAll(partitions.commitOver(left.keySet(), offsets));
-      if (offsets != null) {
-        delivery.prove(askedMillis);
-      }
+      delivery.lease().prove(askedMillis, offsets);
       Map<Destination, Integer> ids = partitions.topicIds(left.keySet());
       left.forEach((destination, scan) -> scan.inTopic(ids.getOrDefault(destination, 0)));
       partitions.read(left);

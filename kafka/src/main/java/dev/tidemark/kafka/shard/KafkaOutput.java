@@ -43,6 +43,8 @@ final class KafkaOutput implements Output {
   /** Also read by the sender's thread, when a topic has gone missing. */
   private final Map<TableName, Writer> writers = new ConcurrentHashMap<>();
 
+  private final Set<TopicPartition> described = ConcurrentHashMap.newKeySet();
+
   private Tails tails = Tails.none();
   private boolean muted;
 
@@ -99,6 +101,9 @@ final class KafkaOutput implements Output {
   public void schema(Lane lane, long seq, long pos) {
     if (lane.lastReport() != null) {
       writers.remove(lane.capture().name());
+      described.remove(partition(lane));
+    } else {
+      described.add(partition(lane));
     }
     Headers.Fixed headers = Headers.of(lane);
     long bytes = SCHEMA_BYTES_PER_COLUMN * (2L + lane.capture().shape().columns().size());
@@ -158,6 +163,18 @@ final class KafkaOutput implements Output {
     return writers.values().stream().map(writer -> writer.lane().capture().placement()).toList();
   }
 
+  /** The partitions of the lanes that have had a schema since the last call. For any thread. */
+  Set<TopicPartition> takeDescribed() {
+    Set<TopicPartition> taken = Set.copyOf(described);
+    described.removeAll(taken);
+    return taken;
+  }
+
+  private static TopicPartition partition(Lane lane) {
+    Placement placement = lane.capture().placement();
+    return new TopicPartition(placement.topic(), placement.partition(lane.index()));
+  }
+
   static Destination destination(TopicPartition partition) {
     return new Destination(partition.topic(), partition.partition());
   }
@@ -181,9 +198,7 @@ final class KafkaOutput implements Output {
       note(known.splitter());
     }
     Capture capture = lane.capture();
-    Placement placement = capture.placement();
-    TopicPartition partition =
-        new TopicPartition(placement.topic(), placement.partition(lane.index()));
+    TopicPartition partition = partition(lane);
     Headers.Fixed headers = Headers.of(lane);
     Destination destination = destination(partition);
     boolean packs = capture.settings().format() == Format.ARROW;

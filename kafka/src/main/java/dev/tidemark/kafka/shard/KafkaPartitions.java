@@ -53,6 +53,11 @@ record KafkaPartitions(
   }
 
   @Override
+  public int epochsLeft() {
+    return transactions.epochsLeft();
+  }
+
+  @Override
   public Set<Destination> destinations() {
     return destinations(all);
   }

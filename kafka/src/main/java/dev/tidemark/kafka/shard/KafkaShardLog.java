@@ -93,7 +93,7 @@ public final class KafkaShardLog implements ShardLog {
     patienceMillis = clients.settings().transactionTimeoutMillis() / 4;
     this.clients = clients;
     brokerClient = clients.brokerClient(node);
-    BrokerClient outputLink = clients.brokerClient(node);
+    BrokerClient outputBrokerClient = clients.brokerClient(node);
     try {
       transactions =
           new Transactions(
@@ -107,7 +107,8 @@ public final class KafkaShardLog implements ShardLog {
       var bookkeeping =
           new Dispatcher.Bookkeeping(
               partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
-              this::pendingBatchOf);
+              this::pendingBatchOf,
+              this::takeDescribed);
       var dispatcher =
           new Dispatcher(
               delivery,
@@ -163,7 +164,7 @@ public final class KafkaShardLog implements ShardLog {
           return pendingBatch;
         };
     try {
-      plain = clients.settings().allowsPlainBatches() && BrokerProduct.isApacheKafka(brokerClient);
+      boolean allowed = clients.settings().allowsPlainBatches() && BrokerProduct.fencesPlainBatches(brokerClient, LEASE_MILLIS);
       var partitions =
           new KafkaPartitions(
               brokerClient,
@@ -175,7 +176,8 @@ public final class KafkaShardLog implements ShardLog {
               save);
       Tails tails =
           new Takeover(partitions, delivery)
-              .run(last != null, last == null ? null : last.offsets(), plain);
+              .run(last != null, last == null ? null : last.offsets(), allowed);
+      plain = delivery.isPlain();
       output.leaveOut(tails);
       return tails;
     } catch (RuntimeException e) {
@@ -341,6 +343,10 @@ public final class KafkaShardLog implements ShardLog {
       }
     }
     return partitions;
+  }
+
+  private Set<TopicPartition> takeDescribed() {
+    return output.takeDescribed();
   }
 
   private void recreateTopics() {

@@ -1,5 +1,10 @@
 package dev.tidemark.kafka.protocol.connection;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.Uuid;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Lease;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.RefusedWriteException;
@@ -33,14 +38,25 @@ public final class Appends {
 
   private static final int REPLICATION_MILLIS = 10_000;
 
+  /** The first version of the request that names topics by id. */
+  private static final short BY_TOPIC_ID = 13;
+
   /** Kafka's answers to what a batch holds. */
   private static final Set<Errors> OBJECTIONS =
       Set.of(Errors.MESSAGE_TOO_LARGE, Errors.RECORD_LIST_TOO_LARGE, Errors.INVALID_RECORD);
 
+  /** After these, the batch has not been stored. */
+  private static final Set<Errors> MISSING =
+      Set.of(Errors.UNKNOWN_TOPIC_ID, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
   private final BrokerClient brokerClient;
   private final @Nullable String transactionalId;
   private final Runnable recreateTopics;
-  private Runnable guard = () -> {};
+  private @Nullable Lease lease;
+  private BooleanSupplier isOwner = () -> false;
+
+  /** Under a lease, where the batches went that may or may not have been stored. */
+  private final Map<Destination, Lease.Replica> unanswered = new HashMap<>();
 
   /** Without a producer id, a batch whose answer was lost may be stored twice. */
   public Appends(
@@ -50,9 +66,10 @@ public final class Appends {
     this.recreateTopics = recreateTopics;
   }
 
-  /** Has this run before each request, which it may forbid by throwing. */
-  public Appends guardedBy(Runnable check) {
-    guard = check;
+  /** Sends only as far as the lease allows, and to the topics' ids instead of their names. */
+  public Appends under(Lease held, BooleanSupplier askCoordinator) {
+    lease = held;
+    isOwner = askCoordinator;
     return this;
   }
 
@@ -90,28 +107,40 @@ public final class Appends {
     Errors passing = Errors.NONE;
     Map<TopicPartition, Node> leaders = brokerClient.leaders(left.keySet());
     Map<Node, Request> requests = new HashMap<>();
+    Map<Uuid, String> names = new HashMap<>();
+    Map<Destination, Lease.Replica> replicas = new HashMap<>();
     for (Map.Entry<TopicPartition, Deque<MemoryRecords>> batch : left.entrySet()) {
       Node leader = leaders.get(batch.getKey());
       if (leader == null) {
         passing = brokerClient.absence(batch.getKey());
         refuseIfDenied(batch.getKey(), passing);
       } else {
-        requests
-            .computeIfAbsent(leader, _ -> new Request())
-            .offer(batch.getKey(), fitting(batch.getKey(), batch.getValue()));
+        TopicPartition partition = batch.getKey();
+        Uuid id = brokerClient.wholeTopicId(partition.topic());
+        names.put(id, partition.topic());
+        Request request = requests.computeIfAbsent(leader, _ -> new Request());
+        if (request.offer(partition, id, fitting(partition, batch.getValue()))) {
+          replicas.put(destination(partition), new Lease.Replica(id, leader.id()));
+        }
       }
     }
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
     requests.forEach((leader, request) -> builders.put(leader, request.builder()));
-    guard.run();
-    Map<Node, AbstractResponse> answers = brokerClient.call(builders);
+    Set<Destination> resent = Set.copyOf(unanswered.keySet());
+    Map<Node, AbstractResponse> answers =
+        lease == null ? brokerClient.call(builders) : call(builders, replicas, lease);
     for (AbstractResponse answer : answers.values()) {
       for (var topic : ((ProduceResponse) answer).data().responses()) {
+        String name = lease == null ? topic.name() : requireNonNull(names.get(topic.topicId()));
         for (var result : topic.partitionResponses()) {
-          TopicPartition partition = new TopicPartition(topic.name(), result.index());
+          TopicPartition partition = new TopicPartition(name, result.index());
           Errors error = Errors.forCode(result.errorCode());
           Deque<MemoryRecords> parts = requireNonNull(left.get(partition));
           refuseIfDenied(partition, error);
+          if (error == Errors.NONE
+              || (MISSING.contains(error) && !resent.contains(destination(partition)))) {
+            unanswered.remove(destination(partition));
+          }
           if (error == Errors.NONE) {
             parts.removeFirst();
             if (parts.isEmpty()) {
@@ -130,6 +159,26 @@ public final class Appends {
       }
     }
     return answers.size() < requests.size() ? Errors.NETWORK_EXCEPTION : passing;
+  }
+
+  private Map<Node, AbstractResponse> call(
+      Map<Node, AbstractRequest.Builder<?>> requests,
+      Map<Destination, Lease.Replica> replicas,
+      Lease held) {
+    replicas.forEach((to, replica) -> {
+      TopicPartition partition = new TopicPartition(to.topic(), to.partition());
+      held.requireResendable(
+          to,
+          requireNonNullElse(unanswered.putIfAbsent(to, replica), replica),
+          replica,
+          () -> new Fetches(brokerClient, recreateTopics).start(partition));
+    });
+    held.require(replicas, isOwner);
+    return brokerClient.call(requests, held::requireUnexpired);
+  }
+
+  private static Destination destination(TopicPartition partition) {
+    return new Destination(partition.topic(), partition.partition());
   }
 
   public static void refuseIfDenied(TopicPartition partition, Errors error) {
@@ -169,19 +218,20 @@ public final class Appends {
     private final Map<String, ProduceRequestData.TopicProduceData> topics = new LinkedHashMap<>();
     private long bytes;
 
-    void offer(TopicPartition partition, MemoryRecords batch) {
+    boolean offer(TopicPartition partition, Uuid id, MemoryRecords batch) {
       if (bytes > 0 && bytes + batch.sizeInBytes() > REQUEST_BYTES) {
-        return;
+        return false;
       }
       bytes += batch.sizeInBytes();
       topics
           .computeIfAbsent(
-              partition.topic(), name -> new ProduceRequestData.TopicProduceData().setName(name))
+              partition.topic(), name -> new ProduceRequestData.TopicProduceData().setName(name).setTopicId(id))
           .partitionData()
           .add(
               new ProduceRequestData.PartitionProduceData()
                   .setIndex(partition.partition())
                   .setRecords(batch));
+      return true;
     }
 
     ProduceRequest.Builder builder() {
@@ -192,7 +242,9 @@ public final class Appends {
               .setTransactionalId(transactionalId)
               .setTopicData(
                   new ProduceRequestData.TopicProduceDataCollection(topics.values().iterator()));
-      return ProduceRequest.builder(data, true);
+      return lease == null
+          ? ProduceRequest.builder(data, true)
+          : new ProduceRequest.Builder(BY_TOPIC_ID, BY_TOPIC_ID, data);
     }
   }
 }

@@ -3,6 +3,9 @@ package dev.tidemark.kafka.protocol.send;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
@@ -26,9 +29,10 @@ public final class Dispatcher implements Sender.Worker {
    *
    * @param partitions those of checkpoints, reports and schemas, which take no plain batches
    * @param offsets makes the pending batch that saves them
+   * @param described gives the partitions of the tables that have had a schema since it was asked
    */
   public record Bookkeeping(
-      Set<TopicPartition> partitions, Function<Offsets, PendingBatch> offsets) {}
+      Set<TopicPartition> partitions, Function<Offsets, PendingBatch> offsets, Supplier<Set<TopicPartition>> described) {}
 
   private final Delivery delivery;
   private final Bookkeeping bookkeeping;
@@ -36,7 +40,6 @@ public final class Dispatcher implements Sender.Worker {
   private final Sender commits;
   private final BrokerClient brokerClient;
   private final Writes writes;
-  private volatile Runnable guard = () -> {};
 
   /** Takes over the link and the committer. */
   public Dispatcher(
@@ -56,7 +59,7 @@ public final class Dispatcher implements Sender.Worker {
         new Writes(
             brokerClient,
             clients.brokerClients(),
-            on -> new Appends(on, null, recreateTopics).guardedBy(() -> guard.run()),
+            on -> new Appends(on, null, recreateTopics).under(delivery.lease(), () -> transactions.isCurrent(on)),
             transactions::numberPlain);
   }
 
@@ -111,12 +114,28 @@ public final class Dispatcher implements Sender.Worker {
     }
 
     @Override
-    public Map<Destination, Offsets.Next> writePlain(Runnable leaseGuard) {
-      guard =
-          () -> {
-            commits.check();
-            leaseGuard.run();
-          };
+    public Set<Destination> destinations() {
+      Set<TopicPartition> described = turn.withheld() ? bookkeeping.described().get() : Set.of();
+      return Stream.concat(turn.queues().keySet().stream(), described.stream())
+          .filter(partition -> !bookkeeping.partitions().contains(partition))
+          .map(partition -> new Destination(partition.topic(), partition.partition()))
+          .collect(Collectors.toSet());
+    }
+
+    @Override
+    public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
+      List<TopicPartition> partitions =
+          destinations.stream().map(one -> new TopicPartition(one.topic(), one.partition())).toList();
+      if (brokerClient.leaders(partitions).size() < partitions.size()) {
+        // A table's first schema can come before its topic is made.
+        brokerClient.refresh();
+      }
+      return destinations.stream().collect(Collectors.toMap(one -> one, one -> brokerClient.topicId(one.topic())));
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> writePlain() {
+      commits.check();
       Map<TopicPartition, Deque<PendingBatch>> output = new HashMap<>(turn.queues());
       output.keySet().removeAll(bookkeeping.partitions());
       turn.queues().keySet().retainAll(bookkeeping.partitions());

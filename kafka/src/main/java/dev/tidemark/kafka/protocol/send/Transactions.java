@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.send;
 
+import dev.tidemark.merge.delivery.Takeover;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
@@ -53,7 +54,7 @@ public final class Transactions {
    */
   private static final Duration RUN = Duration.ofHours(12);
 
-  private static final Duration RUN_ON_SPARE = Duration.ofMinutes(1);
+  private static final Duration SHORT_RUN = Duration.ofMinutes(1);
   private static final long MAX_MARKER_MILLIS = 20;
   private static final String SPARE = "-spare";
   private static final int STUCK_LOOKS = 3;
@@ -67,7 +68,7 @@ public final class Transactions {
   private SequenceNumbers sequenceNumbers;
   private volatile ProducerEpoch own;
   private @Nullable ProducerEpoch spare;
-  private long renewNanos = System.nanoTime() + RUN.toNanos();
+  private long renewNanos;
   private List<TopicPartition> unsettled = List.of();
   private long committedNanos;
 
@@ -86,6 +87,8 @@ public final class Transactions {
     markers = new TransactionMarkers(brokerClient);
     main = new ProducerFencer(brokerClient, id, past).raise(timeoutMillis);
     own = main;
+    // The last epochs allow no plain batches, so they are used up soon.
+    renewNanos = System.nanoTime() + (epochsLeft() < Takeover.LAST_EPOCHS ? SHORT_RUN : RUN).toNanos();
     mainNumbering = new SequenceNumbers(main);
     sequenceNumbers = mainNumbering;
     spare = new ProducerFencer(brokerClient, id + SPARE, past).raise(timeoutMillis);
@@ -155,6 +158,10 @@ public final class Transactions {
 
   public int mainProducerEpoch() {
     return main.producerEpoch();
+  }
+
+  public int epochsLeft() {
+    return Short.MAX_VALUE - 1 - main.producerEpoch();
   }
 
   boolean isOnSpare() {
@@ -251,6 +258,6 @@ public final class Transactions {
     spare = null;
     unsettled = List.of();
     sequenceNumbers = new SequenceNumbers(own);
-    renewNanos = System.nanoTime() + RUN_ON_SPARE.toNanos();
+    renewNanos = System.nanoTime() + SHORT_RUN.toNanos();
   }
 }
