@@ -66,11 +66,12 @@ final class SimulatedProducer implements Takeover.Partitions {
   Offsets.Next write(Destination destination, List<Oracle.Sent> records, Lease lease) {
     OutputPartition partition = broker.partition(destination);
     int number = batches.merge(destination, 1, Integer::sum) - 1;
-    Lease.Replica first = partition.replica();
+    Lease.Replica first = null;
     for (int attempt = 0; attempt < TRIES; attempt++) {
-      Lease.Replica to = partition.replica();
-      lease.requireResendable(destination, first, to, partition.log::start);
       ambush(0);
+      Lease.Replica to = partition.replica();
+      first = first == null ? to : first;
+      lease.requireResendable(destination, first, to, partition.log::start);
       partition.underWay++;
       lease.require(Map.of(destination, to), () -> broker.call(host, this::isOwner));
       ambush(1);
