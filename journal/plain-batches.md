@@ -80,7 +80,25 @@ which the simulator does not model, so the rule stays without a test. Withholdin
 
 A review found that fencing every routed table put markers into other programs' topics, as a route exists before its topic is checked.
 
+## Closing the cases of repeats
+The first version let a `read_committed` consumer get a record twice in the cases below. Transactions had none of them, as
+a partition asks the coordinator about each transaction's first batch. The simulator had been told to leave them out, and now has each.
+
+| case | rule |
+|---|---|
+| A replaced owner writes to a topic that was made again, or to a new replica of an emptied one. | Batches name the topic's id. An owner asks the coordinator before it uses an id or a leader that it has not used, and after 2 s without news. |
+| It freezes between its check and the send, until producer ids expire. | The last check comes once the connection stands, and the broker closes that after ten idle minutes. Brokers whose ids expire sooner get transactions. |
+| An acknowledgement is lost, and the resend meets a replica that lacks the first copy. Nobody had noticed this one. | The owner stops, and its successor finds the tail deleted. |
+| A new table's topic is made again before a commit has named it. | The commit of a table's schema names its topic, and no plain batch goes to an unnamed one. |
+| The epochs run out while the checkpoints are lost, so nobody knows of the old id. | The last 64 owners of an id fence as usual, but keep to transactions, for a minute each. |
+| A `debezium` table's tail is deleted. It had its records written again, as it has no `truncate`. | It is given up like any other, and needs `resnapshot --fresh`. |
+
+A write can name a topic's id only from Kafka 4.1 on, so 3.7 to 4.0 went back to transactions, and to their lag. On those, a request that is
+held up while its topic is made again would be stored. A limit on the age of records' timestamps would have the broker enforce the lease,
+but it needs `CreateTime` on every topic and clocks that agree, and it stops nothing within the limit. It was not built.
+
 ## What is left
-- A deposed owner still gets one request through if it freezes between its check of the lease and the send, and the partition forgets
-  the epoch meanwhile. The same holds if the producer id changes while the checkpoints are lost, or if the partition forgets within the lease.
-- A new table's first records come again if its topic is made anew before any commit has named it.
+A broker takes any plain batch from a producer id that it does not remember, whatever its epoch and sequence number, and a write carries
+no leader epoch. So one case cannot be closed without transactions: a request is held up, in a frozen process or in the network, while its
+shard is taken over, all the partition's records are deleted, and the broker loses its replica and leads a new one, all without a restart
+and before it closes the idle connection.

@@ -33,7 +33,10 @@ class DeliveryShortcutsTest {
         "false"),
     TRUST_AN_OLD_ANSWER("REGAIN_REPLICA", "merge/delivery/Lease", "!recent || ", ""),
     RESEND_TO_ANY_REPLICA(
-        "DELETE_TAIL DELETE_BEFORE_A_BATCH", "merge/delivery/Lease", "!now.equals(before)", "false"),
+        "DELETE_TAIL DELETE_BEFORE_A_BATCH",
+        "merge/delivery/Lease",
+        "!now.equals(before)",
+        "false"),
     PLAIN_TO_AN_UNNAMED_TOPIC("DELETE_TAIL", "merge/delivery/Delivery", "nameTopics(turn) || ", ""),
     PLAIN_IN_THE_LAST_EPOCHS(
         "RUN_OUT_OF_EPOCHS LOSE_CHECKPOINTS",

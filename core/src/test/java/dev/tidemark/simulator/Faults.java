@@ -3,8 +3,6 @@ package dev.tidemark.simulator;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Epochs;
-import dev.tidemark.merge.delivery.Destination;
-import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;

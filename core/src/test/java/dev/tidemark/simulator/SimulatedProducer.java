@@ -1,7 +1,7 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.TailScan;
 import dev.tidemark.merge.delivery.Takeover;

@@ -1,10 +1,8 @@
 package dev.tidemark.simulator;
 
-import java.util.TreeSet;
-import java.util.Set;
-import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.TableName;
@@ -13,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -161,7 +161,8 @@ final class SimulatedSender {
         }
         for (int from = 0, to; from < all.size(); from = to) {
           to = world.chance(0.7) ? all.size() : from + 1 + world.random.nextInt(all.size() - from);
-          ends.put(destination, producer.write(destination, all.subList(from, to), delivery.lease()));
+          ends.put(
+              destination, producer.write(destination, all.subList(from, to), delivery.lease()));
         }
       });
       return ends;

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import dev.tidemark.kafka.connection.Futures;
 import static dev.tidemark.kafka.Observe.await;
 import static dev.tidemark.kafka.Observe.commit;
 import static dev.tidemark.kafka.Observe.committed;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.connection.Futures;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.row.Segment;

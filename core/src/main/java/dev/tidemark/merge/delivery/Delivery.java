@@ -92,7 +92,9 @@ public final class Delivery {
   /** Has the next commit name the turn's topics, and returns whether the last one lacks any. */
   private boolean nameTopics(Turn turn) {
     Set<Destination> unnamed =
-        turn.destinations().stream().filter(one -> lease.saved(one).topicId() == 0).collect(Collectors.toSet());
+        turn.destinations().stream()
+            .filter(one -> lease.saved(one).topicId() == 0)
+            .collect(Collectors.toSet());
     if (unnamed.isEmpty()) {
       return false;
     }

@@ -1,12 +1,12 @@
 package dev.tidemark.merge.delivery;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.failure.Retryable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's right to send plain batches. Safe to share between threads.

@@ -72,9 +72,7 @@ public final class Tails {
       return false;
     }
     Key key = key(destination, lane);
-    return awaited.containsKey(key)
-        || (doubted.contains(destination)
-            && !matched.contains(key));
+    return awaited.containsKey(key) || (doubted.contains(destination) && !matched.contains(key));
   }
 
   /** Whether a merger at this place has gone past all that earlier owners can have written. */

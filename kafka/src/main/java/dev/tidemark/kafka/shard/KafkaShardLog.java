@@ -93,7 +93,7 @@ public final class KafkaShardLog implements ShardLog {
     patienceMillis = clients.settings().transactionTimeoutMillis() / 4;
     this.clients = clients;
     brokerClient = clients.brokerClient(node);
-    BrokerClient outputBrokerClient = clients.brokerClient(node);
+    BrokerClient outputLink = clients.brokerClient(node);
     try {
       transactions =
           new Transactions(
@@ -164,7 +164,9 @@ public final class KafkaShardLog implements ShardLog {
           return pendingBatch;
         };
     try {
-      boolean allowed = clients.settings().allowsPlainBatches() && BrokerProduct.fencesPlainBatches(brokerClient, LEASE_MILLIS);
+      boolean allowed =
+          clients.settings().allowsPlainBatches()
+              && BrokerProduct.fencesPlainBatches(brokerClient, LEASE_MILLIS);
       var partitions =
           new KafkaPartitions(
               brokerClient,

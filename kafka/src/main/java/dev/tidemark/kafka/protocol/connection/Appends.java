@@ -1,15 +1,13 @@
 package dev.tidemark.kafka.protocol.connection;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.function.BooleanSupplier;
-import org.apache.kafka.common.Uuid;
-import dev.tidemark.merge.delivery.Destination;
-import dev.tidemark.merge.delivery.Lease;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.batch.BatchSplitter;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Lease;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -17,8 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -225,7 +225,8 @@ public final class Appends {
       bytes += batch.sizeInBytes();
       topics
           .computeIfAbsent(
-              partition.topic(), name -> new ProduceRequestData.TopicProduceData().setName(name).setTopicId(id))
+              partition.topic(),
+              name -> new ProduceRequestData.TopicProduceData().setName(name).setTopicId(id))
           .partitionData()
           .add(
               new ProduceRequestData.PartitionProduceData()

@@ -35,13 +35,15 @@ public final class BrokerProduct {
     Retries retries = brokerClient.retries("ask Kafka for its version");
     while (true) {
       Node broker = brokerClient.anyBroker();
-      if (brokerClient.call(broker, new ApiVersionsRequest.Builder()) instanceof ApiVersionsResponse all) {
+      if (brokerClient.call(broker, new ApiVersionsRequest.Builder())
+          instanceof ApiVersionsResponse all) {
         var feature = all.data().finalizedFeatures().find(FEATURE);
         if (feature == null || feature.maxVersionLevel() < OLDEST_LEVEL) {
           return false;
         } else if (broker != null
             && broker.id() >= 0
-            && brokerClient.call(broker, settingsOf(broker)) instanceof DescribeConfigsResponse settings) {
+            && brokerClient.call(broker, settingsOf(broker))
+                instanceof DescribeConfigsResponse settings) {
           return idsOutliveConnections(settings, leaseMillis);
         }
       }

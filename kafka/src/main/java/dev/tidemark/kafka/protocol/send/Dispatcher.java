@@ -3,9 +3,6 @@ package dev.tidemark.kafka.protocol.send;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
@@ -16,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,9 @@ public final class Dispatcher implements Sender.Worker {
    * @param described gives the partitions of the tables that have had a schema since it was asked
    */
   public record Bookkeeping(
-      Set<TopicPartition> partitions, Function<Offsets, PendingBatch> offsets, Supplier<Set<TopicPartition>> described) {}
+      Set<TopicPartition> partitions,
+      Function<Offsets, PendingBatch> offsets,
+      Supplier<Set<TopicPartition>> described) {}
 
   private final Delivery delivery;
   private final Bookkeeping bookkeeping;
@@ -59,7 +61,9 @@ public final class Dispatcher implements Sender.Worker {
         new Writes(
             brokerClient,
             clients.brokerClients(),
-            on -> new Appends(on, null, recreateTopics).under(delivery.lease(), () -> transactions.isCurrent(on)),
+            on ->
+                new Appends(on, null, recreateTopics)
+                    .under(delivery.lease(), () -> transactions.isCurrent(on)),
             transactions::numberPlain);
   }
 
@@ -125,12 +129,15 @@ public final class Dispatcher implements Sender.Worker {
     @Override
     public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
       List<TopicPartition> partitions =
-          destinations.stream().map(one -> new TopicPartition(one.topic(), one.partition())).toList();
+          destinations.stream()
+              .map(one -> new TopicPartition(one.topic(), one.partition()))
+              .toList();
       if (brokerClient.leaders(partitions).size() < partitions.size()) {
         // A table's first schema can come before its topic is made.
         brokerClient.refresh();
       }
-      return destinations.stream().collect(Collectors.toMap(one -> one, one -> brokerClient.topicId(one.topic())));
+      return destinations.stream()
+          .collect(Collectors.toMap(one -> one, one -> brokerClient.topicId(one.topic())));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.protocol.send;
 
-import dev.tidemark.merge.delivery.Takeover;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
@@ -8,6 +7,7 @@ import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import dev.tidemark.merge.delivery.Takeover;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -88,7 +88,8 @@ public final class Transactions {
     main = new ProducerFencer(brokerClient, id, past).raise(timeoutMillis);
     own = main;
     // The last epochs allow no plain batches, so they are used up soon.
-    renewNanos = System.nanoTime() + (epochsLeft() < Takeover.LAST_EPOCHS ? SHORT_RUN : RUN).toNanos();
+    renewNanos =
+        System.nanoTime() + (epochsLeft() < Takeover.LAST_EPOCHS ? SHORT_RUN : RUN).toNanos();
     mainNumbering = new SequenceNumbers(main);
     sequenceNumbers = mainNumbering;
     spare = new ProducerFencer(brokerClient, id + SPARE, past).raise(timeoutMillis);
