@@ -34,15 +34,23 @@ it. Its event triggers are restored last, and fire for none of that.
 - **Refuse tables with generated columns before 18.** It would end the capture of tables that work today.
 - **Make `pg_upgrade --check` fail,** with a `regproc` column in our schema. It would also stop the
   upgrades that a managed service runs by itself, and those to versions that have no such problem.
-- **Run code during the restore,** from an index expression that is falsely marked immutable. It is the only
-  way that we found to act before the first client. It would run DDL as whoever restores any dump of the
-  database, which no administrator expects. Not built.
-- **Mend it when a node connects, or at the first `ALTER TABLE` (chosen).** That comes before the checks
-  of the server, since a new cluster usually fails those. It needs no administrator.
+- **Mend it when a node connects, or at the first `ALTER TABLE`.** This was built first, and stays as a second line. Alone, it
+  left updates failing from the new server's start until a node had connected.
+- **An object that the dump leaves out.** `pg_dump` writes every member of every publication, and a publication cannot belong
+  to an extension. A separate publication does not help either, as the check looks at each one that sends updates.
+- **An event trigger that belongs to an extension.** The upgrade then follows it with `ALTER EXTENSION`, which fires it. That
+  needs an extension of ours on the server, which managed services do not allow.
+- **An index expression that is falsely marked immutable.** Indexes are built before publications exist, so it would have to
+  create an event trigger, as whoever restores the dump. Not built.
+- **A domain's check, run by the restore of statistics (chosen).** `pg_upgrade` 18, which is the first that needs mending, is also the first that
+  carries statistics over. It reads each common value with its type's input function, which for a domain runs the check. The
+  check does nothing unless Tidemark's publication lacks the option, runs as the owner of that publication, and cannot fail.
 
-So one window is left: from the new server's start until a node has connected. In one real upgrade from 15
-with a node running, updates worked 0.7 s after the start. Two statements close it, and
-the manual lists them among the steps of an upgrade.
+We first put the domain in a view's column, and nothing happened: a view's statistics are restored before the publications,
+and only those of indexes come in the last pass. The expression index has a second merit, as `ANALYZE` and `REFRESH` evaluate it too.
+
+In real upgrades from 15 to 18.6 with no node, updates failed with the earlier script. With this one they worked at once after
+`pg_upgrade`, after `pg_upgrade --link`, and after a plain dump. With `--no-statistics` they worked after `vacuumdb --analyze-in-stages`.
 
 ## Where the secret lives
 A publication `FOR ALL TABLES` takes every logged table. The state must survive a crash, a promotion and

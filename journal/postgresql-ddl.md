@@ -79,7 +79,4 @@ idle one with 4 cores, in two runs, the triggers took 0.40 and 0.68 s for `ADD C
 `DROP COLUMN`, and 1.44 and 1.33 s for a rewrite. So the load was not the cause, and the aim is missed for a
 rewrite and only just met for the rest.
 
-At 4,000 partitions, a rewrite's 415 ms were 171 in the `table_rewrite` trigger, which fires once for each
-partition at 43 µs a call, 74 in `alike`, 65 in `give_way` and 39 in `spread`. A handler of its own for that
-trigger, without `SECURITY DEFINER` and `SET`, should save the most. It was not built: it would not reach the aim
-alone, and replacing a trigger needs a way to carry the guard over without a gap.
+[partitions.md](partitions.md#no-trigger-for-each-partition) says what was done about it.

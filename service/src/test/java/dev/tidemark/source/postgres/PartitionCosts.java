@@ -15,7 +15,14 @@ final class PartitionCosts {
           "ALTER TABLE whole DETACH PARTITION p1",
           "ALTER TABLE whole ADD z int",
           "ALTER TABLE whole DROP i",
+          "ALTER TABLE whole RENAME a TO z",
+          "ALTER TABLE whole ALTER a SET NOT NULL",
+          "ALTER TABLE whole ALTER i DROP DEFAULT",
+          "ALTER TABLE whole ADD CHECK (c > 0)",
+          "ALTER TABLE whole DROP CONSTRAINT whole_pkey",
+          "ALTER TABLE whole OWNER TO CURRENT_USER",
           "ALTER TABLE whole ALTER c TYPE bigint",
+          "ALTER TABLE whole ADD z int GENERATED ALWAYS AS (c) STORED",
           "DROP TABLE whole");
 
   /** The server's own count, as a migration's time varies by more than the triggers take. */
@@ -38,7 +45,7 @@ final class PartitionCosts {
         END LOOP; END $$
         """
             .formatted(partitions),
-        "CREATE TABLE theirs (id int PRIMARY KEY); CREATE PUBLICATION theirs FOR TABLE theirs, whole");
+        "CREATE TABLE theirs (id int PRIMARY KEY); CREATE PUBLICATION theirs FOR TABLE theirs");
     try (Session session = source.connect("costs")) {
       session.setUp();
       server.execute("ANALYZE");

@@ -25,9 +25,9 @@ class TamperingIT {
       quoteCharacter = '`',
       textBlock =
           """
-          ALTER EVENT TRIGGER @name@_rewrite DISABLE      | SELECT 1
-          ALTER EVENT TRIGGER @name@_rewrite DISABLE      | ALTER EVENT TRIGGER @name@_rewrite ENABLE ALWAYS
-          DROP EVENT TRIGGER @name@_rewrite               | SELECT 1
+          ALTER EVENT TRIGGER @name@_start DISABLE        | SELECT 1
+          ALTER EVENT TRIGGER @name@_start DISABLE        | ALTER EVENT TRIGGER @name@_start ENABLE ALWAYS
+          DROP EVENT TRIGGER @name@_start                 | SELECT 1
           DROP SCHEMA @name@ CASCADE                      | SELECT 1
           DROP PUBLICATION @name@                         | SELECT 1
           ALTER PUBLICATION @name@ SET (publish = insert) | SELECT 1

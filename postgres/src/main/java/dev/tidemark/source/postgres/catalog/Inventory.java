@@ -21,7 +21,8 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
       """
        FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema')
-        AND NOT (c.relname IN ('tidemark_state', 'tidemark_scratch') AND n.nspname ^@ 'tidemark_')
+        AND NOT (c.relname IN ('tidemark_state', 'tidemark_scratch', 'tidemark_upgrade')
+          AND n.nspname ^@ 'tidemark_')
       """;
 
   public static final String READABLE =

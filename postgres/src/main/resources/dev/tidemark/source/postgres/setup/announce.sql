@@ -20,10 +20,10 @@ END $$;
 -- reads about a table must be part of one.
 CREATE OR REPLACE FUNCTION @name@.alike(relations oid[]) RETURNS SETOF oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
-SET enable_seqscan = off SET enable_bitmapscan = off SET enable_sort = off AS $$
+SET enable_seqscan = off SET enable_sort = off AS $$
 BEGIN
-  IF cardinality(relations) = 1 THEN
-    RETURN NEXT relations;
+  IF cardinality(relations) <= 1 THEN
+    RETURN QUERY SELECT relations WHERE relations <> '{}';
     RETURN;
   END IF;
   RETURN QUERY WITH existing (tables) AS (

@@ -10,8 +10,7 @@ BEGIN
       || 'ALTER EVENT TRIGGER %1$I ENABLE ALWAYS;',
     name, event, ' WHEN TAG IN (''' || replace(tags, ', ', ''', ''') || ''')', handler), E'\n')
   INTO missing FROM (VALUES
-    ('@name@_start', 'ddl_command_start', 'ALTER TYPE', 'on_ddl'),
-    ('@name@_rewrite', 'table_rewrite', NULL, 'on_ddl'),
+    ('@name@_start', 'ddl_command_start', 'ALTER TABLE, ALTER TYPE', 'on_ddl'),
     ('@name@_drop', 'sql_drop', NULL, 'on_ddl'),
     ('@name@_end', 'ddl_command_end', 'ALTER TABLE, ALTER TYPE, ALTER DOMAIN, ALTER SCHEMA, '
        'ALTER EXTENSION, ALTER INDEX, ALTER SEQUENCE, ALTER VIEW, CREATE VIEW, '
@@ -19,7 +18,12 @@ BEGIN
     ('@name@_clash', 'ddl_command_end', 'CREATE PUBLICATION, ALTER PUBLICATION, ALTER TABLE', 'on_clash'),
     ('@name@_partition', 'ddl_command_end', 'CREATE TABLE, ALTER TABLE, CREATE SCHEMA', 'on_partition')
   ) wanted (name, event, tags, handler)
-  WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evtenabled = 'A');
+  WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evtenabled = 'A'
+                    AND evttags IS NOT DISTINCT FROM string_to_array(tags, ', '));
+  -- Earlier releases had this one.
+  IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@name@_rewrite') THEN
+    missing := concat_ws(E'\n', missing, 'DROP EVENT TRIGGER @name@_rewrite;');
+  END IF;
   IF missing IS NOT NULL THEN
     CALL @name@.attempt(missing);
   END IF;

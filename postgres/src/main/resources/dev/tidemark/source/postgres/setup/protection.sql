@@ -1,3 +1,39 @@
+-- The tables in these tables' families that another publication may clash with. DDL may hold the
+-- locks of 10,000 partitions, and asking about each would take seconds, so this looks at a family
+-- only if there is a reason. A command gives a child no generated column that its parent lacks.
+CREATE OR REPLACE FUNCTION @name@.exposed(relations oid[]) RETURNS SETOF oid
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+DECLARE
+  theirs record;
+  listed oid[];
+  generated oid[];
+BEGIN
+  IF current_setting('server_version_num')::int < @first_clash_version@ THEN
+    RETURN;
+  END IF;
+  FOR theirs IN
+    SELECT oid, puballtables, to_jsonb(p) ->> 'pubgencols' AS sent FROM pg_publication p
+    WHERE (pubupdate OR pubdelete) AND split_part(pubname, '$', 1) <> '@name@'
+  LOOP
+    listed := listed
+      || ARRAY(SELECT prrelid FROM pg_publication_rel WHERE prpubid = theirs.oid AND prattrs IS NOT NULL);
+    generated := ARRAY(
+      SELECT DISTINCT attrelid FROM pg_attribute
+      WHERE attrelid = ANY (relations) AND attgenerated <> '' AND attgenerated::text <> theirs.sent);
+    CONTINUE WHEN generated = '{}';
+    RETURN QUERY SELECT member FROM unnest(@name@.family(generated)) member
+    WHERE theirs.puballtables OR member IN (SELECT unnest(@name@.family(ARRAY(
+      SELECT prrelid FROM pg_publication_rel WHERE prpubid = theirs.oid
+      UNION ALL
+      SELECT c.oid FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid
+      WHERE pnpubid = theirs.oid AND relkind IN ('r', 'p')))));
+  END LOOP;
+  IF listed <> '{}' THEN
+    RETURN QUERY SELECT unnest(@name@.family(listed)) INTERSECT SELECT unnest(@name@.family(relations));
+  END IF;
+END $$;
+
 -- Takes REPLICA IDENTITY FULL back from each table that another publication now clashes with, and
 -- gives it a key as its identity. The application's writes matter more than the table's capture.
 -- A table with no key is left: PostgreSQL refuses its updates under any identity.
@@ -6,29 +42,14 @@ LANGUAGE plpgsql SET lock_timeout = '500ms'
 SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   reader CONSTANT oid := (SELECT oid FROM pg_roles WHERE oid = @name@.capture_role() AND NOT rolsuper);
-  with_lists oid[];
-  unpublished "char"[];
   relation regclass;
   publication text;
   identity text;
 BEGIN
-  IF current_setting('server_version_num')::int < @first_clash_version@ THEN
-    RETURN;
-  END IF;
-  -- DDL may hold the locks of 10,000 partitions, so a cheap test first rules most of them out.
-  SELECT array_agg(prrelid) INTO with_lists FROM pg_publication_rel
-  WHERE prpubid = ANY (ARRAY(SELECT oid FROM pg_publication WHERE split_part(pubname, '$', 1) <> '@name@'))
-    AND prattrs IS NOT NULL;
-  SELECT array_agg(kind) INTO unpublished FROM pg_publication p, unnest('{s,v}'::"char"[]) kind
-  WHERE kind::text <> to_jsonb(p) ->> 'pubgencols';
   FOR relation, publication IN
     SELECT oid, @clash@ ->> 'publication' FROM pg_class c
     WHERE oid = ANY (relations) AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'f'
       AND pg_has_role(relowner, 'USAGE')
-      AND (oid = ANY (with_lists)
-        OR relispartition AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (with_lists) AND relkind = 'p')
-        OR (SELECT bool_or(attgenerated = ANY (unpublished)) FROM pg_attribute
-            WHERE attrelid = c.oid AND attnum > 0))
   LOOP
     CONTINUE WHEN publication IS NULL OR @name@.published(relation) IS NULL
       AND has_any_column_privilege(reader, relation, 'SELECT') IS NOT TRUE;
@@ -78,7 +99,9 @@ END $$;
 -- For clashes that no DDL has brought: those from an upgrade of PostgreSQL, or from before 0.4.0.
 CREATE OR REPLACE FUNCTION @name@.protect_writes() RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-AS $$ SELECT @name@.give_way(ARRAY(SELECT oid FROM pg_class WHERE relreplident = 'f')) $$;
+AS $$ SELECT @name@.give_way(array_agg(relation))
+      FROM @name@.exposed(ARRAY(SELECT oid FROM pg_class WHERE relreplident = 'f')) relation
+      HAVING count(*) > 0 $$;
 
 -- A clash comes with a publication, a generated column, or a table's move under a publication.
 CREATE OR REPLACE FUNCTION @name@.on_clash() RETURNS event_trigger
@@ -94,13 +117,10 @@ BEGIN
              WHERE object_type IN ('publication', 'publication namespace')) THEN
     PERFORM @name@.protect_writes();
   ELSE
-    PERFORM @name@.give_way(ARRAY(
-      WITH RECURSIVE family (oid) AS (
-        SELECT coalesce(prrelid, objid) FROM pg_event_trigger_ddl_commands()
-        LEFT JOIN pg_publication_rel r ON object_type = 'publication relation' AND r.oid = objid
-        WHERE classid = 'pg_class'::regclass OR prrelid IS NOT NULL
-        UNION
-        SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = family.oid)
-      TABLE family));
+    PERFORM @name@.give_way(array_agg(relation)) FROM @name@.exposed(ARRAY(
+      SELECT coalesce(prrelid, objid) FROM pg_event_trigger_ddl_commands()
+      LEFT JOIN pg_publication_rel r ON object_type = 'publication relation' AND r.oid = objid
+      WHERE classid = 'pg_class'::regclass OR prrelid IS NOT NULL)) relation
+    HAVING count(*) > 0;
   END IF;
 END $$;

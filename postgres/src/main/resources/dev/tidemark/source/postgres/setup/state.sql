@@ -112,7 +112,7 @@ BEGIN
     WHERE split_part(pubname, '$', 1) = '@name@'
       AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
       AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's') parts
-    HAVING count(*) = 5 + @spares@ AND @name@.has_secret());
+    HAVING count(*) = 4 + @spares@ AND @name@.has_secret());
 END $$;
 
 -- What guard() gave when the slot was made. It is no secret, so a comment can hold it.

@@ -1,0 +1,162 @@
+-- Finds the tables that a command has changed. It may hold the locks of 10,000 partitions, so each
+-- step looks up a whole array of tables in one index scan, and no trigger fires for each of them.
+
+-- These tables and all that inherit from them.
+CREATE OR REPLACE FUNCTION @name@.family(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+DECLARE
+  members oid[] := '{}';
+BEGIN
+  WHILE relations <> '{}' LOOP
+    members := members || relations;
+    relations := ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = ANY (relations));
+  END LOOP;
+  RETURN members;
+END $$;
+
+-- Those of these tables whose columns or indexes this transaction may have changed.
+CREATE OR REPLACE FUNCTION @name@.touched(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT attrelid FROM pg_attribute WHERE attrelid = ANY (relations) AND attnum > 0 AND age(xmin) <= 0
+    UNION
+    SELECT indrelid FROM pg_index WHERE indrelid = ANY (relations) AND age(xmin) <= 0);
+END $$;
+
+-- The tables that these types, schemas or extensions are part of, at any depth of types.
+CREATE OR REPLACE FUNCTION @name@.dependants(catalog oid, objects oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+DECLARE
+  tables oid[] := '{}';
+  seen oid[] := '{}';
+  found oid[];
+BEGIN
+  WHILE objects <> '{}' LOOP
+    seen := seen || CASE WHEN catalog = 'pg_type'::regclass THEN objects END;
+    SELECT array_agg(objid) FILTER (WHERE classid = 'pg_class'::regclass),
+      coalesce(array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass), '{}')
+    INTO found, objects FROM pg_depend
+    WHERE refclassid = catalog AND refobjid = ANY (objects);
+    tables := tables || found;
+    objects := ARRAY(SELECT unnest(objects || @name@.row_types(found)) EXCEPT SELECT unnest(seen));
+    catalog := 'pg_type'::regclass;
+  END LOOP;
+  RETURN tables;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.row_types(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (relations) AND reltype <> 0);
+END $$;
+
+-- Reads the server's counter of object ids, from which a table's new file also takes its number.
+-- Only making an object reads it, and a large object is the one kind that fires no event trigger.
+CREATE OR REPLACE FUNCTION @name@.next_oid() RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  id bigint;
+BEGIN
+  id := lo_create(0);
+  RAISE 'the object is rolled back';
+EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
+  RETURN id;
+END $$;
+
+-- Those of these tables that have got a new file since the counter stood at "since". It wraps
+-- around. If it could not be read, that is every table which has ever got one.
+CREATE OR REPLACE FUNCTION @name@.rewritten(relations oid[], since bigint) RETURNS oid[]
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT oid FROM pg_class
+    WHERE oid = ANY (relations) AND relkind = 'r' AND relfilenode <> oid AND age(xmin) <= 0
+      AND ((relfilenode::bigint - since) & 4294967295
+           <= (SELECT (@name@.next_oid() - since) & 4294967295)) IS NOT FALSE);
+END $$;
+
+-- The triggers of one command pass on what they found in settings that last for the transaction.
+CREATE OR REPLACE FUNCTION @name@.note(cause text, ids oid[]) RETURNS text LANGUAGE sql AS $$
+  SELECT set_config(setting, concat(current_setting(setting, true), ' ', array_to_string(ids, ' ')), true)
+  FROM concat('@name@.', cause) setting
+$$;
+
+-- Any user can write a setting, so this passes over what is no id.
+CREATE OR REPLACE FUNCTION @name@.notes(cause text) RETURNS oid[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT least(note::bigint, 4294967295)::oid
+    FROM string_to_table(current_setting('@name@.' || cause, true), ' ') note
+    WHERE length(note) BETWEEN 1 AND 10 AND ltrim(note, '0123456789') = '');
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.take_notes(cause text) RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE
+  ids CONSTANT oid[] := @name@.notes(cause);
+BEGIN
+  PERFORM set_config('@name@.' || cause, '', true);
+  RETURN ids;
+END $$;
+
+-- Each table that was noted, or that one of these objects is part of, and why it is announced.
+-- "changed" says that an object's stored values now read differently.
+CREATE OR REPLACE FUNCTION @name@.affected(tag text, catalogs oid[], objects oid[], changed boolean[])
+RETURNS TABLE (cause text, relations oid[]) LANGUAGE plpgsql
+SET plan_cache_mode = force_generic_plan SET jit = off SET enable_sort = off AS $$
+DECLARE
+  classes CONSTANT oid := 'pg_class'::regclass;
+  named CONSTANT oid[] := ARRAY(
+    SELECT objid FROM unnest(catalogs, objects) given (classid, objid) WHERE classid = classes);
+  -- A key that was dropped has left no catalog row by which to tell.
+  parents CONSTANT oid[] :=
+    CASE WHEN @name@.take_notes('constraint') = '{}' THEN @name@.touched(named) ELSE named END;
+  altered oid[] := @name@.family(parents)
+    || @name@.touched(@name@.family(ARRAY(SELECT unnest(named) EXCEPT SELECT unnest(parents))));
+  shortened oid[] := @name@.take_notes('values');
+  undefaulted oid[] := @name@.take_notes('default');
+  described oid[] := ARRAY(SELECT unnest(named) EXCEPT SELECT unnest(altered));
+  differing oid[];
+  given record;
+BEGIN
+  -- A forged note must not have somebody else's table read again, so it counts only if that was altered.
+  altered := altered
+    || @name@.touched(ARRAY(SELECT unnest(shortened || undefaulted) EXCEPT SELECT unnest(altered)));
+  differing := @name@.dependants('pg_type'::regclass, @name@.row_types(described || altered));
+  FOR given IN
+    SELECT classid, differs, array_agg(objid) AS ids
+    FROM unnest(catalogs, objects, changed) given (classid, objid, differs)
+    WHERE classid <> classes GROUP BY classid, differs
+  LOOP
+    IF given.differs THEN
+      differing := differing || @name@.dependants(given.classid, given.ids);
+    ELSE
+      described := described || @name@.dependants(given.classid, given.ids);
+    END IF;
+  END LOOP;
+  IF tag = 'ALTER TYPE' THEN
+    -- It alters the tables that are of the type, and those that inherit from them.
+    differing := @name@.family(differing);
+    altered := altered || @name@.touched(@name@.family(described));
+  END IF;
+  IF tag IN ('ALTER TABLE', 'ALTER TYPE') THEN
+    -- A new file alone, as after SET TABLESPACE, holds the same values.
+    differing := differing || @name@.rewritten(altered, (@name@.notes('first_oid'))[1]::bigint);
+  END IF;
+  RETURN QUERY SELECT reason, array_agg(relation) FROM (
+    SELECT relation, CASE WHEN bool_or(kind = 'differing') THEN 'VALUES'
+                          WHEN NOT bool_or(kind IN ('altered', 'described')) THEN NULL
+                          WHEN NOT bool_or(kind = 'altered') THEN 'DEFINITION'
+                          WHEN bool_or(kind = 'shortened') THEN 'VALUES'
+                          WHEN bool_or(kind = 'undefaulted') THEN 'DEFAULT_DROPPED'
+                          ELSE 'DEFINITION' END AS reason
+    FROM (SELECT unnest(differing), 'differing' UNION ALL SELECT unnest(altered), 'altered'
+          UNION ALL SELECT unnest(described), 'described' UNION ALL SELECT unnest(shortened), 'shortened'
+          UNION ALL SELECT unnest(undefaulted), 'undefaulted') reached (relation, kind)
+    GROUP BY relation) reasons
+  WHERE reason IS NOT NULL GROUP BY reason;
+END $$;
