@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.kafka.common.KafkaOptions;
-import dev.tidemark.kafka.connection.Futures;
+import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.row.Segment;
