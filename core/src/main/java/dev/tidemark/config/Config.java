@@ -75,6 +75,11 @@ public record Config(
       return Addresses.parseAll("kafka.bootstrap", bootstrap).getFirst();
     }
 
+    /** Whether the topics of tables are to be compacted, where they can be. */
+    public boolean compacts() {
+      return properties.getOrDefault("topic.cleanup.policy", "").contains("compact");
+    }
+
     /** Leaves out the properties' values, which may hold passwords. */
     @Override
     public String toString() {
@@ -82,13 +87,19 @@ public record Config(
     }
   }
 
+  /**
+   * What consumers get.
+   *
+   * @param forgetDroppedTables empty if the file does not say
+   */
   public record Output(
       Format format,
       boolean sharedTopics,
       boolean debeziumSchemas,
       boolean tombstones,
       boolean decimalStrings,
-      boolean alwaysTransactions) {}
+      boolean alwaysTransactions,
+      Optional<Boolean> forgetDroppedTables) {}
 
   public record Copy(long chunkBytes, int addedLagMillis, boolean alwaysReplicate) {}
 
@@ -104,7 +115,8 @@ public record Config(
       Set<String> excludeColumns,
       Format format,
       int partitions,
-      boolean stopOnSchemaChange) {}
+      boolean stopOnSchemaChange,
+      boolean compact) {}
 
   /** Reads a file. Relative paths in it start at its folder. */
   public static Config load(Path file) {
@@ -149,23 +161,34 @@ public record Config(
             .map(tables::get)
             .orElseGet(() ->
                 new Table(
-                    Optional.empty(), Set.of(), output.format(), 1, source.stopOnSchemaChange()));
+                    Optional.empty(),
+                    Set.of(),
+                    output.format(),
+                    1,
+                    source.stopOnSchemaChange(),
+                    kafka.compacts()));
     Set<String> excluded =
         excludingSection(table).map(tables::get).map(Table::excludeColumns).orElse(Set.of());
     return new Table(
-        own.chunkColumn(), excluded, own.format(), own.partitions(), own.stopOnSchemaChange());
+        own.chunkColumn(),
+        excluded,
+        own.format(),
+        own.partitions(),
+        own.stopOnSchemaChange(),
+        own.compact());
   }
 
   public Settings settings(TableName name) {
     Table table = table(name);
-    // Other formats ignore these three, so changing them must not restart such a table.
+    // Other formats ignore these four, so changing them must not restart such a table.
     boolean debezium = table.format() == Format.DEBEZIUM;
     return new Settings(
         table.format(),
         table.stopOnSchemaChange(),
         debezium && output.debeziumSchemas(),
         debezium && output.tombstones(),
-        debezium && output.decimalStrings());
+        debezium && output.decimalStrings(),
+        debezium && table.compact());
   }
 
   public SourceOptions sourceOptions() {

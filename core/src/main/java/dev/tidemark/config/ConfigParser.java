@@ -29,6 +29,7 @@ final class ConfigParser {
     int shards = root.integer("shards", 8, 1, 1024);
     Config.Source source = source(root.section("source"));
     Config.Output output = output(root.section("output"));
+    Config.Kafka kafka = kafka(root.section("kafka"));
     Section sections = root.section("tables");
     Map<String, Config.Table> tables = new TreeMap<>();
     for (String table : sections.keys()) {
@@ -37,7 +38,7 @@ final class ConfigParser {
             table,
             "must name a table or a pattern with its schema, in quotes: [tables.\"public.orders\"]");
       }
-      tables.put(table, table(sections.section(table), source, output, shards));
+      tables.put(table, table(sections.section(table), source, kafka, output, shards));
     }
     Section copy = root.section("copy").allowing("chunk_mb", "added_lag_ms", "always_replicate");
     return new Config(
@@ -45,7 +46,7 @@ final class ConfigParser {
         shards,
         root.keys().contains("shards"),
         source,
-        kafka(root.section("kafka")),
+        kafka,
         output,
         new Config.Copy(
             copy.mebibytes("chunk_mb", "4", "0.001", "32"),
@@ -123,14 +124,23 @@ final class ConfigParser {
 
   private static Config.Output output(Section section) {
     section.allowing(
-        "format", "topics", "debezium_schemas", "tombstones", "decimal_strings", "transactions");
+        "format",
+        "topics",
+        "debezium_schemas",
+        "tombstones",
+        "decimal_strings",
+        "transactions",
+        "forget_dropped_tables");
     return new Config.Output(
         format(section),
         section.choice("topics", "per-table", "shared").equals("shared"),
         section.flag("debezium_schemas", false),
         section.flag("tombstones", false),
         section.flag("decimal_strings", false),
-        section.choice("transactions", "auto", "always").equals("always"));
+        section.choice("transactions", "auto", "always").equals("always"),
+        Optional.of("forget_dropped_tables")
+            .filter(section.keys()::contains)
+            .map(key -> section.flag(key, true)));
   }
 
   private static Config.Node node(Section section, Path folder) {
@@ -146,22 +156,30 @@ final class ConfigParser {
   }
 
   private static Config.Table table(
-      Section section, Config.Source source, Config.Output output, int shards) {
-    section.allowing("chunk_column", "exclude_columns", "format", "partitions", "on_schema_change");
+      Section section, Config.Source source, Config.Kafka kafka, Config.Output output, int shards) {
+    section.allowing(
+        "chunk_column", "exclude_columns", "format", "partitions", "on_schema_change", "compact");
     Optional<String> chunkColumn = section.text("chunk_column");
     Set<String> excluded = sorted(section.texts("exclude_columns", List.of()));
     if (chunkColumn.filter(excluded::contains).isPresent()) {
       throw section.invalid("chunk_column", "is in exclude_columns; choose another column");
     }
     List<String> own = section.keys();
+    Format format = own.contains("format") ? format(section) : output.format();
+    if (section.flag("compact", false) && format != Format.DEBEZIUM) {
+      throw section.invalid(
+          "compact",
+          "needs format = \"debezium\", as a consumer of the other formats needs every record");
+    }
     return new Config.Table(
         chunkColumn,
         excluded,
-        own.contains("format") ? format(section) : output.format(),
+        format,
         section.integer("partitions", 1, 1, shards),
         own.contains("on_schema_change")
             ? stopsOnSchemaChange(section)
-            : source.stopOnSchemaChange());
+            : source.stopOnSchemaChange(),
+        section.flag("compact", kafka.compacts()));
   }
 
   private static Format format(Section section) {

@@ -57,6 +57,7 @@ class TopicsIT extends OnOneBroker {
     assertThat(pipeline.catalog().binding()).contains(new Catalog.Binding("db:5432/d", "id", 3));
     assertThat(pipeline.catalog().routes())
         .containsExactly(new Catalog.Route(7, Samples.placement("p", "t", 0)));
+    assertThat(pipeline.catalog().predatesTombstones()).isTrue();
   }
 
   /** Their settings are more records than Kafka's controller takes in one request. */
@@ -151,6 +152,7 @@ class TopicsIT extends OnOneBroker {
   void theFirstWordInTheCatalogStandsAndTopicsNeverCollide() {
     Catalog catalog = pipeline.catalog();
     Catalog.Binding first = catalog.bind(new Catalog.Binding("a", "x", 0));
+    assertThat(catalog.predatesTombstones()).isFalse();
     List<Catalog.Route> routes = new ArrayList<>();
     for (TableName table :
         List.of(

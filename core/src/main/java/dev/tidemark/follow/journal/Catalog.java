@@ -38,6 +38,11 @@ public interface Catalog {
   /** Of every name that has been buried, whether or not a table has it now. */
   Map<TableName, Tombstone> tombstones();
 
+  /** Whether a release before 0.4.0 began it. */
+  default boolean predatesTombstones() {
+    return false;
+  }
+
   /** Every route ever added, those that were taken back first. */
   default List<Route> history() {
     List<Route> live = routes();

@@ -122,7 +122,8 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stopOnSchemaChange,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean debeziumSchemas,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -165,7 +166,8 @@ public final class ProgressJson {
           settings != null && settings.stopOnSchemaChange(),
           settings != null && settings.debeziumSchemas(),
           settings != null && settings.tombstones(),
-          settings != null && settings.decimalStrings());
+          settings != null && settings.decimalStrings(),
+          settings != null && settings.compact());
     }
 
     LaneProgress toModel() {
@@ -178,7 +180,7 @@ public final class ProgressJson {
           format == null
               ? null
               : new Settings(
-                  format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings),
+                  format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, compact),
           generation,
           seq,
           earlySeq,

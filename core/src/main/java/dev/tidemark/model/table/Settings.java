@@ -1,5 +1,7 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /**
  * The part of the configuration that decides a table's output. It reaches mergers in a mark, never
  * from their own configuration, so nodes that disagree still emit the same bytes.
@@ -9,4 +11,15 @@ public record Settings(
     boolean stopOnSchemaChange,
     boolean debeziumSchemas,
     boolean tombstones,
-    boolean decimalStrings) {}
+    boolean decimalStrings,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact) {
+  /** For a topic that keeps every record. */
+  public Settings(
+      Format format,
+      boolean stopOnSchemaChange,
+      boolean debeziumSchemas,
+      boolean tombstones,
+      boolean decimalStrings) {
+    this(format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, false);
+  }
+}

@@ -72,6 +72,7 @@ public final class KafkaCatalog implements Catalog {
   private @Nullable Binding binding;
   private Fetches.@Nullable Fetched last;
   private boolean lost;
+  private boolean predatesTombstones;
 
   public KafkaCatalog(BrokerClientPool brokerClients, Topics topics) {
     this.topics = topics;
@@ -129,6 +130,12 @@ public final class KafkaCatalog implements Catalog {
       tombstonesCopy = Map.copyOf(tombstones);
     }
     return tombstonesCopy;
+  }
+
+  @Override
+  public synchronized boolean predatesTombstones() {
+    catchUp();
+    return predatesTombstones;
   }
 
   /** The ids of the topics that the pipeline may have written to; zero where it is not known. */
@@ -207,6 +214,7 @@ public final class KafkaCatalog implements Catalog {
       }
       for (Fetches.Fetched record : records) {
         apply(Envelope.openJson("the catalog", VERSION, record.value(), Addition.class));
+        predatesTombstones |= Envelope.version(record.value()) == 1;
         last = record;
         offset = record.offset() + 1;
       }

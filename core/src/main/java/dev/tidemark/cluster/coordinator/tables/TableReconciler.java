@@ -41,6 +41,7 @@ public final class TableReconciler implements AutoCloseable {
   private final StartMarkGuard starts;
   private final DecisionWriter decisionWriter;
   private final DroppedTableCleaner droppedTableCleaner;
+  private final boolean forgetsDroppedTables;
   private final Map<TableName, Listing> included = new TreeMap<>();
   private ExclusionGuard exclusions;
   private long nextListMillis = Long.MIN_VALUE;
@@ -66,6 +67,9 @@ public final class TableReconciler implements AutoCloseable {
     decisionWriter =
         new DecisionWriter(session, placements, topics, fingerprintScanner, cooldowns, starts);
     droppedTableCleaner = new DroppedTableCleaner(session, catalog, progress, shards);
+    // A consumer that was written before 0.4.0 knows of a table only while the reports list it.
+    forgetsDroppedTables =
+        config.output().forgetDroppedTables().orElseGet(() -> !catalog.predatesTombstones());
     exclusions = ExclusionGuard.among(config, List.of());
   }
 
@@ -91,7 +95,9 @@ public final class TableReconciler implements AutoCloseable {
     retire(nowMillis);
     hear(inOrder(cases()), nowMillis);
     fingerprintScanner.step(included.values(), nowMillis);
-    droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
+    if (forgetsDroppedTables) {
+      droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
+    }
   }
 
   private List<PendingTable> cases() {

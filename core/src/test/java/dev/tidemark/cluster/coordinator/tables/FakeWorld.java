@@ -44,7 +44,12 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final List<TableName> released = new ArrayList<>();
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
   final Set<String> forbiddenTopics = new HashSet<>();
+  final List<Tombstone> buried = new ArrayList<>();
   int layout = 1;
+  boolean upgraded;
+
+  /** Whether the first shard's report lists every lane. Otherwise no shard has one. */
+  boolean reports;
 
   private final List<Route> routes = new ArrayList<>();
   private final Set<String> topics = new HashSet<>();
@@ -176,7 +181,12 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public void bury(List<Tombstone> dead) {
-    throw new AssertionError("no shard reports here");
+    buried.addAll(dead);
+  }
+
+  @Override
+  public boolean predatesTombstones() {
+    return upgraded;
   }
 
   @Override
@@ -224,7 +234,9 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public Optional<ShardProgress> shard(int shard) {
-    return Optional.empty();
+    List<LaneProgress> all = lanes.values().stream().flatMap(List::stream).toList();
+    return Optional.of(new ShardProgress(shard, 0, mergedPos, 0, 0, true, all))
+        .filter(_ -> reports && shard == 0);
   }
 
   @Override
