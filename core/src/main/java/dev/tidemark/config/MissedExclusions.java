@@ -52,7 +52,7 @@ record MissedExclusions(TablePatterns include, TablePatterns exclude) implements
     return exclude.patterns().stream()
         .filter(pattern ->
             Arrays.stream(loosely(pattern).split(",", -1))
-                .anyMatch(each -> matches(withStars(each), name)))
+                .anyMatch(each -> new TablePatterns(List.of(withStars(each))).matches(name)))
         .findFirst()
         .map(pattern ->
             "\"%s\" in source.exclude seems meant for %s, but must match to the letter, with * as its only wildcard"
@@ -74,12 +74,6 @@ record MissedExclusions(TablePatterns include, TablePatterns exclude) implements
   private static boolean isTelling(String pattern) {
     return !pattern.contains("*")
         || pattern.substring(pattern.indexOf('.') + 1).replace("*", "").length() >= LEAST_LETTERS;
-  }
-
-  private static boolean matches(String pattern, String name) {
-    return pattern.contains("*")
-        ? TablePatterns.compile(pattern).matcher(name).matches()
-        : pattern.equals(name);
   }
 
   /** In {@code public.*}, the dot is the schema's. */

@@ -1,4 +1,5 @@
 package dev.tidemark.config;
+import java.util.function.IntUnaryOperator;
 
 import java.util.Arrays;
 import java.util.Collection;
@@ -8,13 +9,16 @@ import java.util.function.Function;
 
 /** Finds what a user may have meant. */
 public final class Spelling {
+  /** The cost of a typed character that stands for any run of characters. */
+  private static final int WILDCARD = 0;
+
   private Spelling() {}
 
   /** {@code "; did you mean X?"} for the nearest candidate, or nothing if none is near. */
   public static String suggestion(String typed, Collection<String> candidates) {
     String lower = typed.toLowerCase(Locale.ROOT);
     int limit = Math.max(2, typed.length() / 3);
-    Function<String, Integer> distance = word -> distance(lower, word.toLowerCase(Locale.ROOT));
+    Function<String, Integer> distance = word -> distance(lower, word.toLowerCase(Locale.ROOT), _ -> 1, limit);
     return candidates.stream()
         .filter(word -> distance.apply(word) <= limit)
         .min(Comparator.comparing(distance).thenComparing(Comparator.naturalOrder()))
@@ -28,56 +32,50 @@ public final class Spelling {
    * next.
    */
   static boolean isOneSlipFrom(String pattern, String name) {
-    // The fewest slips between each prefix of the pattern and each of the name, up to two.
-    int[][] slips = new int[pattern.length() + 1][name.length() + 1];
-    for (int typed = 0; typed <= pattern.length(); typed++) {
-      int fewest = 2;
-      for (int meant = 0; meant <= name.length(); meant++) {
-        slips[typed][meant] = typed + meant == 0 ? 0 : slips(slips, pattern, typed, name, meant);
-        fewest = Math.min(fewest, slips[typed][meant]);
-      }
-      if (fewest > 1) {
-        return false;
-      }
-    }
-    return slips[pattern.length()][name.length()] == 1;
+    IntUnaryOperator cost = letter -> letter == '*' ? WILDCARD : Character.isDigit(letter) ? 2 : 1;
+    return distance(pattern, name, cost, 1) == 1;
   }
 
-  private static int slips(int[][] known, String pattern, int typed, String name, int meant) {
-    char got = typed == 0 ? 0 : pattern.charAt(typed - 1);
-    char wanted = meant == 0 ? 0 : name.charAt(meant - 1);
-    int extra = typed == 0 ? 2 : known[typed - 1][meant] + (got == '*' ? 0 : cost(got));
-    int missing = meant == 0 ? 2 : known[typed][meant - 1] + (got == '*' ? 0 : cost(wanted));
-    int best = Math.min(extra, missing);
-    if (typed > 0 && meant > 0) {
-      int change = got == wanted ? 0 : Math.max(cost(got), cost(wanted));
-      best = Math.min(best, known[typed - 1][meant - 1] + change);
-      if (typed > 1
-          && meant > 1
-          && got == name.charAt(meant - 2)
-          && wanted == pattern.charAt(typed - 2)) {
-        best = Math.min(best, known[typed - 2][meant - 2] + change);
+  /**
+   * The edit distance, with a swap of neighbours as one edit, or any number above {@code limit} if
+   * it is more than that. {@code cost} prices an edit of each character.
+   */
+  private static int distance(String typed, String meant, IntUnaryOperator cost, int limit) {
+    // The distance between each prefix of the one and each prefix of the other.
+    int[][] edits = new int[typed.length() + 1][meant.length() + 1];
+    for (int row = 0; row <= typed.length(); row++) {
+      int fewest = limit + 1;
+      for (int column = 0; column <= meant.length(); column++) {
+        edits[row][column] = row + column == 0 ? 0 : edits(edits, typed, row, meant, column, cost);
+        fewest = Math.min(fewest, edits[row][column]);
+      }
+      if (fewest > limit) {
+        return fewest;
       }
     }
-    return Math.min(best, 2);
+    return edits[typed.length()][meant.length()];
   }
 
-  private static int cost(char slipped) {
-    return Character.isDigit(slipped) ? 2 : 1;
-  }
-
-  private static int distance(String left, String right) {
-    int[] above = new int[right.length() + 1];
-    Arrays.setAll(above, column -> column);
-    for (int row = 0; row < left.length(); row++) {
-      int[] current = new int[above.length];
-      current[0] = row + 1;
-      for (int column = 0; column < right.length(); column++) {
-        int replace = above[column] + (left.charAt(row) == right.charAt(column) ? 0 : 1);
-        current[column + 1] = Math.min(replace, Math.min(above[column + 1], current[column]) + 1);
-      }
-      above = current;
+  private static int edits(
+      int[][] known, String typed, int row, String meant, int column, IntUnaryOperator cost) {
+    char got = row == 0 ? 0 : typed.charAt(row - 1);
+    char wanted = column == 0 ? 0 : meant.charAt(column - 1);
+    int drop = cost.applyAsInt(got);
+    int add = drop == WILDCARD ? 0 : Math.max(1, cost.applyAsInt(wanted));
+    int best = Integer.MAX_VALUE;
+    if (row > 0) {
+      best = known[row - 1][column] + drop;
     }
-    return above[right.length()];
+    if (column > 0) {
+      best = Math.min(best, known[row][column - 1] + add);
+    }
+    if (row > 0 && column > 0) {
+      int change = got == wanted ? 0 : Math.max(drop, add);
+      best = Math.min(best, known[row - 1][column - 1] + change);
+      if (row > 1 && column > 1 && got == meant.charAt(column - 2) && wanted == typed.charAt(row - 2)) {
+        best = Math.min(best, known[row - 2][column - 2] + Math.max(1, change));
+      }
+    }
+    return best;
   }
 }

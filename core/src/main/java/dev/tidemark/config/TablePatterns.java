@@ -41,9 +41,16 @@ public final class TablePatterns {
     return closest(table).isPresent();
   }
 
+  boolean matches(String name) {
+    return closest(name).isPresent();
+  }
+
   /** The table's own name if that is listed, or else the longest pattern that it matches. */
   Optional<String> closest(TableName table) {
-    String name = table.toString();
+    return closest(table.toString());
+  }
+
+  private Optional<String> closest(String name) {
     if (plain.contains(name)) {
       return Optional.of(name);
     }
@@ -53,7 +60,7 @@ public final class TablePatterns {
         .findFirst();
   }
 
-  static Pattern compile(String pattern) {
+  private static Pattern compile(String pattern) {
     return Pattern.compile(
         Arrays.stream(pattern.split("\\*+", -1))
             .map(Pattern::quote)

@@ -23,19 +23,12 @@ public record ExposedColumns(
     int clean = firstWithout(excluded, schemas);
     if (clean == 0) {
       // A column may have been renamed and excluded before any record had its new name.
-      Set<String> lost = new HashSet<>();
-      schemas.forEach(schema -> lost.addAll(names(schema)));
-      lost.removeAll(names(schemas.getLast()));
-      clean = firstWithout(lost, schemas);
+      clean = firstWithout(lostBefore(schemas.size(), schemas), schemas);
     }
     if (clean == 0) {
       return Optional.empty();
     }
-    Set<String> names = new HashSet<>();
-    schemas.subList(0, clean).forEach(schema -> names.addAll(names(schema)));
-    schemas
-        .subList(Math.min(clean, schemas.size() - 1), schemas.size())
-        .forEach(schema -> names.removeAll(names(schema)));
+    Set<String> names = lostBefore(clean, schemas);
     names.addAll(excluded);
     JsonNode last = schemas.get(clean - 1);
     long cleanSeq = clean < schemas.size() ? schemas.get(clean).path("seq").asLong() : 0;
@@ -48,6 +41,16 @@ public record ExposedColumns(
             names,
             cleanSeq,
             truncates ? cleanSeq - 1 : cleanSeq));
+  }
+
+  /** The columns of the schemas before this index that neither a later one nor the last has. */
+  private static Set<String> lostBefore(int index, List<JsonNode> schemas) {
+    Set<String> lost = new HashSet<>();
+    schemas.subList(0, index).forEach(schema -> lost.addAll(names(schema)));
+    schemas
+        .subList(Math.min(index, schemas.size() - 1), schemas.size())
+        .forEach(schema -> lost.removeAll(names(schema)));
+    return lost;
   }
 
   /** The index from which no schema has any of these columns. */

@@ -52,12 +52,11 @@ record NodeOptions(int nodes, int heapMegabytes) {
                 "-XX:Tier4BackEdgeThreshold=400000",
                 "-XX:MaxInlineLevel=9",
                 "-XX:InlineSmallCode=1000",
-                // A small young generation is collected often, and all chunks in flight are copied.
-                "-Xms" + megabytes + "m",
                 "-XX:ParallelGCThreads=" + Math.clamp(CORES / nodes, Math.min(2, CORES), 8)));
-    if (own.stream().anyMatch(option -> option.matches("-Xmx.*|-XX:MaxHeapSize=.*"))) {
-      // A JVM does not start with more than its limit.
-      options.remove("-Xms" + megabytes + "m");
+    // A heap that starts small has a small young generation, whose many collections copy every
+    // chunk in flight. But a JVM will not start above its limit, and the user's may be lower.
+    if (!crowded() && own.stream().noneMatch(option -> option.matches("-Xmx.*|-XX:MaxHeapSize=.*"))) {
+      options.add("-Xms" + megabytes + "m");
     }
     options.addAll(own);
     return options;

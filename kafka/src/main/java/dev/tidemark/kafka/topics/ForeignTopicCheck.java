@@ -1,4 +1,6 @@
 package dev.tidemark.kafka.topics;
+import dev.tidemark.kafka.common.PipelineException;
+import java.util.Optional;
 
 import static java.util.Objects.requireNonNull;
 
@@ -32,9 +34,6 @@ final class ForeignTopicCheck {
 
   /** Transactions' markers take offsets too, so the last record may be a few from the end. */
   private static final int TAIL_OFFSETS = 4;
-
-  /** How long every broker may take to hear of a new topic. */
-  private static final Duration SPREAD = Duration.ofSeconds(5);
 
   private final Clients clients;
 
@@ -98,14 +97,11 @@ final class ForeignTopicCheck {
     Map<TopicPartition, OffsetSpec> wanted = new HashMap<>();
     partitions.forEach(partition -> wanted.put(partition, which));
     String what = "read the ends of topics";
-    long startNanos = System.nanoTime();
-    var answer = clients.admin().listOffsets(wanted).all();
-    // The broker that is asked may not yet know a topic that another has just described.
-    while (Futures.failsWith(UnknownTopicOrPartitionException.class, what, answer)
-        && System.nanoTime() - startNanos < SPREAD.toNanos()) {
-      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
-      answer = clients.admin().listOffsets(wanted).all();
-    }
+    var answer =
+        TopicMaker.awaitBrokers(() ->
+                Optional.of(clients.admin().listOffsets(wanted).all())
+                    .filter(one -> !Futures.failsWith(UnknownTopicOrPartitionException.class, what, one)))
+            .orElseThrow(() -> new PipelineException("cannot " + what + ": Kafka no longer has one"));
     Map<TopicPartition, Long> offsets = new HashMap<>();
     Futures.await(what, answer)
         .forEach((partition, found) -> offsets.put(partition, found.offset()));

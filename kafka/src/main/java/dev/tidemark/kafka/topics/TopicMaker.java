@@ -1,4 +1,6 @@
 package dev.tidemark.kafka.topics;
+import java.util.function.Supplier;
+import java.util.Optional;
 
 import static java.util.Objects.requireNonNull;
 
@@ -147,17 +149,22 @@ public final class TopicMaker {
     await(names, Map::isEmpty);
   }
 
-  /** Brokers hear of a change a moment after the controller has made it. */
   private Map<String, TopicDescription> await(
       List<String> names, Predicate<Map<String, TopicDescription>> done) {
+    return awaitBrokers(() -> Optional.of(describe(names)).filter(done))
+        .orElseThrow(() -> new PipelineException("Kafka does not show the change to " + names.getFirst()));
+  }
+
+  /**
+   * Brokers hear of a change a moment after the controller has made it, and any of them may be the
+   * one that is asked. So this asks until there is an answer, and is empty if none comes in time.
+   */
+  static <T> Optional<T> awaitBrokers(Supplier<Optional<T>> ask) {
     long startNanos = System.nanoTime();
     while (true) {
-      Map<String, TopicDescription> found = describe(names);
-      if (done.test(found)) {
-        return found;
-      }
-      if (System.nanoTime() - startNanos > SPREAD_NANOS) {
-        throw new PipelineException("Kafka does not show the change to " + names.getFirst());
+      Optional<T> answer = ask.get();
+      if (answer.isPresent() || System.nanoTime() - startNanos > SPREAD_NANOS) {
+        return answer;
       }
       try {
         Thread.sleep(20);

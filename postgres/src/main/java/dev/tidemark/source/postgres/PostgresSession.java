@@ -146,7 +146,7 @@ final class PostgresSession implements Session {
 
   @Override
   public long server() {
-    return database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
+    return database.startMicros();
   }
 
   @Override

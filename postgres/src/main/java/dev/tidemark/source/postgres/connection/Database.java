@@ -171,6 +171,15 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  public boolean isStandby() {
+    return test("SELECT pg_catalog.pg_is_in_recovery()");
+  }
+
+  /** When the server was started, which tells one run of it from any other and from any copy. */
+  public long startMicros() {
+    return number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
+  }
+
   public String identity() {
     return text(
         """
@@ -221,7 +230,7 @@ public final class Database implements AutoCloseable {
 
   private void requirePrimary() {
     // A standby's snapshots leave out running transactions, so they are no tokens.
-    if (test("SELECT pg_catalog.pg_is_in_recovery()")) {
+    if (isStandby()) {
       throw new SourceException(
           "PostgreSQL at " + address + " is a standby; source.url must name the primary");
     }

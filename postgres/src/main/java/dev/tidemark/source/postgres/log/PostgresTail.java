@@ -56,7 +56,7 @@ public final class PostgresTail implements LogTail {
     letStandbysCopySlot();
     confirmed = start;
     timeline = Timelines.read(database);
-    boot = database.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
+    boot = database.startMicros();
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
     boolean readsSpares = database.test(names.sql("SELECT @name@.spares_readable()"));
     Messages messages = new Messages(names, Secrets.read(database, names), guard, readsSpares);

@@ -108,7 +108,7 @@ public record FailoverCheck(
   private FailoverReadiness ask(PostgresUrl server, String application, boolean mend) {
     String address = server.address();
     try (Database standby = Database.openAny(server, application)) {
-      if (!standby.test("SELECT pg_is_in_recovery()")) {
+      if (!standby.isStandby()) {
         return new FailoverReadiness(
             LOSES_EVENTS,
             address + (finder.notice(standby) ? " is a second primary" : " is a former primary"),

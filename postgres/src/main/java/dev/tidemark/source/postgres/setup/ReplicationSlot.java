@@ -46,12 +46,9 @@ public record ReplicationSlot(Database database, Names names) {
             + ROW);
   }
 
-  /** Shortens a takeover from version 16 on. An installation by 0.1.0 lacks the function. */
+  /** Shortens a takeover from version 16 on. */
   public void logRestartPoint() {
-    if (database.test(
-        names.sql("SELECT to_regprocedure('@name@.log_restart_point()') IS NOT NULL"))) {
-      database.execute(names.sql("SELECT @name@.log_restart_point()"));
-    }
+    database.execute(names.sql("SELECT @name@.log_restart_point()"));
   }
 
   public void drop() {

@@ -34,7 +34,7 @@ record StandbyCheck(PostgresUrl url, Database primary, Names names) {
           "it is another database than source.url names",
           "name the same database on a physical standby of the primary");
     }
-    if (!standby.test("SELECT pg_is_in_recovery()")) {
+    if (!standby.isStandby()) {
       return unusable(
           PrimaryMarker.PROMOTED, "make it follow the primary, or take it off the list");
     }

@@ -76,7 +76,7 @@ final class StandbyConnection implements AutoCloseable {
         return new Begun(snapshot, token);
       }
       snapshot.close();
-      if (!database.test("SELECT pg_is_in_recovery()")) {
+      if (!database.isStandby()) {
         throw new SourceException(PrimaryMarker.PROMOTED);
       }
     }
