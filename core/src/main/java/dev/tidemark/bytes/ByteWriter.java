@@ -6,7 +6,10 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A growing byte buffer. Fixed-width numbers are big-endian; varints are unsigned LEB128. */
+/**
+ * A growing byte buffer. Fixed-width numbers are big-endian; varints are unsigned LEB128. Rows are
+ * built in these, so a write that makes one very large first waits for the {@link LargeRowLock}.
+ */
 public final class ByteWriter {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -17,7 +20,8 @@ public final class ByteWriter {
   private int length;
 
   public ByteWriter(int capacityBytes) {
-    array = LargeBuffers.allocate(capacityBytes);
+    LargeRowLock.acquireIfLarge(capacityBytes);
+    array = new byte[capacityBytes];
   }
 
   /** The backing array, valid until the next write. */
@@ -44,13 +48,12 @@ public final class ByteWriter {
 
   /** A long value is often followed by a few bytes, which must not cost another copy of it. */
   private void grow(int neededBytes) {
-    boolean large = LargeBuffers.isLarge(neededBytes);
+    boolean large = LargeRowLock.isLarge(neededBytes);
     int spareBytes = large ? neededBytes >> 6 : 0;
-    byte[] grown =
-        LargeBuffers.allocate(
-            Math.max(Math.addExact(neededBytes, spareBytes), length + (length >> (large ? 3 : 1))));
-    System.arraycopy(array, 0, grown, 0, array.length);
-    array = grown;
+    int capacityBytes =
+        Math.max(Math.addExact(neededBytes, spareBytes), length + (length >> (large ? 3 : 1)));
+    LargeRowLock.acquireIfLarge(capacityBytes);
+    array = Arrays.copyOf(array, capacityBytes);
   }
 
   public void writeByte(int value) {

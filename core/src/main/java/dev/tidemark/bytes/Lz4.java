@@ -16,7 +16,8 @@ public final class Lz4 {
     if (plainBytes < 0 || plainBytes > Math.min(1L << 30, (long) block.length() * MAX_RATIO)) {
       throw new DamagedDataException("a compressed block states an impossible size");
     }
-    byte[] plain = LargeBuffers.allocate((int) plainBytes);
+    LargeRowLock.acquireIfLarge(plainBytes);
+    byte[] plain = new byte[(int) plainBytes];
     try {
       int size =
           FACTORY

@@ -122,7 +122,9 @@ public final class SpillFile implements AutoCloseable {
         }
         if (length > buffer.length) {
           int slack = buffer.length == HEADER_BYTES ? 0 : SLACK_BYTES;
-          buffer = LargeBuffers.allocate(Math.min(largestBlockBytes, length + slack));
+          int bufferBytes = Math.min(largestBlockBytes, length + slack);
+          LargeRowLock.acquireIfLarge(bufferBytes);
+          buffer = new byte[bufferBytes];
         }
         Slice block = read(length);
         CRC32C crc = new CRC32C();

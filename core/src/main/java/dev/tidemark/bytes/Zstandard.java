@@ -29,7 +29,8 @@ public final class Zstandard implements AutoCloseable {
     if (plainBytes < 0 || plainBytes > Math.min(1L << 30, (long) frames.length() * MAX_RATIO)) {
       throw new DamagedDataException("a compressed block states an impossible size");
     }
-    byte[] plain = LargeBuffers.allocate((int) plainBytes);
+    LargeRowLock.acquireIfLarge(plainBytes);
+    byte[] plain = new byte[(int) plainBytes];
     try (ZstdDecompressCtx context = new ZstdDecompressCtx()) {
       int size =
           context.decompressByteArray(

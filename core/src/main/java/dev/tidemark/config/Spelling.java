@@ -1,11 +1,10 @@
 package dev.tidemark.config;
-import java.util.function.IntUnaryOperator;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 
 /** Finds what a user may have meant. */
 public final class Spelling {
@@ -18,7 +17,8 @@ public final class Spelling {
   public static String suggestion(String typed, Collection<String> candidates) {
     String lower = typed.toLowerCase(Locale.ROOT);
     int limit = Math.max(2, typed.length() / 3);
-    Function<String, Integer> distance = word -> distance(lower, word.toLowerCase(Locale.ROOT), _ -> 1, limit);
+    Function<String, Integer> distance =
+        word -> distance(lower, word.toLowerCase(Locale.ROOT), _ -> 1, limit);
     return candidates.stream()
         .filter(word -> distance.apply(word) <= limit)
         .min(Comparator.comparing(distance).thenComparing(Comparator.naturalOrder()))
@@ -72,7 +72,10 @@ public final class Spelling {
     if (row > 0 && column > 0) {
       int change = got == wanted ? 0 : Math.max(drop, add);
       best = Math.min(best, known[row - 1][column - 1] + change);
-      if (row > 1 && column > 1 && got == meant.charAt(column - 2) && wanted == typed.charAt(row - 2)) {
+      if (row > 1
+          && column > 1
+          && got == meant.charAt(column - 2)
+          && wanted == typed.charAt(row - 2)) {
         best = Math.min(best, known[row - 2][column - 2] + Math.max(1, change));
       }
     }

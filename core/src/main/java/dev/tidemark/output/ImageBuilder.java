@@ -1,7 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.ByteWriter;
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ public final class ImageBuilder {
 
   /** Returns the image, without its trailing NULLs, and starts the next. */
   public Slice finish() {
-    boolean large = LargeBuffers.isLarge(keptBytes);
+    boolean large = LargeRowLock.isLarge(keptBytes);
     Slice image =
         large
             ? new Slice(cells.array(), 0, keptBytes)

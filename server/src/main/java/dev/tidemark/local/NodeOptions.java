@@ -55,7 +55,8 @@ record NodeOptions(int nodes, int heapMegabytes) {
                 "-XX:ParallelGCThreads=" + Math.clamp(CORES / nodes, Math.min(2, CORES), 8)));
     // A heap that starts small has a small young generation, whose many collections copy every
     // chunk in flight. But a JVM will not start above its limit, and the user's may be lower.
-    if (!crowded() && own.stream().noneMatch(option -> option.matches("-Xmx.*|-XX:MaxHeapSize=.*"))) {
+    if (!crowded()
+        && own.stream().noneMatch(option -> option.matches("-Xmx.*|-XX:MaxHeapSize=.*"))) {
       options.add("-Xms" + megabytes + "m");
     }
     options.addAll(own);

@@ -1,6 +1,6 @@
 package dev.tidemark.node;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.cluster.ClusterMessage.ClusterState;
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.kafka.Pipeline;
@@ -68,7 +68,7 @@ final class TakeoverWarmUp {
         && nowMillis >= retryMillis
         && (thread == null || !thread.isAlive())) {
       retryMillis = nowMillis + RETRY_MILLIS;
-      thread = Thread.ofPlatform().name("understudy").daemon().start(this::rehearse);
+      thread = Thread.ofPlatform().name("warm-up").daemon().start(this::rehearse);
     }
   }
 
@@ -114,7 +114,7 @@ final class TakeoverWarmUp {
   private void play(ShardRunner runner, long longestMillis, BooleanSupplier enough) {
     long deadlineMillis = Clock.nowMillis() + longestMillis;
     while (!merging && !stopped && !enough.getAsBoolean() && Clock.nowMillis() < deadlineMillis) {
-      LargeBuffers.step(() -> {
+      LargeRowLock.step(() -> {
         runner.step(Clock.nowMillis());
         return runner;
       });

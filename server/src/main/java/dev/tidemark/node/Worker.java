@@ -1,6 +1,6 @@
 package dev.tidemark.node;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.failure.Retryable;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -80,7 +80,7 @@ final class Worker {
   /** Returns how long to wait before the next attempt. */
   private long attempt() {
     try {
-      Run run = LargeBuffers.step(role.start());
+      Run run = LargeRowLock.step(role.start());
       try {
         stepUntilStopped(run);
       } finally {
@@ -104,7 +104,7 @@ final class Worker {
     long startedMillis = Clock.nowMillis();
     while (!stopped) {
       long nowMillis = Clock.nowMillis();
-      LargeBuffers.step(() -> {
+      LargeRowLock.step(() -> {
         run.step().accept(nowMillis);
         return run;
       });

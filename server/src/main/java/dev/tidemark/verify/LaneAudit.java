@@ -47,16 +47,16 @@ final class LaneAudit {
     return replay.flaws().stream().map(flaw -> lane + flaw).toList();
   }
 
-  private void add(OutputRow emission) {
-    if (emission.op() == Op.TRUNCATE) {
-      replay.flaw("seq " + emission.seq() + " is a truncate that progress does not know of");
+  private void add(OutputRow outputRow) {
+    if (outputRow.op() == Op.TRUNCATE) {
+      replay.flaw("seq " + outputRow.seq() + " is a truncate that progress does not know of");
     }
-    if (token == null || emission.txid() == 0 || token.sees(emission.txid())) {
-      if (emission.before() != null) {
-        sum.add(emission.before(), -emission.count());
+    if (token == null || outputRow.txid() == 0 || token.sees(outputRow.txid())) {
+      if (outputRow.before() != null) {
+        sum.add(outputRow.before(), -outputRow.count());
       }
-      if (emission.after() != null) {
-        sum.add(emission.after(), emission.count());
+      if (outputRow.after() != null) {
+        sum.add(outputRow.after(), outputRow.count());
       }
     }
   }

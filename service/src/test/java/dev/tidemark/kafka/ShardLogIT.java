@@ -11,7 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.JournalWriter;
@@ -123,8 +123,8 @@ class ShardLogIT extends OnOneBroker {
       var polled =
           CompletableFuture.supplyAsync(
               () ->
-                  LargeBuffers.step(() -> {
-                    LargeBuffers.awaitTurn();
+                  LargeRowLock.step(() -> {
+                    LargeRowLock.acquire();
                     return log.poll(50);
                   }),
               Thread::startVirtualThread);

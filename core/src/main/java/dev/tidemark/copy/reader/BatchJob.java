@@ -1,6 +1,6 @@
 package dev.tidemark.copy.reader;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.TaskStatus;
 import dev.tidemark.copy.task.Work;
@@ -121,7 +121,7 @@ final class BatchJob implements Job {
   private void subtract(Queue<SmallRead> repairs) {
     for (SmallRead table; !isFull() && (table = repairs.poll()) != null; ) {
       try {
-        if (!LargeBuffers.step(table::subtract)) {
+        if (!LargeRowLock.step(table::subtract)) {
           misfits.add(table);
         }
         heldBytes.addAndGet(table.bytes());

@@ -16,7 +16,8 @@ public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
   private static final long SMALL_CHUNK_BYTES = 256 << 10;
 
   /**
-   * One reader's share. A chunk is held as a tally, as segments and as the record that is staged.
+   * One reader's share. A chunk is held as a multiset, as segments and as the record that is
+   * staged.
    */
   public Limits sharedBy(int readerCount) {
     long share =
@@ -25,7 +26,7 @@ public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
     return new Limits(Math.min(chunkBytes, share / 4), share, spillDirectory);
   }
 
-  /** Whether the next read may fill its tally while these rows are still being staged. */
+  /** Whether the next read may fill its multiset while these rows are still being staged. */
   boolean hasRoomBeside(RowMultiset multiset) {
     return budgetBytes >= 10 * chunkBytes
         && !multiset.spilled()

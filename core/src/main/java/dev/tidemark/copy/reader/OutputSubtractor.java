@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Takes records that were emitted earlier away from a tally. */
+/** Takes records that were emitted earlier away from a multiset. */
 final class OutputSubtractor {
   /** A commit shows in the progress topic a moment before it shows in every other. */
   private static final long PATIENCE_MILLIS = 1_000;
@@ -62,9 +62,9 @@ final class OutputSubtractor {
     return missing ? null : digest;
   }
 
-  private void subtract(OutputRow emission) {
-    subtract(emission.before(), -emission.count());
-    subtract(emission.after(), emission.count());
+  private void subtract(OutputRow outputRow) {
+    subtract(outputRow.before(), -outputRow.count());
+    subtract(outputRow.after(), outputRow.count());
     if (++records % 1024 == 0) {
       context.localTask().checkCancelled();
       context.localTask().beat();

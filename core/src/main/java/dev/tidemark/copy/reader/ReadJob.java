@@ -2,7 +2,7 @@ package dev.tidemark.copy.reader;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.copy.task.Repair;
 import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.chunk.Chunk;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one range on one session, from its low mark to its last high mark. */
 final class ReadJob implements Job {
-  /** What a row costs beyond its image, in a tally and again in the output. */
+  /** What a row costs beyond its image, in a multiset and again in the output. */
   static final long ROW_OVERHEAD_BYTES = 32;
 
   private static final int MARKS_AHEAD = 8;
@@ -149,7 +149,7 @@ final class ReadJob implements Job {
       chunkStager = offer();
       return next(Stage.OFFER);
     }
-    packing = CompletableFuture.supplyAsync(() -> LargeBuffers.step(this::offer), context.aside());
+    packing = CompletableFuture.supplyAsync(() -> LargeRowLock.step(this::offer), context.aside());
     return next(Stage.ASIDE);
   }
 

@@ -1,6 +1,6 @@
 package dev.tidemark.copy.reader;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -144,7 +144,7 @@ public final class ReaderPool implements AutoCloseable {
     private void run() {
       try (runner) {
         while (true) {
-          TaskRunner.Step step = LargeBuffers.step(() -> runner.step(nowMillis()));
+          TaskRunner.Step step = LargeRowLock.step(() -> runner.step(nowMillis()));
           if (step == TaskRunner.Step.IDLE && retired) {
             return;
           }

@@ -1,11 +1,13 @@
 package dev.tidemark.copy.reader;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.RowMultiset;
 import java.util.function.Consumer;
 
-/** Adds a source's rows to a tally, while it keeps to the rate cap and watches for cancelling. */
+/**
+ * Adds a source's rows to a multiset, while it keeps to the rate cap and watches for cancelling.
+ */
 final class RowCollector implements Consumer<Slice>, AutoCloseable {
   private static final int BATCH_BYTES = 64 << 10;
 
@@ -26,7 +28,7 @@ final class RowCollector implements Consumer<Slice>, AutoCloseable {
     rows++;
     bytes += image.length() + 1;
     if (bytes >= BATCH_BYTES) {
-      LargeBuffers.endTurn();
+      LargeRowLock.release();
       context.localTask().checkCancelled();
       account();
     }

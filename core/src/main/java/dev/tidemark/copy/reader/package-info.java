@@ -4,9 +4,9 @@
  * <pre>
  * TaskQueue ─► TaskRunner (one connection) ─► Job
  *
- * read:  low mark ► snapshot ► tally ► close snapshot ► (stage ► high mark)+
+ * read:  low mark ► snapshot ► multiset ► close snapshot ► (stage ► high mark)+
  * scan:  low mark ► shared snapshot ► pieces, on many runners ► runs ► scanned mark
- * fold:  one stretch of every run ► tally ► fold mark ► (stage ► high mark)+
+ * fold:  one stretch of every run ► multiset ► fold mark ► (stage ► high mark)+
  * </pre>
  *
  * <p>Why it is right: the low mark is logged before the token is taken, and rows are durable before

@@ -2,7 +2,7 @@ package dev.tidemark.copy.staging;
 
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.Zstandard;
 
@@ -29,7 +29,7 @@ public final class RowBlock {
   public static void write(Slice rows, ByteWriter out) {
     out.writeVarLong(rows.length());
     try (Zstandard zstandard = new Zstandard()) {
-      if (rows.length() < FRAME_BYTES || LargeBuffers.isLarge(rows.length())) {
+      if (rows.length() < FRAME_BYTES || LargeRowLock.isLarge(rows.length())) {
         out.writeVarLong(0);
         zstandard.compress(rows, out);
         return;

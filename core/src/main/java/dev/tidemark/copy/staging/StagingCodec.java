@@ -4,7 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Envelope;
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Lz4;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.mark.Staged;
@@ -45,7 +45,7 @@ public final class StagingCodec {
       head.writeLong(segment.lastHash());
       head.writeInt(scratch.length());
       parts[2 * index] = head.slice();
-      boolean large = LargeBuffers.isLarge(scratch.length());
+      boolean large = LargeRowLock.isLarge(scratch.length());
       parts[2 * index + 1] = large ? scratch.slice() : Slice.of(scratch.toArray());
       scratch = large ? new ByteWriter(0) : scratch;
     }

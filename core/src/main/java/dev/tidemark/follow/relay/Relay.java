@@ -63,7 +63,7 @@ public final class Relay implements AutoCloseable {
     LogTail opened = null;
     long start;
     try {
-      History history = new History(catalog, journal);
+      RestoreDetector history = new RestoreDetector(catalog, journal);
       opened = source.tail(owner);
       Catalog.Binding binding = history.open(source.address(), opened);
       if (history.compare(binding, opened)) {

@@ -4,7 +4,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.bytes.SpillFile;
 import java.nio.file.Path;
 
-/** A spill file that several backlogs use. It goes when the last of them lets go. */
+/** A spill file that several window buffers use. It goes when the last of them lets go. */
 final class SharedSpill {
   private final SpillFile file;
   private int users = 1;

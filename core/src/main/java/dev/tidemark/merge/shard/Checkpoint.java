@@ -19,8 +19,9 @@ import java.util.Map;
  *
  * @param windowsFrom where the changes that its windows need begin
  */
-record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
-  static final Checkpoint FIRST = new Checkpoint(Bookmark.START, Bookmark.START, MergerState.EMPTY);
+record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState merger) {
+  static final Checkpoint FIRST =
+      new Checkpoint(JournalPosition.START, JournalPosition.START, MergerState.EMPTY);
 
   /**
    * Version 1 is read alike. Its release knew no commit inside a transaction and no spare
@@ -37,13 +38,14 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
    */
   static Checkpoint salvaged(ShardProgress last, ShardLog log) {
     Cursor emitted = Cursor.after(emittedPos(last, log));
-    Bookmark at = journalEnd(log, new Bookmark(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted));
+    JournalPosition at =
+        journalEnd(log, new JournalPosition(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted));
     return new Checkpoint(at, at, MergerState.salvaged(last));
   }
 
   /** The furthest place in the journal of the same history, or this one if none is further. */
-  static Bookmark journalEnd(ShardLog log, Bookmark known) {
-    Bookmark[] at = {known};
+  static JournalPosition journalEnd(ShardLog log, JournalPosition known) {
+    JournalPosition[] at = {known};
     // The last batch need not be the furthest, as a relay that was replaced may write late.
     log.scanJournal(batch ->
         BatchParser.parseIfIntact(batch)
@@ -51,7 +53,8 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
             .filter(end ->
                 Epochs.shareHistory(end.epoch(), known.epoch())
                     && end.cursor().compareTo(at[0].cursor()) >= 0)
-            .ifPresent(end -> at[0] = new Bookmark(-1, known.epoch(), end.boot(), end.cursor())));
+            .ifPresent(
+                end -> at[0] = new JournalPosition(-1, known.epoch(), end.boot(), end.cursor())));
     return at[0];
   }
 
@@ -75,10 +78,10 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
     return pos;
   }
 
-  private static Bookmark endOf(Batch batch) {
+  private static JournalPosition endOf(Batch batch) {
     Batch.Lineage lineage = batch.lineage();
     Cursor end = Cursor.after(Math.max(batch.to().pos(), lineage.headPos()));
-    return new Bookmark(-1, lineage.epoch(), lineage.boot(), end);
+    return new JournalPosition(-1, lineage.epoch(), lineage.boot(), end);
   }
 
   byte[] encode() {
@@ -92,7 +95,7 @@ record Checkpoint(Bookmark windowsFrom, Bookmark at, MergerState merger) {
   }
 
   /** How far committed output has come, and how many seqs that took. */
-  record Place(Bookmark at, long emitted) {
+  record Place(JournalPosition at, long emitted) {
     byte[] encode() {
       return Envelope.sealJson(VERSION, this);
     }

@@ -45,13 +45,13 @@ final class JournalReplayer implements AutoCloseable {
   private final Deque<Parsed> waiting = new ArrayDeque<>();
   private final int shard;
   private final ShardLog log;
-  private final Bookmark checkpoint;
+  private final JournalPosition checkpoint;
   private final Checkpoint.Place committed;
   private final Tails tails;
   private final Sequencer.Listener refill;
 
   /** Places from which windows could be refilled, oldest first. */
-  private final Deque<Bookmark> bookmarks = new ArrayDeque<>();
+  private final Deque<JournalPosition> bookmarks = new ArrayDeque<>();
 
   private Phase phase = Phase.REFILL;
   private Sequencer sequencer;
@@ -97,16 +97,16 @@ final class JournalReplayer implements AutoCloseable {
         && !waiting.getFirst().batch().to().betweenTransactions();
   }
 
-  Bookmark here() {
-    return new Bookmark(
+  JournalPosition here() {
+    return new JournalPosition(
         offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor(), sequencer.last());
   }
 
   Checkpoint checkpoint() {
-    Bookmark here = here();
+    JournalPosition here = here();
     bookmarks.add(here);
     long neededPos = merger.neededPos();
-    Bookmark from = bookmarks.removeFirst();
+    JournalPosition from = bookmarks.removeFirst();
     while (!bookmarks.isEmpty()
         && (bookmarks.getFirst().cursor().pos() < neededPos
             || bookmarks.getFirst().epoch() < here.epoch())) {
@@ -151,7 +151,9 @@ final class JournalReplayer implements AutoCloseable {
       lost(e, -1);
       return;
     }
-    if (here().equals(Bookmark.START) && !fetched.isEmpty() && fetched.getFirst().offset() > 0) {
+    if (here().equals(JournalPosition.START)
+        && !fetched.isEmpty()
+        && fetched.getFirst().offset() > 0) {
       // Only a merger trims the journal, so there has been one before.
       merger.journalLost(0);
     }
@@ -246,12 +248,12 @@ final class JournalReplayer implements AutoCloseable {
     long deletedPos =
         tails.hasDoubts() ? Checkpoint.journalEnd(log, committed.at()).cursor().pos() : 0;
     endCatchingUp();
-    Bookmark last = committed.at();
+    JournalPosition last = committed.at();
     boolean behind =
         sequencer.epoch() != last.epoch()
             ? sequencer.epoch() < last.epoch()
             : sequencer.cursor().compareTo(last.cursor()) < 0;
-    Bookmark from = behind ? last : here();
+    JournalPosition from = behind ? last : here();
     long tailsPos =
         Epochs.shareHistory(from.epoch(), last.epoch()) ? Math.max(tails.lastPos(), deletedPos) : 0;
     Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));

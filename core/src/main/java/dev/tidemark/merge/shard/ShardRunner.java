@@ -38,7 +38,7 @@ public final class ShardRunner implements AutoCloseable {
   private final Merger merger;
 
   private volatile Consumer<TableEvent> listener = _ -> {};
-  private Bookmark reported;
+  private JournalPosition reported;
   private long committedEmitted;
   private long sentEmitted;
   private long uncommittedMillis;
@@ -99,7 +99,7 @@ public final class ShardRunner implements AutoCloseable {
       Cursor cursor = place.at().cursor();
       merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);
       replayer = new JournalReplayer(shard, log, merger, checkpoint, place, tails);
-      reported = Bookmark.START;
+      reported = JournalPosition.START;
     } catch (RuntimeException e) {
       log.close();
       throw e;
@@ -197,7 +197,7 @@ public final class ShardRunner implements AutoCloseable {
       // no replay, makes a successor copy the tables again.
       stateIsPartial |= !merger.isReplayable();
       hasState = true;
-      Bookmark here = replayer.here();
+      JournalPosition here = replayer.here();
       log.commitPart(
           new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted()).encode(),
           stateIsPartial ? new Checkpoint(here, here, merger.save()).encode() : null);
@@ -211,7 +211,7 @@ public final class ShardRunner implements AutoCloseable {
     }
   }
 
-  private void commit(Bookmark here, long nowMillis) {
+  private void commit(JournalPosition here, long nowMillis) {
     boolean moved = !here.equals(reported);
     boolean save =
         merger.mustSave()

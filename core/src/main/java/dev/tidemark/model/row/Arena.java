@@ -1,6 +1,6 @@
 package dev.tidemark.model.row;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -152,7 +152,8 @@ final class Arena {
       filled = Arrays.copyOf(filled, pageCount * 2);
     }
     int size = Math.max(entryBytes, Math.clamp(bytes, FIRST_PAGE_BYTES, PAGE_BYTES));
-    pages[pageCount++] = LargeBuffers.allocate(size);
+    LargeRowLock.acquireIfLarge(size);
+    pages[pageCount++] = new byte[size];
     bytes += size;
   }
 

@@ -13,7 +13,7 @@ import java.util.List;
  * What {@link #sorted} gives does not depend on the budget or on the order of adding.
  *
  * <p>The budget may be passed by two of the largest row. Trouble with the disk throws {@link
- * UncheckedIOException}, a passing failure after which the tally can only be closed. For one
+ * UncheckedIOException}, a passing failure after which the multiset can only be closed. For one
  * thread.
  */
 public final class RowMultiset implements AutoCloseable {

@@ -46,19 +46,19 @@ final class RowVectors {
     cells = new Cells(columns);
   }
 
-  void add(OutputRow emission, RecordFlags ending) {
+  void add(OutputRow outputRow, RecordFlags ending) {
     int row = rows++;
-    vectors[SEQ].setLong(row, emission.seq());
-    vectors[POS].setLong(row, emission.pos());
-    setLabel(OP, row, Labels.of(emission.op()));
-    vectors[COUNT].setLong(row, emission.count());
-    setImage(BEFORE, row, emission.before());
-    setImage(after, row, emission.after());
-    if (emission.txid() != 0) {
-      vectors[txid].setLong(row, emission.txid());
-      vectors[ts].setLong(row, emission.commitMicros());
+    vectors[SEQ].setLong(row, outputRow.seq());
+    vectors[POS].setLong(row, outputRow.pos());
+    setLabel(OP, row, Labels.of(outputRow.op()));
+    vectors[COUNT].setLong(row, outputRow.count());
+    setImage(BEFORE, row, outputRow.before());
+    setImage(after, row, outputRow.after());
+    if (outputRow.txid() != 0) {
+      vectors[txid].setLong(row, outputRow.txid());
+      vectors[ts].setLong(row, outputRow.commitMicros());
     }
-    Change.Origin why = emission.origin();
+    Change.Origin why = outputRow.origin();
     if (why != null) {
       setLabel(origin, row, Labels.of(why));
     }

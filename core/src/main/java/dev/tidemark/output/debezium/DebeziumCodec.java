@@ -107,18 +107,18 @@ public final class DebeziumCodec implements Codec {
       this.sink = sink;
     }
 
-    void write(OutputRow emission, RecordFlags ending) {
-      if (emission.op() == Op.TRUNCATE || emission.count() != 1) {
+    void write(OutputRow outputRow, RecordFlags ending) {
+      if (outputRow.op() == Op.TRUNCATE || outputRow.count() != 1) {
         throw new IllegalStateException("the debezium format has neither truncates nor counts");
       }
       part = 0;
-      Slice before = emission.before();
-      Slice after = emission.after();
+      Slice before = outputRow.before();
+      Slice after = outputRow.after();
       if (before != null && after != null && keysDiffer(before, after)) {
-        record(emission, before, null, RecordFlags.MORE, keyOf(after));
-        record(emission, null, after, ending, keyOf(before));
+        record(outputRow, before, null, RecordFlags.MORE, keyOf(after));
+        record(outputRow, null, after, ending, keyOf(before));
       } else {
-        record(emission, before, after, ending, null);
+        record(outputRow, before, after, ending, null);
       }
     }
 
@@ -130,7 +130,7 @@ public final class DebeziumCodec implements Codec {
 
     /** {@code otherKey} is that of the other half of a change of key. */
     private void record(
-        OutputRow emission,
+        OutputRow outputRow,
         @Nullable Slice before,
         @Nullable Slice after,
         RecordFlags ending,
@@ -142,8 +142,8 @@ public final class DebeziumCodec implements Codec {
       out.write(EnvelopeFields.AFTER);
       boolean afterIsExact = row.write(out, after, cells);
       writeKey(sink.key());
-      writeSource(out, emission);
-      if (emission.op() == Op.UPDATE && (before == null || after == null)) {
+      writeSource(out, outputRow);
+      if (outputRow.op() == Op.UPDATE && (before == null || after == null)) {
         out.write(EnvelopeFields.KEY_CHANGE);
       }
       writeTexts(out, EnvelopeFields.BEFORE_TEXT, beforeIsExact ? null : before);
@@ -152,15 +152,15 @@ public final class DebeziumCodec implements Codec {
       out.write(ending == RecordFlags.EXACT ? EXACT : EMPTY);
       out.write(EnvelopeFields.OP);
       out.writeByte(
-          emission.op() == Op.READ ? 'r' : after == null ? 'd' : before == null ? 'c' : 'u');
+          outputRow.op() == Op.READ ? 'r' : after == null ? 'd' : before == null ? 'c' : 'u');
       out.writeByte('"');
-      writeTimes(out, emission.commitMicros());
+      writeTimes(out, outputRow.commitMicros());
       out.writeByte('}');
       close(out, valueOpening);
-      finish(emission, after == null ? NEW_KEY : OLD_KEY, otherKey);
+      finish(outputRow, after == null ? NEW_KEY : OLD_KEY, otherKey);
       if (tombstones && after == null) {
         writeKey(sink.key());
-        finish(emission, NEW_KEY, otherKey);
+        finish(outputRow, NEW_KEY, otherKey);
       }
     }
 
@@ -180,22 +180,22 @@ public final class DebeziumCodec implements Codec {
       }
     }
 
-    private void writeSource(ByteWriter out, OutputRow emission) {
+    private void writeSource(ByteWriter out, OutputRow outputRow) {
       out.write(EnvelopeFields.SOURCE);
       out.write(sourceOpening);
-      out.write(emission.op() == Op.READ ? SNAPSHOT : STREAMED);
-      writeTimes(out, emission.commitMicros());
+      out.write(outputRow.op() == Op.READ ? SNAPSHOT : STREAMED);
+      writeTimes(out, outputRow.commitMicros());
       out.write(EnvelopeFields.TXID);
-      if (emission.txid() == 0) {
+      if (outputRow.txid() == 0) {
         out.write(JsonText.NULL);
       } else {
-        Decimal.write(out, emission.txid());
+        Decimal.write(out, outputRow.txid());
       }
       out.write(EnvelopeFields.LSN);
-      Decimal.write(out, emission.pos());
+      Decimal.write(out, outputRow.pos());
       out.write(EnvelopeFields.SEQ);
-      Decimal.write(out, emission.seq());
-      Change.Origin origin = emission.origin();
+      Decimal.write(out, outputRow.seq());
+      Change.Origin origin = outputRow.origin();
       if (origin != null) {
         out.write(EnvelopeFields.ORIGIN);
         JsonText.write(out, Labels.of(origin));
@@ -230,12 +230,12 @@ public final class DebeziumCodec implements Codec {
       return exact;
     }
 
-    private void finish(OutputRow emission, Slice keyHeader, @Nullable Slice otherKey) {
+    private void finish(OutputRow outputRow, Slice keyHeader, @Nullable Slice otherKey) {
       if (otherKey != null) {
         sink.header(keyHeader, otherKey);
       }
       sink.header(PART, part++);
-      sink.finish(emission.seq(), emission.pos());
+      sink.finish(outputRow.seq(), outputRow.pos());
     }
 
     private static void writeTimes(ByteWriter out, long micros) {

@@ -69,11 +69,11 @@ final class DebeziumDecoder implements Consumer<Slice> {
     JsonScanner.require(before != null || after != null);
     Op op =
         in.take('r') ? Op.READ : after == null ? Op.DELETE : before == null ? Op.INSERT : Op.UPDATE;
-    OutputRow emission = new OutputRow(seq, pos, op, 1, before, after, txid, commitMicros, origin);
+    OutputRow outputRow = new OutputRow(seq, pos, op, 1, before, after, txid, commitMicros, origin);
     if (!keyChange) {
-      sink.accept(emission);
+      sink.accept(outputRow);
     } else if (after == null) {
-      firstHalf = emission;
+      firstHalf = outputRow;
     } else {
       JsonScanner.require(firstHalf != null && firstHalf.seq() == seq);
       Slice old = requireNonNull(firstHalf).before();

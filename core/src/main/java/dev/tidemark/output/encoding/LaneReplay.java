@@ -95,16 +95,16 @@ public final class LaneReplay {
     return broken;
   }
 
-  private void emit(OutputRow emission) {
+  private void emit(OutputRow outputRow) {
     // A record of many rows may begin before the first that is wanted.
-    if (emission.seq() < firstSeq && seq < firstSeq) {
+    if (outputRow.seq() < firstSeq && seq < firstSeq) {
       return;
     }
-    if (emission.op() != Op.TRUNCATE) {
-      expect(emission.seq() - 1);
+    if (outputRow.op() != Op.TRUNCATE) {
+      expect(outputRow.seq() - 1);
     }
-    seq = Math.max(seq, emission.seq());
-    sink.accept(emission);
+    seq = Math.max(seq, outputRow.seq());
+    sink.accept(outputRow);
   }
 
   /** Notes one more. */

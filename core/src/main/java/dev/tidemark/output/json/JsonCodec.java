@@ -72,16 +72,16 @@ public final class JsonCodec implements Codec {
       this.sink = sink;
     }
 
-    private Slice middleOf(OutputRow emission) {
-      if (emission.op() != op || emission.pos() != pos || emission.count() != count) {
-        op = emission.op();
-        pos = emission.pos();
-        count = emission.count();
+    private Slice middleOf(OutputRow outputRow) {
+      if (outputRow.op() != op || outputRow.pos() != pos || outputRow.count() != count) {
+        op = outputRow.op();
+        pos = outputRow.pos();
+        count = outputRow.count();
         middle.setLength(0);
         middle.write(POS);
         Decimal.write(middle, pos);
         middle.write(OP);
-        JsonText.write(middle, Labels.of(emission.op()));
+        JsonText.write(middle, Labels.of(outputRow.op()));
         middle.write(COUNT);
         Decimal.write(middle, count);
         middle.write(BEFORE);
@@ -89,21 +89,21 @@ public final class JsonCodec implements Codec {
       return middle.slice();
     }
 
-    void write(OutputRow emission, RecordFlags ending) {
+    void write(OutputRow outputRow, RecordFlags ending) {
       ByteWriter out = sink.value();
       out.write(SEQ);
-      Decimal.write(out, emission.seq());
-      out.write(middleOf(emission));
-      row.write(out, emission.before(), cells);
+      Decimal.write(out, outputRow.seq());
+      out.write(middleOf(outputRow));
+      row.write(out, outputRow.before(), cells);
       out.write(AFTER);
-      row.write(out, emission.after(), cells);
-      if (emission.txid() != 0) {
+      row.write(out, outputRow.after(), cells);
+      if (outputRow.txid() != 0) {
         out.write(TXID);
-        Decimal.write(out, emission.txid());
+        Decimal.write(out, outputRow.txid());
         out.write(TS);
-        Decimal.write(out, emission.commitMicros());
+        Decimal.write(out, outputRow.commitMicros());
       }
-      Change.Origin origin = emission.origin();
+      Change.Origin origin = outputRow.origin();
       if (origin != null) {
         out.write(ORIGIN);
         JsonText.write(out, Labels.of(origin));
@@ -114,10 +114,10 @@ public final class JsonCodec implements Codec {
             case LAST -> LAST;
             case EXACT -> EXACT;
           });
-      if (!key.isEmpty() && emission.op() != Op.TRUNCATE) {
+      if (!key.isEmpty() && outputRow.op() != Op.TRUNCATE) {
         key.write(sink.key(), cells); // The cells are the after-image's, if there is one.
       }
-      sink.finish(emission.seq(), emission.pos());
+      sink.finish(outputRow.seq(), outputRow.pos());
     }
   }
 

@@ -166,7 +166,7 @@ class StoredFormatsTest {
   @Test
   void aSavedPlaceIsReadWhole() throws IOException {
     assertThat(Checkpoint.Place.decode(sample("place-2.bin")))
-        .isEqualTo(new Checkpoint.Place(new Bookmark(1, 1, 2, new Cursor(100, 7)), 9));
+        .isEqualTo(new Checkpoint.Place(new JournalPosition(1, 1, 2, new Cursor(100, 7)), 9));
   }
 
   /** Lanes, covered buckets, digests and high marks hold what these gave. */
@@ -204,7 +204,7 @@ class StoredFormatsTest {
   void aReleaseThatReadsVersionOneRefusesTheShard() throws IOException {
     assertThat(Checkpoint.decode(sample("checkpoint-2.bin"))).isEqualTo(checkpoint());
     for (byte[] sealed :
-        List.of(checkpoint().encode(), new Checkpoint.Place(Bookmark.START, 0).encode())) {
+        List.of(checkpoint().encode(), new Checkpoint.Place(JournalPosition.START, 0).encode())) {
       assertThatThrownBy(() -> Envelope.open("a checkpoint", 1, Slice.of(sealed)))
           .hasMessageContaining("upgrade Tidemark");
     }
@@ -259,7 +259,7 @@ class StoredFormatsTest {
       merger.accept(new Entry.Row(2, 7, 9, null, ROW));
       merger.accept(new Entry.Commit());
       return new Checkpoint(
-          Bookmark.START, new Bookmark(1, 1, 2, Cursor.after(100)), merger.save());
+          JournalPosition.START, new JournalPosition(1, 1, 2, Cursor.after(100)), merger.save());
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.readback;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.SortedPartition;
@@ -44,7 +44,7 @@ public final class SharedReads {
 
   /** As {@link TopicReader#read}, for one table's records. False if the caller must read them. */
   boolean read(Placement table, int lane, long fromOffset, Predicate<TopicReader.Stored> visitor) {
-    LargeBuffers.endTurn(); // Whoever holds this object's lock may be waiting for it.
+    LargeRowLock.release(); // Whoever holds this object's lock may be waiting for it.
     synchronized (this) {
       if (asked.isEmpty()) {
         closeWhenIdle();

@@ -2,7 +2,7 @@ package dev.tidemark.kafka.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -101,8 +101,8 @@ final class JournalReader implements AutoCloseable {
     boolean waited = false;
     for (long bytes = 0; bytes < FETCH_BYTES; ) {
       var records = consumer.poll(batches.isEmpty() ? wait : Duration.ZERO);
-      if (records.isEmpty() && LargeBuffers.hasTurn() && !waited) {
-        // A large batch may have begun to arrive, and must be merged within this turn.
+      if (records.isEmpty() && LargeRowLock.isHeld() && !waited) {
+        // A large batch may have begun to arrive, and must be merged while the lock is held.
         waited = true;
         records = consumer.poll(LARGE_BATCH_WAIT);
       }

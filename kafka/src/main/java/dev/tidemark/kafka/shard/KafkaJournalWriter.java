@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.Topic;
@@ -20,9 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
 public final class KafkaJournalWriter implements JournalWriter {
-  /**
-   * A merger learns from the size of a fetch that it must take its turn at {@link LargeBuffers}.
-   */
+  /** A merger learns from the size of a fetch that it must acquire the {@link LargeRowLock}. */
   private static final int PLAIN_ABOVE_BYTES = 1 << 20;
 
   private final Topics topics;
@@ -73,7 +71,7 @@ public final class KafkaJournalWriter implements JournalWriter {
     pendingBatch.add(batch.length + 16L, true, builder -> builder.add(null, Slice.of(batch)));
     sender.awaitRoom();
     sender.commit(List.of(pendingBatch), durable::incrementAndGet);
-    if (LargeBuffers.isLarge(batch.length)) {
+    if (LargeRowLock.isLarge(batch.length)) {
       sender.awaitRoom();
     }
   }

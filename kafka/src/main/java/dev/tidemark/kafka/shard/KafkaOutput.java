@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
@@ -144,8 +144,8 @@ final class KafkaOutput implements Output {
       TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
     if (!muted) {
       pendingBatches.add(partition, bytes, compressible, part);
-      if (LargeBuffers.isLarge(bytes)) {
-        LargeBuffers.awaitTurn();
+      if (LargeRowLock.isLarge(bytes)) {
+        LargeRowLock.acquire();
         pendingBatches.flush();
       }
     }

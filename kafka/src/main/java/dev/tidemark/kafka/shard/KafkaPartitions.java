@@ -26,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A shard's partitions of output, for a takeover. It borrows the link and the committer from their
- * senders, which have had no turn yet.
+ * A shard's partitions of output, for a takeover. It borrows the client and the committer from
+ * their senders, which have had no turn yet.
  *
  * @param save makes the pending batch that saves offsets with the last commit's place
  */

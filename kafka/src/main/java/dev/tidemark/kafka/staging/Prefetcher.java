@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.staging;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.model.mark.Staged;
@@ -28,7 +28,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
 
   private record Loaded(Optional<List<Segment>> rows) implements Ahead {}
 
-  /** It has a row that may be in memory only during its shard's turn. */
+  /** It has a row that may be in memory only while its shard holds the {@link LargeRowLock}. */
   private record TooLarge() implements Ahead {}
 
   private final Function<Staged, Optional<List<Segment>>> load;
@@ -71,7 +71,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
     }
     startSome();
     try {
-      LargeBuffers.endTurn();
+      LargeRowLock.release();
       return ahead != null && ahead.get() instanceof Loaded(var rows) ? rows : load.apply(staged);
     } catch (ExecutionException | InterruptedException e) {
       throw PipelineException.of("fetch a staged chunk", e);
@@ -96,7 +96,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
     Optional<List<Segment>> rows = load.apply(staged);
     return rows.stream()
             .flatMap(List::stream)
-            .anyMatch(one -> LargeBuffers.isLarge(one.rows().length()))
+            .anyMatch(one -> LargeRowLock.isLarge(one.rows().length()))
         ? new TooLarge()
         : new Loaded(rows);
   }
@@ -108,7 +108,7 @@ public final class Prefetcher implements StagingReader, AutoCloseable {
       waiting.remove(next);
       started.put(
           next,
-          CompletableFuture.supplyAsync(() -> LargeBuffers.step(() -> loadAhead(next)), threads));
+          CompletableFuture.supplyAsync(() -> LargeRowLock.step(() -> loadAhead(next)), threads));
     }
   }
 }

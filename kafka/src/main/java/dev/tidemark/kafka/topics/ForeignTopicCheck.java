@@ -1,22 +1,20 @@
 package dev.tidemark.kafka.topics;
-import dev.tidemark.kafka.common.PipelineException;
-import java.util.Optional;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.ForeignRecords;
 import dev.tidemark.kafka.protocol.connection.Futures;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -80,7 +78,7 @@ final class ForeignTopicCheck {
   /** On a client of its own, as a shared one would ask after all these topics from then on. */
   private List<String> foreignAmong(
       List<TopicPartition> partitions, Map<TopicPartition, Topics.Extent> extents, int batches) {
-    try (BrokerClient brokerClient = clients.brokerClient("authorship")) {
+    try (BrokerClient brokerClient = clients.brokerClient("topic-check")) {
       brokerClient.leaders(partitions);
       Fetches fetches = new Fetches(brokerClient, () -> {});
       return partitions.stream()
@@ -100,8 +98,10 @@ final class ForeignTopicCheck {
     var answer =
         TopicMaker.awaitBrokers(() ->
                 Optional.of(clients.admin().listOffsets(wanted).all())
-                    .filter(one -> !Futures.failsWith(UnknownTopicOrPartitionException.class, what, one)))
-            .orElseThrow(() -> new PipelineException("cannot " + what + ": Kafka no longer has one"));
+                    .filter(one ->
+                        !Futures.failsWith(UnknownTopicOrPartitionException.class, what, one)))
+            .orElseThrow(
+                () -> new PipelineException("cannot " + what + ": Kafka no longer has one"));
     Map<TopicPartition, Long> offsets = new HashMap<>();
     Futures.await(what, answer)
         .forEach((partition, found) -> offsets.put(partition, found.offset()));

@@ -1,6 +1,4 @@
 package dev.tidemark.kafka.topics;
-import java.util.function.Supplier;
-import java.util.Optional;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,10 +10,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.Admin;
@@ -152,7 +152,8 @@ public final class TopicMaker {
   private Map<String, TopicDescription> await(
       List<String> names, Predicate<Map<String, TopicDescription>> done) {
     return awaitBrokers(() -> Optional.of(describe(names)).filter(done))
-        .orElseThrow(() -> new PipelineException("Kafka does not show the change to " + names.getFirst()));
+        .orElseThrow(
+            () -> new PipelineException("Kafka does not show the change to " + names.getFirst()));
   }
 
   /**

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps a recent outlook. The standbys are asked on another thread, because the caller writes the
- * heartbeats and a dead standby is silent for seconds.
+ * Keeps a recent {@link FailoverReadiness}. The standbys are asked on another thread, because the
+ * caller writes the heartbeats and a dead standby is silent for seconds.
  */
 final class FailoverMonitor {
   private static final Duration INTERVAL = Duration.ofSeconds(5);

@@ -111,7 +111,7 @@ public final class BrokerClient implements AutoCloseable {
     }
   }
 
-  /** The smallest batch that each topic has refused as too large on this link. */
+  /** The smallest batch that each topic has refused as too large on this client. */
   Map<String, Integer> refusedBytes() {
     return refusedBytes;
   }
@@ -232,7 +232,7 @@ public final class BrokerClient implements AutoCloseable {
     return answers;
   }
 
-  /** Whether Kafka has given up a broker that this link has used. Asks it afresh. */
+  /** Whether Kafka has given up a broker that this client has used. Asks it afresh. */
   public boolean missesBroker() {
     refresh();
     return used.stream().anyMatch(metadata::isDropped);
@@ -248,7 +248,7 @@ public final class BrokerClient implements AutoCloseable {
     try {
       metadata.maybeThrowAnyException();
     } catch (TopicAuthorizationException e) {
-      // One topic must not stop the link's others. Whoever needs it learns why from its absence.
+      // One topic must not stop the client's others. Whoever needs it learns why from its absence.
     }
   }
 

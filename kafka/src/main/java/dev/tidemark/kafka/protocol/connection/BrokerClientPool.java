@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Lends a link to a thread that waits for its own requests, and keeps it for the next. */
+/** Lends a client to a thread that waits for its own requests, and keeps it for the next. */
 public final class BrokerClientPool implements AutoCloseable {
   private final Supplier<BrokerClient> connect;
   private final Deque<BrokerClient> idle = new ConcurrentLinkedDeque<>();

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A broker whose machine has died closes no connection. A {@link BrokerClient} that waits cannot
  * ask about that itself: its connections to the living brokers may all be taken, and the dead one's
- * is then the only one that seems free. So while any link waits, a thread asks over one of its own.
+ * is then the only one that seems free. So while any client waits, a thread asks over one of its
+ * own.
  */
 final class BrokerMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMonitor.class);
@@ -84,7 +85,7 @@ final class BrokerMonitor implements AutoCloseable {
     watchUntilMillis = nowMillis + WATCH_MILLIS;
     // With one broker there is nobody else to ask.
     if (!closed && living.size() + lost.size() > 1 && (thread == null || !thread.isAlive())) {
-      thread = Thread.ofPlatform().name("lookout").daemon().start(this::ask);
+      thread = Thread.ofPlatform().name("broker-monitor").daemon().start(this::ask);
     }
   }
 

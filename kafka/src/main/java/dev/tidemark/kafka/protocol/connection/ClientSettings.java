@@ -62,7 +62,7 @@ public final class ClientSettings {
     return number(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS);
   }
 
-  /** How long a link waits for an answer. */
+  /** How long a client waits for an answer. */
   int requestMillis() {
     return number(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, String.valueOf(REQUEST_MILLIS));
   }

@@ -25,7 +25,8 @@ public final class Clients implements AutoCloseable {
   private final String bootstrap;
   private final ClientSettings settings;
   private final MemoryLimits buffers = new MemoryLimits(Runtime.getRuntime().maxMemory());
-  private final BrokerMonitor brokerMonitor = new BrokerMonitor(() -> brokerClient("lookout"));
+  private final BrokerMonitor brokerMonitor =
+      new BrokerMonitor(() -> brokerClient("broker-monitor"));
   private final BrokerClientPool brokerClients = new BrokerClientPool(() -> brokerClient("shared"));
   private final ExecutorService encoders =
       pool("encoder-", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));

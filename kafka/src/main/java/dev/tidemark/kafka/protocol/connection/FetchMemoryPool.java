@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.protocol.connection;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,9 +10,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.memory.MemoryPool;
 
 /**
- * Has a client take the memory for answers from {@link LargeBuffers}. A broker sends a record
- * whole, whatever limit a fetch names, and only here is its size known before it is in memory.
- * Kafka's clients have no setting for their pool, so it is put in by reflection.
+ * Has a client acquire the {@link LargeRowLock} before it receives a large answer. A broker sends a
+ * record whole, whatever limit a fetch names, and only here is its size known before it is in
+ * memory. Kafka's clients have no setting for their pool, so it is put in by reflection.
  */
 public final class FetchMemoryPool implements MemoryPool {
   private FetchMemoryPool() {}
@@ -27,9 +27,9 @@ public final class FetchMemoryPool implements MemoryPool {
     install(client, List.of("selector"));
   }
 
-  /** A consumer keeps its last answer until the next, which may have to wait for another turn. */
+  /** A consumer keeps its last answer until the next, which may have to wait for the lock again. */
   public static void letGoIfLarge(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
-    if (LargeBuffers.hasTurn()) {
+    if (LargeRowLock.isHeld()) {
       long position = consumer.position(partition);
       consumer.unsubscribe();
       consumer.assign(List.of(partition));
@@ -57,7 +57,8 @@ public final class FetchMemoryPool implements MemoryPool {
 
   @Override
   public ByteBuffer tryAllocate(int bytes) {
-    return ByteBuffer.wrap(LargeBuffers.allocate(bytes));
+    LargeRowLock.acquireIfLarge(bytes);
+    return ByteBuffer.allocate(bytes);
   }
 
   @Override

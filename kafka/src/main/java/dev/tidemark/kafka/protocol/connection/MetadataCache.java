@@ -69,7 +69,7 @@ final class MetadataCache extends Metadata {
     answer.topicMetadata().forEach(topic -> answered.add(topic.topic()));
   }
 
-  /** Takes in a loss that another link has heard of, and returns the brokers that are gone. */
+  /** Takes in a loss that another client has heard of, and returns the brokers that are gone. */
   List<Node> heedBrokerMonitor(long nowMillis) {
     BrokerMonitor.Loss loss = brokerMonitor.loss();
     if (loss == null || loss.equals(heeded)) {

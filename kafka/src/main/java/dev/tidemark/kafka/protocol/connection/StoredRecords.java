@@ -1,7 +1,7 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import dev.tidemark.bytes.DamagedDataException;
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,15 +45,19 @@ public final class StoredRecords {
     }
   }
 
-  /** Kafka's own iterator would allocate a large record without waiting for the node's turn. */
+  /**
+   * Kafka's own iterator would allocate a large record without waiting for the {@link
+   * LargeRowLock}.
+   */
   private static boolean unpack(DefaultRecordBatch batch, Predicate<Record> visitor)
       throws IOException {
     try (InputStream in =
         new BufferedInputStream(batch.recordInputStream(BufferSupplier.NO_CACHING))) {
       for (int left = batch.countOrNull(); left > 0; left--) {
         int length = ByteUtils.readVarint(in);
-        ByteBuffer bytes =
-            ByteBuffer.wrap(LargeBuffers.allocate(ByteUtils.sizeOfVarint(length) + length));
+        int recordBytes = ByteUtils.sizeOfVarint(length) + length;
+        LargeRowLock.acquireIfLarge(recordBytes);
+        ByteBuffer bytes = ByteBuffer.allocate(recordBytes);
         ByteUtils.writeVarint(length, bytes);
         if (in.readNBytes(bytes.array(), bytes.position(), length) < length) {
           throw new InvalidRecordException("a record is cut short");

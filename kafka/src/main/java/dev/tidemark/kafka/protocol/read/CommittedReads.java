@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.protocol.read;
 
-import dev.tidemark.bytes.LargeBuffers;
+import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
@@ -54,7 +54,7 @@ public final class CommittedReads {
     boolean stalled = false;
     while (next < extent.end()) {
       long reached = visit(partition, fetch(partition, next, stalled), next, visitor);
-      LargeBuffers.endTurn();
+      LargeRowLock.release();
       stalled = reached == next;
       next = reached;
       if (!stalled) {
@@ -89,12 +89,12 @@ public final class CommittedReads {
       FetchResponseData.PartitionData answer,
       long from,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
-    boolean isLarge = LargeBuffers.isLarge(FetchResponse.recordsSize(answer));
+    boolean isLarge = LargeRowLock.isLarge(FetchResponse.recordsSize(answer));
     Predicate<Record> each =
         record -> {
           boolean goesOn = record.offset() < from || visitor.test(copy(partition, record));
           if (!isLarge) {
-            LargeBuffers.endTurn();
+            LargeRowLock.release();
           }
           return goesOn;
         };

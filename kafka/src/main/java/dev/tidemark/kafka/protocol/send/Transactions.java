@@ -100,7 +100,9 @@ public final class Transactions {
     return own.id();
   }
 
-  /** Whether nobody has fenced it. May be called from any thread, with a link of that thread's. */
+  /**
+   * Whether nobody has fenced it. May be called from any thread, with a client of that thread's.
+   */
   public boolean isCurrent(BrokerClient other) {
     ProducerEpoch mine = own;
     var state = new TransactionCoordinator(other, mine.id()).presentState();

@@ -20,9 +20,9 @@ public record ConflictingPublication(String publication, boolean listed) {
   public static final int FIRST_VERSION = 150_000;
 
   /**
-   * The clash of the table {@code c} as JSON, or null. A table is published by its own name, by its
-   * schema, by those of a table that it is a partition of, or as one of all tables. Each pipeline
-   * keeps its own publication in order.
+   * The conflict of the table {@code c} as JSON, or null. A table is published by its own name, by
+   * its schema, by those of a table that it is a partition of, or as one of all tables. Each
+   * pipeline keeps its own publication in order.
    */
   public static final String SQL =
       """

@@ -59,7 +59,7 @@ public record FailoverCheck(
     return database.number("SHOW server_version_num") >= 170_000;
   }
 
-  /** What stalls the relay, and the outlook as a note. It changes nothing. */
+  /** What stalls the relay, and the readiness as a note. It changes nothing. */
   public List<Problem> problems(Database primary) {
     List<Problem> problems = new ArrayList<>(stalls(primary));
     outlook(Source.COMMAND, false)
@@ -81,8 +81,8 @@ public record FailoverCheck(
   }
 
   /**
-   * The worst outlook among the standbys; empty if the source has none. With {@code mend}, it drops
-   * a slot that a former primary has kept, as that stands in the way of the copy.
+   * The worst readiness among the standbys; empty if the source has none. With {@code mend}, it
+   * drops a slot that a former primary has kept, as that stands in the way of the copy.
    */
   public Optional<FailoverReadiness> outlook(String owner, boolean mend) {
     if (others.isEmpty() && !hasStandbys) {

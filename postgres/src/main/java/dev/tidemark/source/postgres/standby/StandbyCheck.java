@@ -35,8 +35,7 @@ record StandbyCheck(PostgresUrl url, Database primary, Names names) {
           "name the same database on a physical standby of the primary");
     }
     if (!standby.isStandby()) {
-      return unusable(
-          PrimaryMarker.PROMOTED, "make it follow the primary, or take it off the list");
+      return unusable(PrimaryStamp.PROMOTED, "make it follow the primary, or take it off the list");
     }
     if (standby.test("SELECT pg_is_wal_replay_paused()")) {
       return unusable("its replay is paused", "run SELECT pg_wal_replay_resume() on it");
@@ -46,7 +45,7 @@ record StandbyCheck(PostgresUrl url, Database primary, Names names) {
     }
     if (!follows(standby)) {
       return unusable(
-          PrimaryMarker.BEHIND, "see its log, and its row in the primary's pg_stat_replication");
+          PrimaryStamp.BEHIND, "see its log, and its row in the primary's pg_stat_replication");
     }
     if (!standby.test("SELECT current_setting('hot_standby_feedback')::boolean")) {
       return List.of(
@@ -60,7 +59,7 @@ record StandbyCheck(PostgresUrl url, Database primary, Names names) {
 
   /** Whether it soon reaches where the primary is now, without passing the primary. */
   private boolean follows(Database standby) {
-    long deadlineNanos = System.nanoTime() + PrimaryMarker.PATIENCE.toNanos();
+    long deadlineNanos = System.nanoTime() + PrimaryStamp.PATIENCE.toNanos();
     long flushed = flushed();
     // A flush that ends with a page may end inside a record, which replay cannot reach yet.
     long wanted = flushed % PAGE_BYTES == 0 ? flushed - PAGE_BYTES : flushed;

@@ -57,7 +57,7 @@ final class StandbyConnection implements AutoCloseable {
   }
 
   /** Begins a read that sees every commit from before the stamp. */
-  Begun begin(Shape shape, PrimaryMarker stamp) {
+  Begun begin(Shape shape, PrimaryStamp stamp) {
     await(stamp);
     watchdog.ensure();
     Token seed = stamp.token();
@@ -66,7 +66,7 @@ final class StandbyConnection implements AutoCloseable {
             .sql(CATCH_UP)
             .formatted(
                 seed.end(), seed.running().stream().map(String::valueOf).collect(joining(",")));
-    long deadlineNanos = System.nanoTime() + PrimaryMarker.PATIENCE.toNanos();
+    long deadlineNanos = System.nanoTime() + PrimaryStamp.PATIENCE.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
       Snapshot snapshot = snapshots.begin(shape, catchUp, names.sql(PROBE));
       String text = database.text(names.sql("SELECT current_setting('@name@.token')"));
@@ -77,7 +77,7 @@ final class StandbyConnection implements AutoCloseable {
       }
       snapshot.close();
       if (!database.isStandby()) {
-        throw new SourceException(PrimaryMarker.PROMOTED);
+        throw new SourceException(PrimaryStamp.PROMOTED);
       }
     }
     throw new SourceException("its replay never rests long enough to tell what a read sees");
@@ -87,7 +87,7 @@ final class StandbyConnection implements AutoCloseable {
     return new WholeTables(database, snapshots.copier(), names, snapshots.options());
   }
 
-  void await(PrimaryMarker stamp) {
+  void await(PrimaryStamp stamp) {
     database.setSilenceMillis(BRIEF_SILENCE_MILLIS);
     stamp.await(database);
   }

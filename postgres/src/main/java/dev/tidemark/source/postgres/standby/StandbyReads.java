@@ -94,14 +94,14 @@ public final class StandbyReads implements AutoCloseable {
 
   private Snapshot begin(Standby standby, Shape shape) {
     StandbyConnection open = connect(standby);
-    StandbyConnection.Begun begun = open.begin(shape, PrimaryMarker.write(primary, names));
-    PrimaryMarker after = PrimaryMarker.write(primary, names);
+    StandbyConnection.Begun begun = open.begin(shape, PrimaryStamp.write(primary, names));
+    PrimaryStamp after = PrimaryStamp.write(primary, names);
     BrokenReads.Attempt attempt = standbys.brokenReads().begin(shape.relation());
     return new StandbySnapshot(begun.snapshot(), begun.token(), () -> prove(open, after, attempt));
   }
 
   /** A read that broke has closed its connection, so it fails here too. */
-  private void prove(StandbyConnection open, PrimaryMarker after, BrokenReads.Attempt attempt) {
+  private void prove(StandbyConnection open, PrimaryStamp after, BrokenReads.Attempt attempt) {
     try {
       open.await(after);
       attempt.end(true);

@@ -24,7 +24,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** What a relay may vouch for after the source has restarted. Each case once gave a wrong row. */
-class HistoryTest implements Catalog, JournalWriter {
+class RestoreDetectorTest implements Catalog, JournalWriter {
   private static final long HEAD_POS = 200;
   private static final long HEAD_TXID = 7;
 
@@ -83,7 +83,7 @@ class HistoryTest implements Catalog, JournalWriter {
   @Test
   void afterAFailoverThatLostTheHeadTheRelayBeginsAboveItAndNamesTheFork() {
     last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
-    History history = new History(this, this);
+    RestoreDetector history = new RestoreDetector(this, this);
     Promoted tail = new Promoted(100, 120L, 160L, HEAD_POS, 210L, 220L);
     Binding bound = history.open("address", tail);
 
@@ -97,7 +97,7 @@ class HistoryTest implements Catalog, JournalWriter {
   @Test
   void aNewPrimaryThatStaysBehindTheHeadBeginsAnEpoch() {
     last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
-    History history = new History(this, this);
+    RestoreDetector history = new RestoreDetector(this, this);
     Promoted tail = new Promoted(100, 160L, 170L, 180L, 210L);
     Binding bound = history.open("address", tail);
 
@@ -130,7 +130,7 @@ class HistoryTest implements Catalog, JournalWriter {
   }
 
   private long comparedPos(Tail tail) {
-    History history = new History(this, this);
+    RestoreDetector history = new RestoreDetector(this, this);
     Binding bound = history.open("address", tail);
     history.compare(bound, tail);
     return history.lineages(bound, tail).getFirst().comparedPos();

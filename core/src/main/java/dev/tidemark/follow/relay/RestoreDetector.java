@@ -32,7 +32,7 @@ import java.util.TreeMap;
  * part. Positions may not fall within an epoch, so the new log is passed over up to the journal's
  * furthest head, and all from the fork to there becomes a gap, which a repair then closes.
  */
-final class History {
+final class RestoreDetector {
   private static final int WAIT_MILLIS = 100;
 
   /**
@@ -86,7 +86,7 @@ final class History {
   private final NavigableMap<Long, Long> expectedStamps = new TreeMap<>();
   private List<Head> undone = List.of();
 
-  History(Catalog catalog, JournalWriter journal) {
+  RestoreDetector(Catalog catalog, JournalWriter journal) {
     this.catalog = catalog;
     this.bound = catalog.binding();
     for (int shard = 0; shard < journal.shards(); shard++) {

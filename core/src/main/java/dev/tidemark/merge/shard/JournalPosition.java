@@ -6,10 +6,12 @@ import dev.tidemark.follow.journal.Sequencer;
 import org.jspecify.annotations.Nullable;
 
 /** A place between batches in a shard's journal: the next offset, and the cursor there. */
-record Bookmark(long offset, int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
-  static final Bookmark START = new Bookmark(-1, 0, Sequencer.UNKNOWN_BOOT, Cursor.after(0));
+record JournalPosition(
+    long offset, int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
+  static final JournalPosition START =
+      new JournalPosition(-1, 0, Sequencer.UNKNOWN_BOOT, Cursor.after(0));
 
-  Bookmark(long offset, int epoch, long boot, Cursor cursor) {
+  JournalPosition(long offset, int epoch, long boot, Cursor cursor) {
     this(offset, epoch, boot, cursor, null);
   }
 

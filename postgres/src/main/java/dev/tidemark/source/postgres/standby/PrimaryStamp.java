@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * @param pos the end of the primary's log
  * @param token what the primary saw; all of those commits lie below {@code pos}
  */
-record PrimaryMarker(Database primary, Names names, long boot, long pos, Token token) {
+record PrimaryStamp(Database primary, Names names, long boot, long pos, Token token) {
   static final String PROMOTED = "it is no standby, and may have been promoted";
   static final String BEHIND = "it is over 2 s behind the primary, or does not follow it";
   static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -26,7 +26,7 @@ record PrimaryMarker(Database primary, Names names, long boot, long pos, Token t
   private static final long LONGEST_NAP_NANOS = Duration.ofMillis(16).toNanos();
 
   /** The boot is written first and read last, so another primary's position never passes. */
-  static PrimaryMarker write(Database primary, Names names) {
+  static PrimaryStamp write(Database primary, Names names) {
     String sql =
         """
         SELECT setval('@name@.stamp_boot', (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint),
@@ -37,7 +37,7 @@ record PrimaryMarker(Database primary, Names names, long boot, long pos, Token t
         .query(
             names.sql(sql),
             row ->
-                new PrimaryMarker(
+                new PrimaryStamp(
                     primary,
                     names,
                     row.getLong(1),
