@@ -17,8 +17,9 @@ class DeliveryShortcutsTest {
     COMMIT_BEFORE_BATCHES_ARE_STORED(
         "KILL",
         "merge/delivery/Delivery",
-        "next.putAll(turn.writePlain(",
-        "if (turn.commits()) { turn.commit(offsets(), () -> {}); } next.putAll(turn.writePlain("),
+        "turn.writePlain();",
+        "if (turn.commits()) { turn.commit(offsets(), () -> {}); } turn.writePlain();"),
+    COMMIT_PAST_A_BACKLOG("KILL", "merge/delivery/Delivery", "finishDownTo(0);", ""),
     PLAIN_BEFORE_WITHHELD_IS_COMMITTED(
         "KILL", "merge/delivery/Delivery", "next.putAll(turn.awaitCommits());", ""),
     NO_LEASE(

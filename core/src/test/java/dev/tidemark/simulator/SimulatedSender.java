@@ -17,8 +17,8 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 
 /**
- * One owner's writes. As in a node, one fiber takes turns of the real {@link Delivery}, and another
- * makes the commits that it asks for.
+ * One owner's writes. As in a node, one fiber takes turns of the real {@link Delivery}, another
+ * stores the batches of partitions with a backlog, and a third makes the commits.
  */
 final class SimulatedSender {
   /** What {@code trim} deletes is safe to lose once the commit is made. */
@@ -35,6 +35,8 @@ final class SimulatedSender {
   private final World.Bell changed;
   private final Deque<Runnable> turns = new ArrayDeque<>();
   private final Deque<Runnable> commits = new ArrayDeque<>();
+  private final Deque<Runnable> backlog = new ArrayDeque<>();
+  private final List<Destination> backlogged = new ArrayList<>();
   private final Map<Destination, Offsets.Next> committedEnds = new TreeMap<>();
   private Map<Destination, List<Oracle.Sent>> transaction = new TreeMap<>();
   private final List<TableName> uncommittedSchemas = new ArrayList<>();
@@ -53,6 +55,7 @@ final class SimulatedSender {
     delivery = new Delivery(world::now, Broker.LEASE_MILLIS);
     world.spawn(host, () -> work(turns));
     world.spawn(host, () -> work(commits));
+    world.spawn(host, () -> work(backlog));
   }
 
   Delivery delivery() {
@@ -126,6 +129,8 @@ final class SimulatedSender {
   private final class Turn implements Delivery.Turn {
     private final Map<Destination, List<Oracle.Sent>> records = new TreeMap<>();
     private final List<TableName> schemas = new ArrayList<>();
+    private final Map<Destination, Offsets.Next> ends = new TreeMap<>();
+    private int unanswered;
     private boolean withheld;
     private Commit commit;
 
@@ -152,20 +157,45 @@ final class SimulatedSender {
     }
 
     @Override
-    public Map<Destination, Offsets.Next> writePlain() {
-      Map<Destination, Offsets.Next> ends = new TreeMap<>();
+    public void writePlain() {
       records.forEach((destination, all) -> {
         all.forEach(broker.oracle::sent);
         if (all.stream().anyMatch(sent -> uncommittedSchemas.contains(sent.id().table()))) {
           throw new AssertionError("a record may be seen before its schema");
         }
-        for (int from = 0, to; from < all.size(); from = to) {
-          to = world.chance(0.7) ? all.size() : from + 1 + world.random.nextInt(all.size() - from);
-          ends.put(
-              destination, producer.write(destination, all.subList(from, to), delivery.lease()));
+        if (!backlogged.contains(destination) && world.chance(0.7)) {
+          storePlain(destination, all);
+          return;
         }
+        backlogged.add(destination);
+        unanswered++;
+        backlog.add(() -> {
+          storePlain(destination, all);
+          backlogged.remove(destination);
+          if (--unanswered == 0) {
+            turns.add(delivery::resume);
+          }
+        });
+        changed.fire();
       });
+    }
+
+    @Override
+    public boolean isAnswered() {
+      return unanswered == 0;
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> awaitPlain() {
+      await(this::isAnswered);
       return ends;
+    }
+
+    private void storePlain(Destination destination, List<Oracle.Sent> all) {
+      for (int from = 0, to; from < all.size(); from = to) {
+        to = world.chance(0.7) ? all.size() : from + 1 + world.random.nextInt(all.size() - from);
+        ends.put(destination, producer.write(destination, all.subList(from, to), delivery.lease()));
+      }
     }
 
     @Override

@@ -42,7 +42,8 @@ public final class Committer implements Sender.Worker {
   public void work(Sender.Turn turn) {
     transactions.join(turn.queues().keySet(), recreateTopics);
     // The commit's marker will take one more offset.
-    writes.store(turn.queues(), turn.release()).forEach((at, end) -> ends.put(at, end + 1));
+    Writes.await(writes.store(turn.queues(), turn.release()))
+        .forEach((at, last) -> ends.put(at, last.end() + 1));
     if (turn.commits()) {
       transactions.commit();
       turn.afterCommit().forEach(Runnable::run);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -20,8 +21,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries a shard's turns out as {@link Delivery} decides. It stores plain batches itself, and
- * hands all else to a second sender, so that a commit holds up no later batch.
+ * Carries a shard's turns out as {@link Delivery} decides. It has plain batches stored, and hands
+ * all else to a second sender, so that a commit holds up no later batch.
  */
 public final class Dispatcher implements Sender.Worker {
   /**
@@ -69,11 +70,17 @@ public final class Dispatcher implements Sender.Worker {
 
   @Override
   public void work(Sender.Turn turn) {
-    Steps steps = new Steps(turn);
-    delivery.deliver(steps);
-    if (!turn.commits()) {
-      steps.handOver(List.of(), null);
-    }
+    delivery.deliver(new Steps(turn));
+  }
+
+  @Override
+  public boolean canResume() {
+    return delivery.canResume();
+  }
+
+  @Override
+  public void resume() {
+    delivery.resume();
   }
 
   @Override
@@ -89,6 +96,8 @@ public final class Dispatcher implements Sender.Worker {
 
   private Map<Destination, Offsets.Next> next(Map<TopicPartition, Long> ends) {
     Map<Destination, Offsets.Next> next = new HashMap<>();
+    // This looks up the topics that only other clients have written to.
+    brokerClient.leaders(ends.keySet());
     ends.forEach((partition, end) -> {
       if (!bookkeeping.partitions().contains(partition)) {
         next.put(
@@ -102,6 +111,7 @@ public final class Dispatcher implements Sender.Worker {
   /** What stays in the turn's queues goes to the second sender at its end, all at once. */
   private final class Steps implements Delivery.Turn {
     private final Sender.Turn turn;
+    private CompletableFuture<Map<TopicPartition, Writes.Stored>> plain = new CompletableFuture<>();
 
     Steps(Sender.Turn turn) {
       this.turn = turn;
@@ -141,16 +151,37 @@ public final class Dispatcher implements Sender.Worker {
     }
 
     @Override
-    public Map<Destination, Offsets.Next> writePlain() {
+    public void writePlain() {
       commits.check();
       Map<TopicPartition, Deque<PendingBatch>> output = new HashMap<>(turn.queues());
       output.keySet().removeAll(bookkeeping.partitions());
       turn.queues().keySet().retainAll(bookkeeping.partitions());
-      return next(writes.store(output, turn.release()));
+      plain = writes.store(output, turn.release());
+      // A release wakes the sender's thread.
+      var _ = plain.whenComplete((_, _) -> turn.release().accept(0));
     }
 
     @Override
-    public void writeInTransaction() {}
+    public boolean isAnswered() {
+      return plain.isDone();
+    }
+
+    @Override
+    public Map<Destination, Offsets.Next> awaitPlain() {
+      Map<Destination, Offsets.Next> ends = new HashMap<>();
+      Writes.await(plain)
+          .forEach((at, last) ->
+              ends.put(
+                  new Destination(at.topic(), at.partition()),
+                  new Offsets.Next(last.topicId(), last.end())));
+      handOverUnlessItCommits();
+      return ends;
+    }
+
+    @Override
+    public void writeInTransaction() {
+      handOverUnlessItCommits();
+    }
 
     @Override
     public void commit(@Nullable Offsets offsets, Runnable then) {
@@ -168,7 +199,13 @@ public final class Dispatcher implements Sender.Worker {
       return next(committer.takeEnds());
     }
 
-    void handOver(List<PendingBatch> more, @Nullable Runnable afterCommit) {
+    private void handOverUnlessItCommits() {
+      if (!turn.commits()) {
+        handOver(List.of(), null);
+      }
+    }
+
+    private void handOver(List<PendingBatch> more, @Nullable Runnable afterCommit) {
       List<PendingBatch> pendingBatches = new ArrayList<>();
       turn.queues().values().forEach(pendingBatches::addAll);
       turn.queues().clear();

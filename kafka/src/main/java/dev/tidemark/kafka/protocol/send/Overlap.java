@@ -1,93 +1,118 @@
 package dev.tidemark.kafka.protocol.send;
 
 import dev.tidemark.kafka.common.PipelineException;
-import dev.tidemark.kafka.protocol.connection.Appends;
-import dev.tidemark.kafka.protocol.connection.BrokerClient;
-import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.locks.LockSupport;
+import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a run of one partition's batches two at a time. A broker takes one request at a time from
- * a connection, so a second connection lets the next batch travel while the last is being stored.
+ * Writes a run of one partition's batches in the background, two at a time. A broker takes one
+ * request at a time from a connection, so a second connection lets the next batch travel while the
+ * last is being replicated. One thread adds to it.
  *
- * <p>The batches are numbered, and the partition must already hold one of their run. The broker
- * then refuses a batch that overtakes another, so the order is safe whatever the timing. A refused
- * batch is sent again once nothing else is in flight.
+ * <p>The batches are numbered, and the first goes alone. Once the broker holds that one, it refuses
+ * a batch that overtakes another, so the order is safe whatever the timing. A refused batch is sent
+ * again when the one before it is stored.
  */
-final class Overlap implements AutoCloseable {
-  /** {@code stored} is given the batch's offset, on the caller's thread and in order. */
-  record Batch(MemoryRecords records, LongConsumer stored) {}
+final class Overlap {
+  private record Departure(long nanos, int bytes) {}
 
-  private record Flight(Batch batch, Future<Long> offset) {}
+  private record Flight(
+      CompletableFuture<Departure> departure, CompletableFuture<Writes.Stored> stored) {}
 
-  private static final int WIDTH = 2;
+  private final Function<EncodedBatch, MemoryRecords> number;
+  private final Function<MemoryRecords, Writes.Stored> append;
+  private final Executor threads;
 
-  private final BrokerClientPool brokerClients;
-  private final Function<BrokerClient, Appends> appends;
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
+  /** The least that a kilobyte has taken, which is about what it takes with none ahead of it. */
+  private final AtomicLong kilobyteNanos = new AtomicLong(Long.MAX_VALUE);
 
-  Overlap(BrokerClientPool brokerClients, Function<BrokerClient, Appends> appends) {
-    this.brokerClients = brokerClients;
-    this.appends = appends;
+  /** The next batch may leave once this is complete. */
+  private CompletableFuture<?> room = CompletableFuture.completedFuture(null);
+
+  private @Nullable Flight last;
+
+  Overlap(
+      Function<EncodedBatch, MemoryRecords> number,
+      Function<MemoryRecords, Writes.Stored> append,
+      Executor threads) {
+    this.number = number;
+    this.append = append;
+    this.threads = threads;
   }
 
-  /** Returns once all are stored. Each batch's head start keeps the next from passing it. */
-  void send(TopicPartition partition, Iterator<Batch> batches, long headStartNanos) {
-    Deque<Flight> flights = new ArrayDeque<>();
-    long dueNanos = System.nanoTime();
-    while (batches.hasNext()) {
-      Batch batch = batches.next();
-      LockSupport.parkNanos(dueNanos - System.nanoTime());
-      dueNanos = System.nanoTime() + headStartNanos;
-      flights.add(new Flight(batch, threads.submit(() -> append(partition, batch))));
-      if (flights.size() == WIDTH && land(partition, flights.remove())) {
-        // The one behind it is likely to have been refused too.
-        land(partition, flights.remove());
-      }
+  /** Does not wait. The results complete in order, and all after a failed one fail too. */
+  CompletableFuture<Writes.Stored> add(PendingBatch batch, LongConsumer release) {
+    Flight before = last;
+    CompletableFuture<Departure> departure = new CompletableFuture<>();
+    CompletableFuture<Writes.Stored> stored =
+        room.thenApplyAsync(_ -> write(batch, departure, before, release), threads);
+    var _ =
+        stored.exceptionally(failure -> {
+          departure.completeExceptionally(failure);
+          return null;
+        });
+    room = before == null ? stored : before.stored();
+    last = new Flight(departure, stored);
+    return stored;
+  }
+
+  /** Whether all that was added is stored. */
+  boolean isIdle() {
+    return last == null || (last.stored().isDone() && !last.stored().isCompletedExceptionally());
+  }
+
+  private Writes.Stored write(
+      PendingBatch batch,
+      CompletableFuture<Departure> departure,
+      @Nullable Flight before,
+      LongConsumer release) {
+    EncodedBatch encoded = batch.batch();
+    int bytes = encoded.bytes().remaining();
+    if (before != null) {
+      keepBehind(before, bytes);
     }
-    flights.forEach(flight -> land(partition, flight));
+    MemoryRecords records = number.apply(encoded);
+    long startNanos = System.nanoTime();
+    departure.complete(new Departure(startNanos, bytes));
+    Writes.Stored stored = before == null ? append.apply(records) : appendAfter(before, records);
+    kilobyteNanos.accumulateAndGet((System.nanoTime() - startNanos) * 1024 / bytes, Math::min);
+    batch.stored(stored.offset());
+    release.accept(batch.bytes());
+    return stored;
   }
 
-  /** Waits until the batch is stored, and returns whether it had to be sent again. */
-  private boolean land(TopicPartition partition, Flight flight) {
+  /**
+   * A batch takes time in proportion to its size. So one of the same size waits for a third of that
+   * time, and a smaller one, which would catch up, for longer.
+   */
+  private void keepBehind(Flight before, int bytes) {
+    Departure ahead = before.departure().join();
+    long leadNanos = (ahead.bytes() - 2L * bytes / 3) * kilobyteNanos.get() / 1024;
+    long waitNanos = ahead.nanos() + leadNanos - System.nanoTime();
+    if (waitNanos > 0) {
+      before.stored().copy().completeOnTimeout(null, waitNanos, TimeUnit.NANOSECONDS).join();
+    }
+  }
+
+  private Writes.Stored appendAfter(Flight before, MemoryRecords records) {
     try {
-      flight.batch().stored().accept(flight.offset().get());
-      return false;
-    } catch (ExecutionException | InterruptedException e) {
-      if (e.getCause() == null
-          || !(e.getCause().getCause() instanceof OutOfOrderSequenceException)) {
-        throw PipelineException.of("write to " + partition, e);
+      Writes.Stored stored = append.apply(records);
+      before.stored().join();
+      return stored;
+    } catch (PipelineException e) {
+      if (!(e.getCause() instanceof OutOfOrderSequenceException)) {
+        throw e;
       }
-      flight.batch().stored().accept(append(partition, flight.batch()));
-      return true;
+      before.stored().join();
+      return append.apply(records);
     }
-  }
-
-  @Override
-  public void close() {
-    threads.shutdownNow();
-  }
-
-  private long append(TopicPartition partition, Batch batch) {
-    Map<TopicPartition, MemoryRecords> one = Map.of(partition, batch.records());
-    return brokerClients
-        .use(brokerClient -> appends.apply(brokerClient).append(one))
-        .values()
-        .iterator()
-        .next();
   }
 }

@@ -42,6 +42,16 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   public interface Worker extends AutoCloseable {
     void work(Turn turn);
 
+    /**
+     * Whether a turn that {@link #work} left unfinished can go on. It is asked again whenever bytes
+     * are released.
+     */
+    default boolean canResume() {
+      return false;
+    }
+
+    default void resume() {}
+
     /** Throws if work that it has passed on has failed. May be called from any thread. */
     default void check() {}
 
@@ -136,7 +146,12 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   private void run() {
     try {
       while (true) {
-        worker.work(join(take()));
+        List<Job> taken = take();
+        if (taken.isEmpty()) {
+          worker.resume();
+        } else {
+          worker.work(join(taken));
+        }
       }
     } catch (Throwable e) {
       synchronized (this) {
@@ -154,7 +169,7 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   private synchronized List<Job> take() throws InterruptedException {
     working = false;
     notifyAll();
-    while (jobs.isEmpty()) {
+    while (jobs.isEmpty() && !worker.canResume()) {
       wait();
     }
     working = true;
@@ -186,7 +201,6 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
       }
     }
     taken.clear();
-    queues.values().forEach(queue -> queue.forEach(PendingBatch::encodeAhead));
     return new Turn(queues, withheld, afterCommit, this::release);
   }
 

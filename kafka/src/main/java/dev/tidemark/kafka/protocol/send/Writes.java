@@ -2,119 +2,160 @@ package dev.tidemark.kafka.protocol.send;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.batch.BatchSplitter;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
-import java.time.Duration;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the pending batches of a turn. A partition has one batch in flight, so a retry cannot
- * reorder anything, but for long runs of numbered ones: see {@link Overlap}.
+ * Stores the pending batches of a turn. They go in rounds of one batch for each partition, so a
+ * retry cannot reorder anything. A partition with a backlog of numbered batches gets an {@link
+ * Overlap} instead, which outlasts the turn, so that it holds up no other partition and is never
+ * left with nothing in flight.
  */
 public final class Writes implements Sender.Worker {
-  private static final long HEAD_START_NANOS = Duration.ofMillis(100).toNanos();
+  /** Where a batch went: its first offset, the one after its last, and a hash of the topic's id. */
+  record Stored(long offset, long end, int topicId) {}
+
+  /** Less takes hardly longer than the round that the other partitions need anyway. */
+  private static final long BACKLOG_BYTES = 1 << 20;
+
+  /** Each takes two threads and their connections. */
+  private static final int MOST_OVERLAPS = 4;
 
   private final BrokerClient brokerClient;
   private final Function<BrokerClient, Appends> appends;
   private final BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal;
-  private final @Nullable Overlap overlap;
+  private final @Nullable BrokerClientPool spareClients;
+  private final Map<TopicPartition, Overlap> overlaps = new HashMap<>();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
 
-  /** For batches that may be stored twice. Takes over the link. */
+  /** For batches that may be stored twice. Takes over the client. */
   public Writes(BrokerClient brokerClient, Runnable recreateTopics) {
-    this.brokerClient = brokerClient;
-    appends = on -> new Appends(on, null, recreateTopics);
-    seal = (_, batch) -> batch.seal();
-    overlap = null;
+    this(brokerClient, null, on -> new Appends(on, null, recreateTopics), (_, one) -> one.seal());
   }
 
   Writes(
       BrokerClient brokerClient,
-      BrokerClientPool spareLinks,
+      @Nullable BrokerClientPool spareClients,
       Function<BrokerClient, Appends> appends,
-      BiFunction<TopicPartition, EncodedBatch, MemoryRecords> number) {
+      BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal) {
     this.brokerClient = brokerClient;
+    this.spareClients = spareClients;
     this.appends = appends;
-    seal = number;
-    overlap = new Overlap(spareLinks, appends);
+    this.seal = seal;
   }
 
   @Override
   public void work(Sender.Turn turn) {
-    store(turn.queues(), turn.release());
+    await(store(turn.queues(), turn.release()));
     turn.afterCommit().forEach(Runnable::run);
   }
 
-  /** Empties the queues, and returns the offset after each partition's last record. */
-  Map<TopicPartition, Long> store(
+  /**
+   * Empties the queues, and waits for the rounds but not for the backlogs. The result has each
+   * partition's last batch.
+   */
+  CompletableFuture<Map<TopicPartition, Stored>> store(
       Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
-    Map<TopicPartition, Long> ends = new HashMap<>();
-    while (!queues.isEmpty()) {
-      long startNanos = System.nanoTime();
-      sendHeads(queues, release, ends);
-      if (overlap != null && queues.size() == 1) {
-        TopicPartition partition = queues.keySet().iterator().next();
-        Deque<PendingBatch> queue = requireNonNull(queues.remove(partition));
-        // Each pending batch leaves the queue as it is sent, so that its memory is freed in step.
-        var batches =
-            Stream.generate(queue::remove)
-                .limit(queue.size())
-                .map(pendingBatch -> sealed(pendingBatch, release, ends));
-        long headStartNanos = Math.min((System.nanoTime() - startNanos) / 3, HEAD_START_NANOS);
-        overlap.send(partition, batches.iterator(), headStartNanos);
+    queues.values().forEach(queue -> queue.forEach(PendingBatch::encodeAhead));
+    overlaps.values().removeIf(Overlap::isIdle);
+    Map<TopicPartition, Stored> lasts = new ConcurrentHashMap<>();
+    CompletableFuture<Map<TopicPartition, Stored>> all = CompletableFuture.completedFuture(lasts);
+    for (TopicPartition partition : List.copyOf(queues.keySet())) {
+      Overlap overlap = overlapFor(partition, requireNonNull(queues.get(partition)));
+      if (overlap != null) {
+        for (PendingBatch batch : requireNonNull(queues.remove(partition))) {
+          all =
+              all.thenCombine(
+                  overlap.add(batch, release),
+                  (_, stored) -> {
+                    lasts.put(partition, stored);
+                    return lasts;
+                  });
+        }
       }
     }
-    return ends;
+    while (!queues.isEmpty()) {
+      lasts.putAll(round(queues, release));
+    }
+    return all;
+  }
+
+  /** Throws what the write has thrown. An interrupt ends the wait. */
+  static <T> T await(CompletableFuture<T> write) {
+    try {
+      return write.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw PipelineException.of("write to Kafka", e);
+    }
   }
 
   @Override
   public void close() {
-    if (overlap != null) {
-      overlap.close();
-    }
+    threads.shutdownNow();
     brokerClient.close();
   }
 
-  private void sendHeads(
-      Map<TopicPartition, Deque<PendingBatch>> queues,
-      LongConsumer release,
-      Map<TopicPartition, Long> ends) {
-    List<PendingBatch> heads = queues.values().stream().map(Deque::remove).toList();
-    queues.values().removeIf(Deque::isEmpty);
-    Map<TopicPartition, Overlap.Batch> batches = new LinkedHashMap<>();
-    Map<TopicPartition, MemoryRecords> records = new LinkedHashMap<>();
-    heads.forEach(
-        pendingBatch -> batches.put(pendingBatch.partition(), sealed(pendingBatch, release, ends)));
-    batches.forEach((partition, batch) -> records.put(partition, batch.records()));
-    appends
-        .apply(brokerClient)
-        .append(records)
-        .forEach(
-            (partition, offset) -> requireNonNull(batches.get(partition)).stored().accept(offset));
+  private @Nullable Overlap overlapFor(TopicPartition partition, Deque<PendingBatch> queue) {
+    BrokerClientPool pool = spareClients;
+    boolean backlog = queue.size() > 1 || queue.getFirst().bytes() >= BACKLOG_BYTES;
+    if (pool == null || !backlog || overlaps.size() >= MOST_OVERLAPS) {
+      return overlaps.get(partition);
+    }
+    return overlaps.computeIfAbsent(
+        partition,
+        _ ->
+            new Overlap(
+                batch -> seal.apply(partition, batch),
+                records ->
+                    pool.use(on ->
+                        requireNonNull(append(on, Map.of(partition, records)).get(partition))),
+                threads));
   }
 
-  private Overlap.Batch sealed(
-      PendingBatch pendingBatch, LongConsumer release, Map<TopicPartition, Long> ends) {
-    EncodedBatch batch = pendingBatch.batch();
-    int records = batch.records();
-    return new Overlap.Batch(
-        seal.apply(pendingBatch.partition(), batch),
-        offset -> {
-          pendingBatch.stored(offset);
-          ends.put(pendingBatch.partition(), offset + records);
-          release.accept(pendingBatch.bytes());
+  private Map<TopicPartition, Stored> round(
+      Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
+    List<PendingBatch> heads = queues.values().stream().map(Deque::remove).toList();
+    queues.values().removeIf(Deque::isEmpty);
+    Map<TopicPartition, MemoryRecords> records = new LinkedHashMap<>();
+    heads.forEach(
+        head -> records.put(head.partition(), seal.apply(head.partition(), head.batch())));
+    Map<TopicPartition, Stored> stored = append(brokerClient, records);
+    heads.forEach(head -> head.stored(requireNonNull(stored.get(head.partition())).offset()));
+    release.accept(heads.stream().mapToLong(PendingBatch::bytes).sum());
+    return stored;
+  }
+
+  private Map<TopicPartition, Stored> append(
+      BrokerClient on, Map<TopicPartition, MemoryRecords> batches) {
+    Map<TopicPartition, Stored> stored = new HashMap<>();
+    appends
+        .apply(on)
+        .append(batches)
+        .forEach((partition, offset) -> {
+          long end = offset + BatchSplitter.records(requireNonNull(batches.get(partition)));
+          stored.put(partition, new Stored(offset, end, on.topicId(partition.topic())));
         });
+    return stored;
   }
 }

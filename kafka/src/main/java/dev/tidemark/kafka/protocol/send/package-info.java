@@ -2,7 +2,7 @@
  * Ordered writes on threads of their own, and the transactions around them.
  *
  * <pre>
- * Pending batches ─► Sender ─► Dispatcher ─► Writes: plain batches
+ * Pending batches ─► Sender ─► Dispatcher ─► Writes: plain batches ─► Overlap
  *                         └─► Sender ─► Committer ─► Writes
  *                                           └─► Transactions ─► ProducerFencer
  * </pre>

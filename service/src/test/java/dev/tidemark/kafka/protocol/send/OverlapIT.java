@@ -7,68 +7,99 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.KafkaOptions;
-import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.local.Broker;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OverlapIT {
-  private static final int RUNS = 10;
-  private static final int RUN_BATCHES = 6;
+  private static final int BATCHES = 60;
+  private static final TopicPartition BUSY = new TopicPartition("overlap.early", 0);
+  private static final TopicPartition QUIET = new TopicPartition("overlap.early", 1);
 
-  /** Each run starts with a large batch and a tiny one, which has every chance to overtake it. */
+  private final List<Long> offsets = new CopyOnWriteArrayList<>();
+
+  /** Every sixth request is held up on its way, so that the next batch overtakes it. */
   @Test
-  void storesBatchesOnceAndInOrderWhenOneOvertakes(@TempDir Path directory) {
+  void storesABacklogOnceAndInOrderAndLetsOtherPartitionsPass(@TempDir Path directory) {
     try (Broker broker = Broker.start(directory);
         Pipeline pipeline = Observe.create(broker.bootstrap(), "overlap", Map.of());
         Clients clients =
-            new Clients(new KafkaOptions("overlap", broker.bootstrap(), Map.of(), 2, false));
-        BrokerClient brokerClient = clients.brokerClient("test");
-        Overlap overlap =
-            new Overlap(clients.brokerClients(), on -> new Appends(on, "id", () -> {}))) {
-      TopicPartition partition = new TopicPartition("overlap.early", 0);
+            new Clients(new KafkaOptions("overlap", broker.bootstrap(), Map.of(), 2, false))) {
+      BrokerClient own = clients.brokerClient("test");
       Transactions transactions =
-          new Transactions(
-              brokerClient, "id", 60_000, new ProducerFencer.Past(Set::of, Assertions::fail));
-      transactions.join(List.of(partition), () -> {});
-      new Appends(brokerClient, "id", () -> {})
-          .append(Map.of(partition, transactions.number(partition, batch(0))));
+          new Transactions(own, "id", 60_000, new ProducerFencer.Past(Set::of, Assertions::fail));
+      CompletableFuture<Void> unblocked = new CompletableFuture<>();
+      AtomicInteger requests = new AtomicInteger();
+      try (Writes writes =
+          new Writes(
+              own,
+              clients.brokerClients(),
+              on -> {
+                if (!on.equals(own) && requests.incrementAndGet() % 6 == 1) {
+                  unblocked.join();
+                  LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+                }
+                return new Appends(on, null, () -> {});
+              },
+              transactions::numberPlain)) {
+        var first = writes.store(new HashMap<>(Map.of(BUSY, batches(BUSY, 0, BATCHES))), _ -> {});
+        var second =
+            writes.store(
+                new HashMap<>(
+                    Map.of(BUSY, batches(BUSY, BATCHES, BATCHES + 1), QUIET, batches(QUIET, 0, 1))),
+                _ -> {});
 
-      List<Long> offsets = new ArrayList<>();
-      for (int run = 0; run < RUNS; run++) {
-        List<Overlap.Batch> batches =
-            IntStream.rangeClosed(run * RUN_BATCHES + 1, (run + 1) * RUN_BATCHES)
-                .mapToObj(number ->
-                    new Overlap.Batch(transactions.number(partition, batch(number)), offsets::add))
-                .toList();
-        overlap.send(partition, batches.iterator(), 0);
+        assertThat(numbers(pipeline, QUIET)).containsExactly(0);
+        assertThat(second).isNotDone();
+        unblocked.complete(null);
+
+        assertThat(Writes.await(second).get(BUSY).end()).isEqualTo(BATCHES + 1);
+        assertThat(Writes.await(first).get(BUSY).end()).isEqualTo(BATCHES);
       }
-      transactions.commit();
-      transactions.settle();
-
-      int count = RUNS * RUN_BATCHES;
       assertThat(offsets)
-          .isEqualTo(IntStream.rangeClosed(1, count).asLongStream().boxed().toList());
-      assertThat(Observe.committed(pipeline, partition.topic(), 0))
-          .map(record -> Integer.parseInt(new String(record.value(), UTF_8).strip()))
-          .isEqualTo(IntStream.rangeClosed(0, count).boxed().toList());
+          .isEqualTo(IntStream.rangeClosed(0, BATCHES).asLongStream().boxed().toList());
+      assertThat(numbers(pipeline, BUSY))
+          .isEqualTo(IntStream.rangeClosed(0, BATCHES).boxed().toList());
       assertThat(directory.resolve("broker.log")).content().contains("OutOfOrderSequence");
     }
   }
 
-  private static EncodedBatch batch(int number) {
-    return EncodedBatch.of(
-        Slice.utf8(number + " ".repeat(number % RUN_BATCHES == 1 ? 4 << 20 : 0)));
+  private Deque<PendingBatch> batches(TopicPartition partition, int from, int to) {
+    Deque<PendingBatch> batches = new ArrayDeque<>();
+    for (int number = from; number < to; number++) {
+      Slice value = Slice.utf8(String.valueOf(number));
+      PendingBatch batch = new PendingBatch(partition, Compression.NONE, Runnable::run);
+      batch.add(value.length(), false, builder -> builder.add(null, value));
+      if (partition.equals(BUSY)) {
+        batch.whenStored(offsets::add);
+      }
+      batches.add(batch);
+    }
+    return batches;
+  }
+
+  private static List<Integer> numbers(Pipeline pipeline, TopicPartition partition) {
+    return Observe.committed(pipeline, partition.topic(), partition.partition()).stream()
+        .map(record -> Integer.parseInt(new String(record.value(), UTF_8)))
+        .toList();
   }
 }
