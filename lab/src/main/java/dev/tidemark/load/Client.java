@@ -26,6 +26,11 @@ public interface Client extends AutoCloseable {
   /** Writes out now what the database would otherwise write during a measurement. */
   void checkpoint();
 
+  /** Changes whenever the database has finished a checkpoint. */
+  default String lastCheckpoint() {
+    return "";
+  }
+
   /** Gives each table the name of its counterpart, in one transaction. */
   void rename(List<Table> from, List<Table> to);
 

@@ -154,6 +154,17 @@ final class PostgresWriter implements Client {
   }
 
   @Override
+  public String lastCheckpoint() {
+    try (ResultSet row =
+        statement.executeQuery("SELECT checkpoint_lsn FROM pg_control_checkpoint()")) {
+      row.next();
+      return row.getString(1);
+    } catch (SQLException failure) {
+      throw new LoadException("cannot find the last checkpoint: " + failure.getMessage(), failure);
+    }
+  }
+
+  @Override
   public void rename(List<Table> from, List<Table> to) {
     String script =
         IntStream.range(0, from.size())

@@ -20,6 +20,11 @@ public record Figures(
     CpuSeconds cpuSecondsPerMillionRows,
     @Nullable Writers writers) {
 
+  Figures beside(Writers measured) {
+    return new Figures(
+        seconds, rows, rowsPerSecond, bytesPerRow, cpuSecondsPerMillionRows, measured);
+  }
+
   /** User and system time. */
   public record CpuSeconds(double nodes, double brokers, double source) {}
 
@@ -32,6 +37,16 @@ public record Figures(
    */
   public record Writers(long worstLagMillis, Period before, Period during, Period after) {}
 
-  /** The writes of a stretch of time. */
-  public record Period(double seconds, long writesPerSecond, Percentiles latency) {}
+  /**
+   * The writes of a stretch of time.
+   *
+   * @param typicalP99Millis the median of each second's p99, which a few stalls do not move
+   * @param checkpoints how many the source finished; each stalls its writers, with no copy too
+   */
+  public record Period(
+      double seconds,
+      long writesPerSecond,
+      Percentiles latency,
+      double typicalP99Millis,
+      int checkpoints) {}
 }

@@ -45,7 +45,7 @@ final class TrialCommand implements Callable<Integer> {
   @Option(
       names = "--control-seconds",
       description = "How long writers are also timed before and after the copy.")
-  private int controlSeconds = 25;
+  private int controlSeconds = 120;
 
   @Option(names = "--seed", description = "Repeats a run's data. Default: new data each time.")
   private @Nullable Long seed;
