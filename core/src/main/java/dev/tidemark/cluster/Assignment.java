@@ -1,5 +1,7 @@
 package dev.tidemark.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 
@@ -9,10 +11,18 @@ import java.util.Map;
  * @param mergers the node of each shard, by shard
  * @param readers how many reads each of these nodes may run at once, on one connection each
  * @param readBytesPerSecond times a node's reads, the cap on all of them together; zero for none
+ * @param serverBytesPerSecond the same for its reads of each server whose brake is on
  */
 public record Assignment(
     String coordinator,
     String relay,
     List<String> mergers,
     Map<String, Integer> readers,
-    long readBytesPerSecond) {}
+    long readBytesPerSecond,
+    Map<String, Long> serverBytesPerSecond) {
+
+  /** Earlier releases wrote no caps for servers. */
+  public Assignment {
+    serverBytesPerSecond = requireNonNullElse(serverBytesPerSecond, Map.of());
+  }
+}

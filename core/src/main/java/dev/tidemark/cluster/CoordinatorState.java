@@ -1,5 +1,8 @@
 package dev.tidemark.cluster;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +16,9 @@ public final class CoordinatorState {
   private volatile boolean prepared;
   private volatile boolean settled;
   private volatile int borrowedConnections;
-  private volatile long brakeBytesPerSecond;
-  private volatile long readBytesPerSecond;
+  private final Map<String, Long> brakes = new ConcurrentHashMap<>();
+  private volatile long brakeOnAll;
+  private volatile Map<String, Long> readBytesPerSecond = Map.of();
   private volatile long tablesStepMillis = Long.MAX_VALUE;
   private volatile @Nullable Long headroomBytes;
   private volatile @Nullable String failover;
@@ -67,13 +71,23 @@ public final class CoordinatorState {
     this.prepared = prepared;
   }
 
-  /** How fast the source can be read without slowing its writers; zero for no limit. */
-  public long brakeBytesPerSecond() {
-    return brakeBytesPerSecond;
+  /** The bytes a second to which each server's reads are held, if any. It is a copy. */
+  Map<String, Long> brakes() {
+    return new TreeMap<>(brakes);
   }
 
-  public void setBrakeBytesPerSecond(long bytesPerSecond) {
-    brakeBytesPerSecond = bytesPerSecond;
+  /** Zero is no limit. */
+  public void setBrake(String server, long bytesPerSecond) {
+    brakes.compute(server, (_, _) -> bytesPerSecond == 0 ? null : bytesPerSecond);
+  }
+
+  /** The same for the reads of all servers together. */
+  long brakeOnAll() {
+    return brakeOnAll;
+  }
+
+  public void setBrakeOnAll(long bytesPerSecond) {
+    brakeOnAll = bytesPerSecond;
   }
 
   /** When the present pass over the tables began, or {@code Long.MAX_VALUE} between passes. */
@@ -87,11 +101,15 @@ public final class CoordinatorState {
 
   /** How fast all readers together are reading. */
   public long readBytesPerSecond() {
-    return readBytesPerSecond;
+    return readBytesPerSecond.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  void setReadBytesPerSecond(long bytesPerSecond) {
-    readBytesPerSecond = bytesPerSecond;
+  public long readBytesPerSecond(String server) {
+    return readBytesPerSecond.getOrDefault(server, 0L);
+  }
+
+  void setReadBytesPerSecond(Map<String, Long> byServer) {
+    readBytesPerSecond = byServer;
   }
 
   /** What a failover of the source would do to the events, as a sentence. */

@@ -167,8 +167,7 @@ final class Leader {
   private Assignment assign(List<LiveNode> nodes, Reach reach, long nowMillis) {
     boolean sourceIsUp = reach == Reach.REACHED || reach == Reach.UNKNOWN;
     pendingDisconnects.review(nodes, self, sourceIsUp, nowMillis);
-    coordinatorState.setReadBytesPerSecond(
-        nodes.stream().mapToLong(LiveNode::readBytesPerSecond).sum());
+    coordinatorState.setReadBytesPerSecond(ReadShares.byServer(nodes));
     List<LiveNode> workers = workers(nodes);
     balancer.balance(workers, sourceIsUp, nowMillis);
     int room = Math.max(0, quotas.readerConnections() - coordinatorState.borrowedConnections());
@@ -177,14 +176,17 @@ final class Leader {
     pendingDisconnects.mayConnect(balancer.relay());
 
     long cap =
-        LongStream.of(quotas.readBytesPerSecond(), coordinatorState.brakeBytesPerSecond())
+        LongStream.of(quotas.readBytesPerSecond(), coordinatorState.brakeOnAll())
             .filter(rate -> rate > 0)
             .min()
             .orElse(0);
     Map<String, Integer> readers = connections.granted();
-    long capEach = ReadShares.perReader(cap, nodes, readers);
+    long capEach = ReadShares.perReader(cap, nodes, readers, LiveNode::readRate);
+    Map<String, Long> serverCaps = coordinatorState.brakes();
+    serverCaps.replaceAll((server, rate) ->
+        ReadShares.perReader(rate, nodes, readers, node -> node.readRate(server)));
     Assignment assignment =
-        new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach);
+        new Assignment(self, balancer.relay(), balancer.mergers(), readers, capEach, serverCaps);
     livenessTracker.setBusy(Roles.holders(assignment));
     return assignment;
   }

@@ -4,6 +4,7 @@ import dev.tidemark.cluster.ClusterMessage.Beat;
 import dev.tidemark.cluster.ClusterMessage.Phase;
 import dev.tidemark.cluster.NodeReport.Fitness;
 import dev.tidemark.cluster.NodeReport.Reach;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param overdue whether it has missed a beat
  */
 record LiveNode(String id, @Nullable Beat beat, long silentMillis, boolean overdue) {
+  /** A node that has not been heard yet may be using all that it is allowed. */
+  private static final ReadRate UNHEARD = new ReadRate(0, true);
+
   /** Whether it may keep what it has. */
   boolean staying() {
     return beat == null || beat.phase() == Phase.RUNNING;
@@ -27,13 +31,18 @@ record LiveNode(String id, @Nullable Beat beat, long silentMillis, boolean overd
     return beat == null ? 0 : beat.vitals().readerSessions();
   }
 
-  long readBytesPerSecond() {
-    return beat == null ? 0 : beat.vitals().readBytesPerSecond();
+  ReadRate readRate() {
+    return beat == null
+        ? UNHEARD
+        : new ReadRate(beat.vitals().readBytesPerSecond(), beat.vitals().capped());
   }
 
-  /** A node that has not been heard yet may be using all that it is allowed. */
-  boolean capped() {
-    return beat == null || beat.vitals().capped();
+  ReadRate readRate(String server) {
+    return beat == null ? UNHEARD : serverRates().getOrDefault(server, ReadRate.NONE);
+  }
+
+  Map<String, ReadRate> serverRates() {
+    return beat == null ? Map.of() : beat.vitals().serverRates();
   }
 
   boolean cold() {

@@ -1,5 +1,7 @@
 package dev.tidemark.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param readerSessions how many connections its readers hold
  * @param readerCapacity how many reads its heap has room for
  * @param capped whether the cap on reading holds its readers back
+ * @param serverRates the same two for each server that it has read
  * @param shardLoads in thousandths of a core, as is {@code relayLoad}
  * @param cold whether a shard would have to wait there, as the node has yet to compile the code
  *     that takes one over, or to hear a cluster state that it knows to be current
@@ -22,12 +25,18 @@ public record NodeReport(
     int readerCapacity,
     long readBytesPerSecond,
     boolean capped,
+    Map<String, ReadRate> serverRates,
     Map<Integer, Integer> shardLoads,
     int relayLoad,
     Fitness fitness,
     boolean cold,
     @Nullable String error,
     @Nullable String warning) {
+
+  /** Earlier releases wrote no rates for servers. */
+  public NodeReport {
+    serverRates = requireNonNullElse(serverRates, Map.of());
+  }
 
   /** Whether there is new trouble with the source, which should not wait for the next round. */
   boolean worsensFrom(NodeReport earlier) {

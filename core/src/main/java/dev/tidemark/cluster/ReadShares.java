@@ -1,8 +1,12 @@
 package dev.tidemark.cluster;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Shares out a cap on reading by max-min fairness: what some nodes leave unused goes to those that
@@ -17,8 +21,20 @@ final class ReadShares {
     }
   }
 
+  /** How fast all nodes together read each server. */
+  static Map<String, Long> byServer(List<LiveNode> nodes) {
+    return nodes.stream()
+        .flatMap(node -> node.serverRates().entrySet().stream())
+        .collect(
+            groupingBy(Map.Entry::getKey, summingLong(each -> each.getValue().bytesPerSecond())));
+  }
+
   /** The bytes a second that a node may read for each of its readers. A cap of zero is none. */
-  static long perReader(long cap, List<LiveNode> nodes, Map<String, Integer> granted) {
+  static long perReader(
+      long cap,
+      List<LiveNode> nodes,
+      Map<String, Integer> granted,
+      Function<LiveNode, ReadRate> rate) {
     if (cap == 0) {
       return 0;
     }
@@ -27,7 +43,9 @@ final class ReadShares {
             .map(node ->
                 new Demand(
                     Math.max(granted.getOrDefault(node.id(), 0), node.readerSessions()),
-                    node.capped() ? Double.POSITIVE_INFINITY : (double) node.readBytesPerSecond()))
+                    rate.apply(node).capped()
+                        ? Double.POSITIVE_INFINITY
+                        : (double) rate.apply(node).bytesPerSecond()))
             .filter(demand -> demand.readerCount() > 0)
             .sorted(Comparator.comparingDouble(Demand::perReader))
             .toList();

@@ -4,6 +4,7 @@ import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.cluster.Assignment;
 import dev.tidemark.copy.planner.Planner;
 import dev.tidemark.copy.reader.Limits;
+import dev.tidemark.copy.reader.ReadCaps;
 import dev.tidemark.copy.reader.ReaderPool;
 import dev.tidemark.copy.reader.ReadingPorts;
 import dev.tidemark.copy.reader.TaskQueue;
@@ -71,16 +72,16 @@ public final class CopyService implements AutoCloseable {
 
   public void assign(Assignment assignment) {
     int readerCount = assignment.readers().getOrDefault(ports.mailbox().self(), 0);
-    pool.resize(readerCount, assignment.readBytesPerSecond());
+    pool.caps().assign(assignment, readerCount);
+    pool.resize(readerCount);
   }
 
   public int activeReads() {
     return pool.activeReads();
   }
 
-  /** Whether the cap on reading holds this node back. */
-  public boolean isCapped() {
-    return pool.isCapped();
+  public ReadCaps caps() {
+    return pool.caps();
   }
 
   public long rowsRead() {

@@ -31,6 +31,11 @@ public interface Protection {
     return Writing.NONE;
   }
 
+  /** Whether commits may wait for a standby, so that reads there can slow the writers. */
+  default boolean waitsForStandbys() {
+    return false;
+  }
+
   /** The cluster's connections, as the source counts them. One that keeps no count has room. */
   default Places places() {
     return new Places(Integer.MAX_VALUE, 0);

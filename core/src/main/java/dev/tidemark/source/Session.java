@@ -73,6 +73,11 @@ public interface Session extends AutoCloseable {
    */
   Snapshot snapshot(Shape shape);
 
+  /** The server of the latest read: {@link Source#PRIMARY} or one of {@link Source#standbys}. */
+  default String readsFrom() {
+    return Source.PRIMARY;
+  }
+
   /**
    * Reads whole tables in turn, each under a snapshot of its own, and gives each one's rows and
    * then its token. It stops without an error at a table that {@link #snapshot} would refuse, or

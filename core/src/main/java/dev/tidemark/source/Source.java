@@ -1,6 +1,8 @@
 package dev.tidemark.source;
 
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * A database. It holds no connection itself and is safe to share between threads. Each session and
@@ -9,6 +11,9 @@ import java.util.Optional;
 public interface Source {
   /** The owner of each connection that a command opens. */
   String COMMAND = "command";
+
+  /** Names the primary, where a standby has its address. */
+  String PRIMARY = "primary";
 
   /** The relay's, the coordinator's two, the watchdog's, and a spare that nobody keeps for long. */
   int RESERVED_CONNECTIONS = 5;
@@ -29,6 +34,11 @@ public interface Source {
    * position is gone, or there is none, it starts at a later one.
    */
   LogTail tail(String owner);
+
+  /** For each standby that reads may go to, by its address, a way to open a watch on it. */
+  default Map<String, Supplier<StandbyWatch>> standbys(String owner) {
+    return Map.of();
+  }
 
   /** What this process's reads have found that an operator should know. It asks no server. */
   default Optional<String> warning() {

@@ -220,10 +220,35 @@ class MembershipTest {
 
     nodes.forEach(node -> cluster.peer(node).capped = true);
     Peer coordinator = cluster.peer(cluster.assignment().coordinator());
-    coordinator.membership.coordinatorState().orElseThrow().setBrakeBytesPerSecond(200);
+    coordinator.membership.coordinatorState().orElseThrow().setBrakeOnAll(200);
     cluster.run(1000);
     assertThat(cluster.assignment().readers()).isEqualTo(readers);
     assertThat(cluster.assignment().readBytesPerSecond()).isEqualTo(20);
+  }
+
+  @Test
+  void aServersBrakeIsSharedAmongTheNodesThatReadItAndLeavesOtherServersAlone() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3, new Quotas(4, 15, 0));
+    cluster.run(6000);
+    Map<String, Integer> readers = cluster.assignment().readers();
+    List<String> nodes = List.copyOf(readers.keySet());
+    cluster.peer(nodes.get(0)).serverRates = Map.of("db2", new ReadRate(300, true));
+    cluster.peer(nodes.get(1)).serverRates =
+        Map.of("db2", new ReadRate(40, false), "db3", new ReadRate(5000, false));
+    CoordinatorState state =
+        cluster
+            .peer(cluster.assignment().coordinator())
+            .membership
+            .coordinatorState()
+            .orElseThrow();
+    state.setBrake("db2", 1000);
+    state.setBrake("db3", 0);
+    cluster.run(1000);
+
+    assertThat(state.readBytesPerSecond("db2")).isEqualTo(340);
+    assertThat(cluster.assignment().readBytesPerSecond()).isZero();
+    assertThat(cluster.assignment().serverBytesPerSecond())
+        .isEqualTo(Map.of("db2", 960L / readers.get(nodes.get(0))));
   }
 
   @RepeatedTest(50)

@@ -36,6 +36,7 @@ class SignalFormatTest {
             3,
             0,
             false,
+            Map.of(),
             Map.of(7, 250),
             40,
             NodeReport.Fitness.STUCK,
@@ -53,7 +54,8 @@ class SignalFormatTest {
 
   @Test
   void aClusterState() {
-    Assignment assignment = new Assignment("a", "b", List.of("a", "b"), Map.of("b", 3), 100);
+    Assignment assignment =
+        new Assignment("a", "b", List.of("a", "b"), Map.of("b", 3), 100, Map.of());
     check(
         new ClusterState(
             1,

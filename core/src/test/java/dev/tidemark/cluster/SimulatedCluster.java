@@ -47,6 +47,7 @@ final class SimulatedCluster {
     Fitness fitness = Fitness.FIT;
     boolean cold;
     long readBytesPerSecond;
+    Map<String, ReadRate> serverRates = Map.of();
     boolean capped;
     int sessions;
     long written;
@@ -145,6 +146,7 @@ final class SimulatedCluster {
           8,
           readBytesPerSecond,
           capped,
+          serverRates,
           Map.copyOf(shardLoads),
           0,
           fitness,

@@ -134,6 +134,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
               0,
               false,
               Map.of(),
+              Map.of(),
               0,
               NodeReport.Fitness.FIT,
               false,
@@ -192,7 +193,8 @@ final class SimulatedNode implements Mailbox, TableTopics {
                   new IdleDetector(pipeline, broker.shards.size()),
                   () -> world.now() * 1_000_000);
           SourceGuard guard =
-              new SourceGuard(session, coordinatorState, strain, new Brake(strain), beats);
+              new SourceGuard(
+                  session, coordinatorState, strain, new Brake(Source.PRIMARY, strain), beats);
           return new Run(guard::step, guard::close);
         });
     employ(

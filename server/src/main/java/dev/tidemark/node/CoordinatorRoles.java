@@ -5,6 +5,7 @@ import dev.tidemark.cluster.coordinator.Brake;
 import dev.tidemark.cluster.coordinator.Heartbeats;
 import dev.tidemark.cluster.coordinator.IdleDetector;
 import dev.tidemark.cluster.coordinator.SourceGuard;
+import dev.tidemark.cluster.coordinator.StandbyGuard;
 import dev.tidemark.cluster.coordinator.Strain;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
 import dev.tidemark.config.Config;
@@ -14,7 +15,11 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
 import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.StandbyWatch;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The coordinator's duties in one term, as roles for workers. */
 final class CoordinatorRoles {
@@ -35,7 +40,7 @@ final class CoordinatorRoles {
     this.gate = gate;
     this.coordinatorState = coordinatorState;
     strain = new Strain(config.source().maxSlowdownPercent());
-    brake = new Brake(strain);
+    brake = new Brake(Source.PRIMARY, strain);
   }
 
   CoordinatorState coordinatorState() {
@@ -49,14 +54,31 @@ final class CoordinatorRoles {
 
   /** The guard goes first, so that a dead predecessor's connections make room for the tables'. */
   List<Role> roleSupervisor() {
-    return List.of(
-        new Role("guard", SourceGuard.INTERVAL_MILLIS, gate::hasRoom, this::guard, gate::abort),
+    List<Role> roles = new ArrayList<>();
+    roles.add(
+        new Role("guard", SourceGuard.INTERVAL_MILLIS, gate::hasRoom, this::guard, gate::abort));
+    roles.add(
         new Role(
             "tables",
             TableReconciler.INTERVAL_MILLIS,
             () -> gate.hasRoom() && coordinatorState.cleared(),
             this::tables,
             () -> {}));
+    gate.standbys(self).forEach((standby, connect) -> roles.add(standbyGuard(standby, connect)));
+    return roles;
+  }
+
+  /** Each has a thread of its own, as a frozen standby is silent for seconds. */
+  private Role standbyGuard(String standby, Supplier<StandbyWatch> connect) {
+    return new Role(
+        "guard of " + standby,
+        StandbyGuard.INTERVAL_MILLIS,
+        () -> true,
+        () -> {
+          StandbyGuard guard = new StandbyGuard(standby, connect, coordinatorState);
+          return new Run(guard::step, guard::close);
+        },
+        () -> {});
   }
 
   private Run guard() {

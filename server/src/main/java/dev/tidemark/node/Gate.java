@@ -6,8 +6,10 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.StandbyWatch;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -146,6 +148,12 @@ final class Gate implements Source {
   @Override
   public String address() {
     return source.address();
+  }
+
+  /** The gate counts only the primary's connections. */
+  @Override
+  public Map<String, Supplier<StandbyWatch>> standbys(String owner) {
+    return source.standbys(owner);
   }
 
   @Override

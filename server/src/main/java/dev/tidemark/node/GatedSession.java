@@ -66,6 +66,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
+  public String readsFrom() {
+    return session.readsFrom();
+  }
+
+  @Override
   public void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
     session.readWhole(shapes, images, ends);
   }

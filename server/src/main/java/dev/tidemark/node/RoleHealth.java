@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.cluster.NodeReport;
 import dev.tidemark.cluster.NodeReport.Fitness;
+import dev.tidemark.cluster.ReadRate;
 import dev.tidemark.copy.CopyService;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
@@ -18,7 +19,6 @@ import java.util.stream.Stream;
  */
 final class RoleHealth {
   private static final long LOAD_INTERVAL_MILLIS = 1000;
-  private static final long RATE_INTERVAL_MILLIS = 250;
   private static final int LASTING_FAILURES = 3;
 
   private final MemoryBudgets budgets;
@@ -32,9 +32,6 @@ final class RoleHealth {
   private int relayLoad;
   private long sampledMillis;
   private long rowsRead;
-  private long bytesRead;
-  private long bytesReadMillis;
-  private long readBytesPerSecond;
 
   RoleHealth(
       MemoryBudgets budgets,
@@ -72,13 +69,15 @@ final class RoleHealth {
       gates.health.answered();
     }
     int probes = gates.health.probes(nowMillis);
+    ReadRate readRate = reading.caps().rate();
     return new NodeReport(
         gates.health.reach(nowMillis),
         probes,
         gates.readers.connections(),
         budgets.readerCapacity(),
-        readRate(nowMillis),
-        reading.isCapped(),
+        readRate.bytesPerSecond(),
+        readRate.capped(),
+        reading.caps().serverRates(),
         shardLoads,
         relayLoad,
         diskError != null ? Fitness.STUCK : budgets.fitness(),
@@ -109,16 +108,6 @@ final class RoleHealth {
         .map(Trouble::cause)
         .filter(cause -> !(cause instanceof PipelineException))
         .findFirst();
-  }
-
-  private long readRate(long nowMillis) {
-    if (nowMillis - bytesReadMillis >= RATE_INTERVAL_MILLIS) {
-      long bytes = reading.bytesRead();
-      readBytesPerSecond = (bytes - bytesRead) * 1000 / (nowMillis - bytesReadMillis);
-      bytesRead = bytes;
-      bytesReadMillis = nowMillis;
-    }
-    return readBytesPerSecond;
   }
 
   private void sample(List<Integer> shards, long intervalMillis) {

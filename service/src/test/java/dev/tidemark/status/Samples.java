@@ -62,7 +62,7 @@ final class Samples {
         List.of(
             new ClusterView.Member(
                 "a", "host", 7, List.of("coordinator", "merger"), null, null, null)),
-        Optional.of(new Assignment("a", "a", List.of("a", "dead"), Map.of(), 0)),
+        Optional.of(new Assignment("a", "a", List.of("a", "dead"), Map.of(), 0, Map.of())),
         OptionalLong.of(headroomBytes),
         Optional.empty(),
         Optional.empty());

@@ -7,16 +7,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the rate at which one server can be read without {@link Strain}, and holds the copy to it.
  *
- * <p>A server also has bad moments of its own, such as checkpoints. So strain first brings a
- * control period, in which the copy all but stops. If that brings no relief, the strain is the new
- * usual. If it does twice, the rate is cut. It then grows along a cubic curve, as in TCP: slowly
- * while it is near the rate that did harm, and ever faster once it has passed that unharmed.
+ * <p>A server also has bad moments of its own, such as the end of each checkpoint. So strain only
+ * brings a control period, in which the copy all but stops. If that gives no relief, the strain is
+ * the new usual. If it does, a bad moment may still have ended by itself, so the rate is cut only
+ * if the strain comes back with the copy. The rate then grows along a cubic curve, as in TCP:
+ * slowly while it is near the rate that did harm, and ever faster once it has passed that unharmed.
  *
  * <p>Reads are only made to wait, never ended, as one may be hours into a scan. For one thread.
  */
 public final class Brake {
   private static final Logger LOG = LoggerFactory.getLogger(Brake.class);
-  private static final long ROUND_MILLIS = 500;
+  private static final long ROUND_MILLIS = 250;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Rates in bytes a second. Up to twice the first counts as no copy. */
@@ -25,16 +26,17 @@ public final class Brake {
   private static final long LEAST_RATE = 16 << 20;
   private static final long FIRST_RATE = 40 << 20;
 
-  private static final int CONTROL_ROUNDS = 4;
   private static final long CONTROL_EVERY_MILLIS = 60_000;
-  private static final long LONGEST_CONTROL_MILLIS = 10_000;
+  private static final long LONGEST_CONTROL_MILLIS = 7_000;
   private static final long WRITERS_GONE_MILLIS = 5_000;
-  private static final long AT_ONCE_MILLIS = 10_000;
+
+  /** Gross strain is proved within a second, so one that takes longer to return is a new one. */
+  private static final long AT_ONCE_MILLIS = 3_000;
 
   private static final double CUT = 0.75;
   private static final double DEEP_CUT = 0.5;
-  private static final double FASTEST_GROWTH = 0.25;
-  private static final double PEAK_MEMORY = 0.97;
+  private static final double FASTEST_GROWTH = 0.09;
+  private static final double PEAK_MEMORY = 0.985;
 
   /** Reads come in bursts, so one round says little about the rate that did harm. */
   private static final double RATE_WEIGHT = 0.25;
@@ -42,28 +44,30 @@ public final class Brake {
   /**
    * Growth in a round is the square of the rounds since the cut over this. It undoes one in 30 s.
    */
-  private static final double GROWTH_ROUNDS = 500;
+  private static final double GROWTH_ROUNDS = 1400;
 
   /** The rate has grown tenfold by then. */
-  private static final int FORGET_CUT_ROUNDS = 150;
+  private static final int FORGET_CUT_ROUNDS = 300;
 
+  private final String server;
   private final Strain strain;
   private DoubleSummaryStatistics rates = new DoubleSummaryStatistics();
   private long roundMillis = NEVER;
   private long writersMillis = NEVER;
   private long controlMillis = NEVER;
-  private long blamedMillis = NEVER;
+  private long relievedMillis = NEVER;
   private boolean inControl;
-  private boolean prolonged;
-  private int quietRounds;
+  private boolean wasGross;
   private long roundsSinceCut = Integer.MAX_VALUE;
-  private int quickBlames;
+  private int quickReturns;
   private double allowedRate = FIRST_RATE;
   private double recentRate;
   private double peakRate;
-  private double blamedRate;
+  private double suspectRate;
 
-  public Brake(Strain strain) {
+  /** {@code server} names it in the log. */
+  public Brake(String server, Strain strain) {
+    this.server = server;
     this.strain = strain;
   }
 
@@ -78,7 +82,7 @@ public final class Brake {
       rates = new DoubleSummaryStatistics();
     }
     boolean stale = nowMillis - controlMillis > CONTROL_EVERY_MILLIS;
-    if (!inControl && (strain.high() || (stale && (writers || strain.lenient())))) {
+    if (!inControl && (strain.changed() || (stale && (writers || strain.lenient())))) {
       inControl = true;
       controlMillis = nowMillis;
     }
@@ -101,35 +105,34 @@ public final class Brake {
   private void endRound(double rate, long nowMillis) {
     boolean copying = rate > 2 * CONTROL_RATE;
     strain.endRound(copying);
-    quietRounds = copying ? 0 : quietRounds + 1;
     if (!inControl) {
       recentRate += (rate - recentRate) * RATE_WEIGHT;
       peakRate = Math.max(rate, PEAK_MEMORY * peakRate);
       grow();
     }
     boolean overdue = inControl && nowMillis - controlMillis > LONGEST_CONTROL_MILLIS;
-    if (quietRounds == CONTROL_ROUNDS || overdue) {
-      quietRounds = 0;
-      if (inControl && !overdue && strain.prolongControl()) {
-        prolonged = true;
-      } else {
-        endControl(nowMillis);
-      }
+    if (overdue || strain.controlSuffices()) {
+      endControl(overdue, nowMillis);
     }
     LOG.debug(
-        "read {} MiB/s of {}, control {}", (long) rate >> 20, (long) allowedRate >> 20, inControl);
+        "{}: read {} MiB/s of {}, control {}, {}",
+        server,
+        (long) rate >> 20,
+        (long) allowedRate >> 20,
+        inControl,
+        strain);
   }
 
-  private void endControl(long nowMillis) {
-    boolean gross = prolonged || strain.gross();
+  private void endControl(boolean overdue, long nowMillis) {
+    boolean gross = strain.gross();
     if (strain.endControl()) {
-      blame(gross, nowMillis);
-    } else if (prolonged) {
+      suspect(gross, nowMillis);
+    }
+    if (overdue) {
       // The strain passes for the source's own, but what room it leaves is not known.
-      allowedRate = Math.max(LEAST_RATE, recentRate * DEEP_CUT);
+      allowedRate = Math.max(LEAST_RATE, Math.min(allowedRate, recentRate * DEEP_CUT));
     }
     inControl = false;
-    prolonged = false;
     controlMillis = nowMillis;
   }
 
@@ -141,21 +144,26 @@ public final class Brake {
     }
   }
 
-  /** A bad moment may have ended by itself, so one finding cuts only if it is gross. */
-  private void blame(boolean gross, long nowMillis) {
-    long sinceMillis = nowMillis - blamedMillis;
-    quickBlames = sinceMillis < AT_ONCE_MILLIS ? quickBlames + 1 : 0;
-    boolean sameRate = sinceMillis < CONTROL_EVERY_MILLIS && recentRate > 0.9 * blamedRate;
-    if (gross || quickBlames > 0 || sameRate) {
+  /** Takes strain that ended when the copy stopped. */
+  private void suspect(boolean gross, long nowMillis) {
+    long afterMillis = controlMillis - relievedMillis;
+    boolean again =
+        gross == wasGross
+            && afterMillis < (gross ? AT_ONCE_MILLIS : CONTROL_EVERY_MILLIS)
+            && (afterMillis < AT_ONCE_MILLIS || recentRate > 0.9 * suspectRate);
+    quickReturns = again && afterMillis < AT_ONCE_MILLIS ? quickReturns + 1 : 0;
+    if (again) {
       if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
-        LOG.info("copying slows down, as it strains the source");
+        LOG.info("copying from {} slows down, as it strains that server", server);
       }
-      allowedRate =
-          Math.max(LEAST_RATE, recentRate * (prolonged || quickBlames > 1 ? DEEP_CUT : CUT));
+      allowedRate = Math.max(LEAST_RATE, recentRate * (quickReturns > 1 ? DEEP_CUT : CUT));
       roundsSinceCut = 0;
+    } else {
+      // Whether the strain comes back must be tried at the same rate.
+      allowedRate = Math.max(LEAST_RATE, Math.min(allowedRate, peakRate));
     }
-    LOG.debug("strain at {} MiB/s ended with the copy", (long) recentRate >> 20);
-    blamedMillis = nowMillis;
-    blamedRate = recentRate;
+    relievedMillis = nowMillis;
+    suspectRate = recentRate;
+    wasGross = gross;
   }
 }

@@ -1,32 +1,44 @@
 package dev.tidemark.cluster.coordinator;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
  * One sign of strain on a source, read once a round, and what it usually shows without the copy.
  * Single rounds vary widely, so their excess over the tolerance is summed in standard deviations,
  * as in a CUSUM chart.
  */
 final class Gauge {
-  private static final double PROOF = 5;
+  /** A control period of this many rounds gives a new usual value. */
+  static final int CONTROL_ROUNDS = 8;
 
-  /** A stall of a round or two, as at a checkpoint, thus proves nothing however bad it is. */
-  private static final double MOST_PER_ROUND = 2;
+  private static final int RECOVERY_ROUNDS = 3;
 
-  private static final int NOISE_ROUNDS = 16;
-  private static final int USUAL_ROUNDS = 40;
+  private static final double PROOF = 6;
+
+  /** A stall of a round or two thus proves nothing, however bad it is. */
+  private static final double MOST_PER_ROUND = 2.1;
+
+  /** Values that differ by this factor come from different states of the source, not by chance. */
+  private static final double FAR = 1.5;
+
+  private static final int NOISE_ROUNDS = 32;
+  private static final int USUAL_ROUNDS = 80;
 
   /** The standard deviation of a normal variable, over the mean distance between two draws. */
   private static final double DEVIATION_PER_STEP = 0.886;
 
   private final double ratio;
+  private final Deque<Double> quiet = new ArrayDeque<>();
   private double slack;
   private Mean usual = Mean.NONE;
-  private Mean control = Mean.NONE;
+  private Mean recent = Mean.NONE;
   private Mean suspect = Mean.NONE;
   private Mean step = Mean.NONE;
   private double previous = Double.NaN;
   private double lowest = Double.POSITIVE_INFINITY;
   private double evidence;
-  private boolean prolonged;
+  private double worst;
 
   private record Mean(double value, int rounds) {
     static final Mean NONE = new Mean(0, 0);
@@ -57,23 +69,28 @@ final class Gauge {
       usual = round;
       lowest = value;
     } else {
-      step = step.plus(new Mean(Math.abs(value - previous), 1), NOISE_ROUNDS);
+      // A stall is no noise. Counted in full, it would blind the gauge for seconds afterwards.
+      double distance = Math.min(Math.abs(value - previous), tolerated(usual.value()));
+      step = step.plus(new Mean(distance, 1), NOISE_ROUNDS);
     }
     previous = value;
     if (!copying) {
-      control = control.plus(round, USUAL_ROUNDS);
+      quiet.addFirst(value);
+      if (quiet.size() > CONTROL_ROUNDS) {
+        quiet.removeLast();
+      }
       return;
     }
-    control = Mean.NONE;
+    quiet.clear();
     if (high()) {
       // The copy is being stopped, so this round is a mixture.
       return;
     }
-    // The usual value is itself an estimate, and the copy has the benefit of that doubt.
-    double limit = tolerated(usual.value()) + noise() / Math.sqrt(usual.rounds());
-    double excess = Math.clamp((value - limit) / noise(), -MOST_PER_ROUND, MOST_PER_ROUND);
+    recent = recent.plus(round, CONTROL_ROUNDS);
+    double excess = Math.clamp((value - limit()) / noise(), -MOST_PER_ROUND, MOST_PER_ROUND);
     evidence = Math.max(0, evidence + excess);
     suspect = evidence == 0 ? Mean.NONE : suspect.plus(round, USUAL_ROUNDS);
+    worst = evidence == 0 ? 0 : Math.max(worst, value);
   }
 
   boolean rising() {
@@ -84,48 +101,69 @@ final class Gauge {
     return evidence > PROOF;
   }
 
+  /** Whether it is high by a multiple of the usual, and not by a margin. */
+  boolean gross() {
+    return high() && worst > 2 * usual.value();
+  }
+
+  /** A copy makes nothing faster, so then the usual value dates from a bad time that is over. */
+  boolean low() {
+    return recent.rounds() == CONTROL_ROUNDS && recent.value() * FAR < usual.value();
+  }
+
   /** Whether the usual value dates from a bad time, which must not excuse the copy for good. */
   boolean lenient() {
     return usual.value() > tolerated(lowest);
   }
 
+  /** Whether gross strain has ended since the copy stopped. */
+  boolean recovered() {
+    return gross() && quiet.size() >= RECOVERY_ROUNDS && latest(RECOVERY_ROUNDS).value() < limit();
+  }
+
+  /** Whether either half of the last rounds without the copy is far above the usual. */
+  boolean staysHigh() {
+    double later = latest(CONTROL_ROUNDS / 2).value();
+    double earlier = 2 * latest(CONTROL_ROUNDS).value() - later;
+    return Math.max(earlier, later) > FAR * usual.value();
+  }
+
   /** Learns from the rounds without the copy. Returns whether it was high, and fell in them. */
   boolean endControl() {
-    boolean relieved = false;
-    if (control.rounds() > 0) {
-      boolean fell = control.value() < (usual.value() + suspect.value()) / 2;
-      relieved = prolonged ? !hasRisen() : high() && fell;
-      boolean shifted = Math.abs(control.value() - usual.value()) > chance();
-      usual = shifted ? control : usual.plus(control, USUAL_ROUNDS);
+    boolean relieved = recovered();
+    if (!relieved && !quiet.isEmpty()) {
+      Mean control = latest(CONTROL_ROUNDS);
+      relieved =
+          high()
+              && control.value() < (usual.value() + suspect.value()) / 2
+              && suspect.value()
+                  > tolerated(control.value()) + noise() / Math.sqrt(control.rounds());
+      double chance = 3 * noise() * Math.sqrt(1.0 / control.rounds() + 1.0 / usual.rounds());
+      boolean shifted = Math.abs(control.value() - usual.value()) > chance;
+      usual = shifted || low() ? control : usual.plus(control, USUAL_ROUNDS);
       lowest = Math.min(lowest, usual.value());
     }
-    control = Mean.NONE;
+    quiet.clear();
+    recent = Mean.NONE;
     suspect = Mean.NONE;
     evidence = 0;
-    prolonged = false;
+    worst = 0;
     return relieved;
   }
 
-  /** Whether it is high by a multiple of the usual, and not by a margin. */
-  boolean gross() {
-    return high() && suspect.value() > 2 * usual.value();
+  @Override
+  public String toString() {
+    return "%.3g, usually %.3g, up to %.3g".formatted(previous, usual.value(), limit());
   }
 
-  /** If the control's rounds are above the usual, forgets them and returns true. */
-  boolean prolongControl() {
-    boolean risen = control.rounds() > 0 && hasRisen();
-    control = risen ? Mean.NONE : control;
-    prolonged |= risen;
-    return risen;
+  private Mean latest(int rounds) {
+    double mean = quiet.stream().limit(rounds).mapToDouble(each -> each).average().orElse(0);
+    return new Mean(mean, Math.min(rounds, quiet.size()));
   }
 
-  private boolean hasRisen() {
-    return control.value() > usual.value() + chance();
-  }
-
-  /** How far a control period can be from the usual by chance. */
-  private double chance() {
-    return 3 * noise() * Math.sqrt(1.0 / control.rounds() + 1.0 / usual.rounds());
+  /** The usual value is itself an estimate, and the copy has the benefit of that doubt. */
+  private double limit() {
+    return tolerated(usual.value()) + noise() / Math.sqrt(usual.rounds());
   }
 
   private double tolerated(double value) {

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator;
 
 import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
 import java.util.OptionalLong;
 
 /**
@@ -12,6 +13,7 @@ import java.util.OptionalLong;
 public final class SourceGuard implements AutoCloseable {
   public static final long INTERVAL_MILLIS = 50;
   private static final long YIELD_MILLIS = 200;
+  private static final long SETTINGS_MILLIS = 5000;
 
   /** The coordinator's other connection, and the spare. */
   private static final int NEEDED_PLACES = 2;
@@ -30,6 +32,8 @@ public final class SourceGuard implements AutoCloseable {
   private boolean beating;
   private long nextBeatMillis = Long.MIN_VALUE;
   private long nextYieldMillis = Long.MIN_VALUE;
+  private long nextSettingsMillis = Long.MIN_VALUE;
+  private boolean waitsForStandbys;
   private OptionalLong firstMillis = OptionalLong.empty();
 
   public SourceGuard(
@@ -66,13 +70,27 @@ public final class SourceGuard implements AutoCloseable {
     if (coordinatorState.tablesStepMillis() < nowMillis - STARTING_MILLIS) {
       brake.makeRoom(nowMillis);
     }
-    coordinatorState.setBrakeBytesPerSecond(
-        brake.step(coordinatorState.readBytesPerSecond(), nowMillis));
+    applyBrake(nowMillis);
     beating |= coordinatorState.cleared() && coordinatorState.prepared();
     if (beating && nowMillis >= nextBeatMillis) {
       nextBeatMillis = nowMillis + Heartbeats.INTERVAL_MILLIS;
       heartbeats.step(nowMillis);
     }
+  }
+
+  /** Reads on a standby can slow the writers only if their commits wait for it. */
+  private void applyBrake(long nowMillis) {
+    if (nowMillis >= nextSettingsMillis) {
+      nextSettingsMillis = nowMillis + SETTINGS_MILLIS;
+      waitsForStandbys = session.protection().waitsForStandbys();
+    }
+    long read =
+        waitsForStandbys
+            ? coordinatorState.readBytesPerSecond()
+            : coordinatorState.readBytesPerSecond(Source.PRIMARY);
+    long cap = brake.step(read, nowMillis);
+    coordinatorState.setBrakeOnAll(waitsForStandbys ? cap : 0);
+    coordinatorState.setBrake(Source.PRIMARY, waitsForStandbys ? 0 : cap);
   }
 
   @Override

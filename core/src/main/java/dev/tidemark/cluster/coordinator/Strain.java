@@ -18,26 +18,39 @@ import java.util.function.Predicate;
  */
 public final class Strain {
   private static final long COMMIT_SLACK_MICROS = 10_000;
+  private static final long REPLAY_SLACK_MICROS = 250_000;
   private static final long WORKING_SLACK = 8;
+  private static final int WORKING_SAMPLES = 3;
 
   private static final int QUIET_COMMITS = 200;
 
   /** In mean writes. One bad moment among so few commits must not free the copy altogether. */
-  private static final double LONGEST_TAIL = 2;
+  private static final double LONGEST_TAIL = 3;
 
   private final double margin;
   private final Gauge writes;
-  private final Gauge commits = new Gauge(2, COMMIT_SLACK_MICROS);
+  private final Gauge commits;
   private final Gauge working = new Gauge(2, WORKING_SLACK);
   private final List<Long> commitMicros = new ArrayList<>();
-  private final List<Integer> workingCounts = new ArrayList<>();
+  private final Deque<Integer> workingCounts = new ArrayDeque<>();
   private final Deque<Long> quietCommitMicros = new ArrayDeque<>();
   private Writing writing = Writing.NONE;
+  private int quietRounds;
+
+  public Strain(int slowdownPercent) {
+    this(slowdownPercent, COMMIT_SLACK_MICROS);
+  }
 
   /** The slowest writes lose about twice what the mean does, so the mean may lose half as much. */
-  public Strain(int slowdownPercent) {
+  private Strain(int slowdownPercent, long commitSlackMicros) {
     margin = slowdownPercent / 100.0;
     writes = new Gauge(1 + margin / 2, 0);
+    commits = new Gauge(2, commitSlackMicros);
+  }
+
+  /** A standby has no writers, and a commit's time there is how long it waits for replay. */
+  static Strain ofStandby() {
+    return new Strain(0, REPLAY_SLACK_MICROS);
   }
 
   void addWriting(Writing sample) {
@@ -50,6 +63,9 @@ public final class Strain {
 
   void addWorking(int connections) {
     workingCounts.add(connections);
+    if (workingCounts.size() > WORKING_SAMPLES) {
+      workingCounts.removeFirst();
+    }
   }
 
   /** Whether this round has met a writer whose margin is to be kept. */
@@ -58,6 +74,7 @@ public final class Strain {
   }
 
   void endRound(boolean copying) {
+    quietRounds = copying ? 0 : quietRounds + 1;
     if (!copying) {
       learnTail();
     }
@@ -74,15 +91,15 @@ public final class Strain {
     }
     writing = Writing.NONE;
     commitMicros.clear();
-    workingCounts.clear();
   }
 
   boolean rising() {
     return any(Gauge::rising);
   }
 
-  boolean high() {
-    return any(Gauge::high);
+  /** Whether a sign has left the usual, so that only a control period can tell why. */
+  boolean changed() {
+    return any(Gauge::high) || writes.low();
   }
 
   boolean gross() {
@@ -90,8 +107,8 @@ public final class Strain {
   }
 
   /** Writers that have fallen behind stay busy until they have caught up, with no copy too. */
-  boolean prolongControl() {
-    return writes.prolongControl();
+  boolean controlSuffices() {
+    return writes.recovered() || (quietRounds >= Gauge.CONTROL_ROUNDS && !writes.staysHigh());
   }
 
   boolean lenient() {
@@ -100,7 +117,13 @@ public final class Strain {
 
   /** Whether a sign that was high fell while the copy stood still. */
   boolean endControl() {
+    quietRounds = 0;
     return any(Gauge::endControl);
+  }
+
+  @Override
+  public String toString() {
+    return "writes take " + writes;
   }
 
   /**

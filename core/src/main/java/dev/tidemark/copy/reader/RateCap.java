@@ -1,5 +1,7 @@
 package dev.tidemark.copy.reader;
 
+import dev.tidemark.cluster.ReadRate;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -17,8 +19,12 @@ public final class RateCap {
   private static final long MOST_TURN_BYTES = 4 << 20;
   private static final long NAP_NANOS = 50_000_000;
   private static final long HOLDING_NANOS = 1_000_000_000;
+  private static final long RATE_NANOS = 250_000_000;
 
   private final LongSupplier bytesPerSecond;
+  private final LongAdder unratedBytes = new LongAdder();
+  private long ratedNanos = System.nanoTime();
+  private long readBytesPerSecond;
   private long askedBytes;
   private double allowedBytes;
   private long allowedNanos = System.nanoTime();
@@ -36,6 +42,7 @@ public final class RateCap {
 
       @Override
       public void accept(long bytes) {
+        unratedBytes.add(bytes);
         long rate = bytesPerSecond.getAsLong();
         // A turn from before a deep cut would let the thread read on as if there had been none.
         turnBytes = Math.min(turnBytes, rate / 3) - bytes;
@@ -48,9 +55,14 @@ public final class RateCap {
     };
   }
 
-  /** Whether a thread has had to sleep in the last second. */
-  boolean isHolding() {
-    return System.nanoTime() - heldNanos < HOLDING_NANOS;
+  /** The rate of late, and whether a thread has had to sleep in the last second. */
+  synchronized ReadRate rate() {
+    long now = System.nanoTime();
+    if (now - ratedNanos >= RATE_NANOS) {
+      readBytesPerSecond = (long) (unratedBytes.sumThenReset() * 1e9 / (now - ratedNanos));
+      ratedNanos = now;
+    }
+    return new ReadRate(readBytesPerSecond, now - heldNanos < HOLDING_NANOS);
   }
 
   private synchronized long ask(long bytes) {

@@ -31,8 +31,7 @@ public final class ReaderPool implements AutoCloseable {
   private final TaskQueue taskQueue;
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private volatile int readerCount;
-  private volatile long bytesPerSecond;
-  private final RateCap cap = new RateCap(() -> bytesPerSecond);
+  private final ReadCaps caps = new ReadCaps();
   private boolean ticking;
   private boolean closed;
 
@@ -46,10 +45,8 @@ public final class ReaderPool implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
-  public synchronized void resize(int share, long readBytesPerSecond) {
+  public synchronized void resize(int share) {
     readerCount = closed ? 0 : share;
-    // A reader that has been taken away may still be reading.
-    bytesPerSecond = readBytesPerSecond * Math.max(1, readerCount);
     List<Worker> active = new ArrayList<>(workers);
     active.removeIf(worker -> worker.retired);
     if (active.size() > readerCount) {
@@ -69,8 +66,8 @@ public final class ReaderPool implements AutoCloseable {
     workers.forEach(worker -> LockSupport.unpark(worker.thread));
   }
 
-  public boolean isCapped() {
-    return cap.isHolding();
+  public ReadCaps caps() {
+    return caps;
   }
 
   public int activeReads() {
@@ -81,7 +78,8 @@ public final class ReaderPool implements AutoCloseable {
   public void close() {
     synchronized (this) {
       closed = true;
-      resize(0, 0);
+      resize(0);
+      caps.lift();
     }
     workers.forEach(worker -> worker.runner.abort());
     long deadline = nowMillis() + CLOSE_MILLIS;
@@ -131,7 +129,15 @@ public final class ReaderPool implements AutoCloseable {
     Worker() {
       runner =
           new TaskRunner(
-              ports, taskQueue, () -> limits.sharedBy(readerCount), cap.newReader(), ASIDE);
+              ports,
+              taskQueue,
+              () -> limits.sharedBy(readerCount),
+              caps.newReader(this::readsFrom),
+              ASIDE);
+    }
+
+    private String readsFrom() {
+      return runner.readsFrom();
     }
 
     void retire() {

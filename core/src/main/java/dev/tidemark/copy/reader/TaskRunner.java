@@ -6,6 +6,7 @@ import dev.tidemark.failure.Retryable;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.Source;
 import dev.tidemark.source.TableException;
 import java.util.List;
 import java.util.Optional;
@@ -139,6 +140,12 @@ public final class TaskRunner implements AutoCloseable {
   public void abort() {
     errands.forEach(errand -> errand.localTask.cancel());
     closeSessionAside();
+  }
+
+  /** The server of the latest read. For the runner's own thread. */
+  String readsFrom() {
+    Session open = session;
+    return open == null ? Source.PRIMARY : open.readsFrom();
   }
 
   /** How much would be lost if the tasks in hand were ended; zero if there are none. */

@@ -23,7 +23,7 @@ class BrakeTest {
 
   private final Random random = new Random();
   private Strain strain = new Strain(10);
-  private Brake brake = new Brake(strain);
+  private Brake brake = new Brake("db", strain);
   private long nowMillis;
 
   /** A cap takes 300 ms to reach the readers. */
@@ -41,6 +41,14 @@ class BrakeTest {
   @RepeatedTest(SEEDS)
   void aSourceWithNoWritersIsReadAtFullSpeedThroughout() {
     commitMillis = rate -> 1 + rate / 500;
+    assertThat(copy(300).min()).hasValue(FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void signsThatRiseMildlyWithTheRateBringNoCut() {
+    commitMillis = rate -> 1 + 1.1 * rate / FULL;
+    working = rate -> rate > FULL / 2 ? 5 : 4;
+    rest(5);
     assertThat(copy(300).min()).hasValue(FULL);
   }
 
@@ -120,6 +128,48 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void theSearchForMoreRoomNeverGoesFarPastTheKnee() {
+    writeMillis = _ -> 2;
+    working = rate -> rate > 200 ? 60 : 4;
+    rest(5);
+    copy(30);
+    assertThat(copy(600).max().orElseThrow()).isBetween(200.0, 300.0);
+  }
+
+  @RepeatedTest(SEEDS)
+  void theCopyStepsAsideAtTheEndOfEachCheckpointAndKeepsItsRate() {
+    writeMillis = _ -> nowMillis % 30_000 >= 27_000 ? 7 : 2;
+    copy(60);
+    for (int checkpoint = 0; checkpoint < 10; checkpoint++) {
+      assertThat(mean(copy(27))).isGreaterThan(0.7 * FULL);
+      assertThat(copy(3).skip(30).max()).hasValue(4);
+    }
+  }
+
+  @RepeatedTest(SEEDS)
+  void aBadTimeThatIsOverExcusesTheCopyNoLonger() {
+    writeMillis = _ -> 2;
+    rest(5);
+    writeMillis = _ -> 8;
+    copy(20);
+    writeMillis = rate -> rate > 200 ? 4 : 1;
+    copy(20);
+    assertThat(share(copy(25), rate -> rate > 200)).isLessThan(0.15);
+  }
+
+  @RepeatedTest(SEEDS)
+  void aStandbyIsReadNoFasterThanItsReplayKeepsUp() {
+    strain = Strain.ofStandby();
+    brake = new Brake("db", strain);
+    commitMillis = rate -> rate > 10 ? 100 : 0;
+    assertThat(copy(60).min()).hasValue(FULL);
+    commitMillis = rate -> rate > 200 ? 1000 : 0;
+    copy(20);
+    assertThat(share(copy(300), rate -> rate > 200)).isLessThan(0.1);
+    assertThat(mean(copy(300))).isGreaterThan(130);
+  }
+
+  @RepeatedTest(SEEDS)
   void checkpointsCostTheCopyLittle() {
     writeMillis = _ -> nowMillis % 100_000 > 70_000 ? 5 : nowMillis % 7_000 < 400 ? 8 : 2;
     copy(30);
@@ -133,7 +183,10 @@ class BrakeTest {
     writeMillis = _ -> 10;
     commitMillis = _ -> 80;
     working = _ -> 50;
-    assertThat(mean(copy(120))).isGreaterThan(0.8 * FULL);
+    double[] rates = copy(120).toArray();
+    assertThat(mean(DoubleStream.of(rates))).isGreaterThan(0.8 * FULL);
+    assertThat(DoubleStream.of(rates).limit(60).min()).hasValue(4);
+    assertThat(DoubleStream.of(rates).skip(2200).max()).hasValue(FULL);
   }
 
   @RepeatedTest(SEEDS)
@@ -148,7 +201,7 @@ class BrakeTest {
   @RepeatedTest(SEEDS)
   void aMarginOfZeroLeavesOnlyTheCoarseSigns() {
     strain = new Strain(0);
-    brake = new Brake(strain);
+    brake = new Brake("db", strain);
     writeMillis = rate -> 2 + rate;
     rest(5);
     assertThat(copy(120).min()).hasValue(FULL);

@@ -198,7 +198,8 @@ final class Crew implements RunStore {
     public Optional<Assignment> assignment() {
       Map<String, Integer> readers = new TreeMap<>();
       nodes.keySet().forEach(node -> readers.put(node, READERS));
-      return Optional.of(new Assignment("planner", "planner", List.of("planner"), readers, 0));
+      return Optional.of(
+          new Assignment("planner", "planner", List.of("planner"), readers, 0, Map.of()));
     }
   }
 }

@@ -135,6 +135,7 @@ class GiantTableTest implements Mailbox {
   @Override
   public Optional<Assignment> assignment() {
     return Optional.of(
-        new Assignment("planner", "planner", List.of("planner"), Map.of("node", READERS), 0));
+        new Assignment(
+            "planner", "planner", List.of("planner"), Map.of("node", READERS), 0, Map.of()));
   }
 }

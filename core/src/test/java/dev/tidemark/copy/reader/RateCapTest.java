@@ -12,7 +12,7 @@ class RateCapTest {
   void threadsShareOneRate() {
     RateCap cap = new RateCap(() -> 10_000_000);
     long startNanos = System.nanoTime();
-    assertThat(cap.isHolding()).isFalse();
+    assertThat(cap.rate().capped()).isFalse();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       for (int thread = 0; thread < 4; thread++) {
         LongConsumer reader = cap.newReader();

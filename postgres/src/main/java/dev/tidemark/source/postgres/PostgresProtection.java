@@ -70,6 +70,11 @@ final class PostgresProtection implements Protection {
   }
 
   @Override
+  public boolean waitsForStandbys() {
+    return database.test("SELECT current_setting('synchronous_standby_names') <> ''");
+  }
+
+  @Override
   public Places places() {
     return backends.places();
   }

@@ -168,6 +168,11 @@ final class PostgresSession implements Session {
   }
 
   @Override
+  public String readsFrom() {
+    return standbyReads.server();
+  }
+
+  @Override
   public void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
     if (!standbyReads.readWhole(shapes, images, ends)) {
       new WholeTables(database, copier(), names, options).read(shapes, images, ends);
@@ -176,6 +181,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Optional<Snapshot> join(Shape shape, String shared) {
+    standbyReads.passOver();
     String adopt = "SET TRANSACTION SNAPSHOT " + Names.literal(shared);
     try {
       return Optional.of(snapshots().begin(shape, adopt));

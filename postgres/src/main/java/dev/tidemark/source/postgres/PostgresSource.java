@@ -5,6 +5,7 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.StandbyWatch;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
@@ -15,7 +16,9 @@ import dev.tidemark.source.postgres.log.Rollbacks;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.standby.StandbyReads;
 import dev.tidemark.source.postgres.standby.Standbys;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A PostgreSQL database, version 14 or later. */
 public final class PostgresSource implements Source {
@@ -64,6 +67,11 @@ public final class PostgresSource implements Source {
     return database.orClose(() ->
         new PostgresTail(
             database, installation, options, new Rollbacks(() -> connector.openPatiently(owner))));
+  }
+
+  @Override
+  public Map<String, Supplier<StandbyWatch>> standbys(String owner) {
+    return standbys.watches(owner);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.StandbyWatch;
 import dev.tidemark.testing.PostgresServer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -201,6 +202,29 @@ class StandbyIT {
     database.closeLater(source.connect("coordinator")).protection().disconnect("node");
 
     TestDatabase.await(() -> readers(STANDBY) == 0);
+  }
+
+  @Test
+  void eachReadNamesItsServerAndAWatchThereSeesReplayFallBehind() {
+    Source source = source(STANDBY);
+    Session session = connect(source);
+    session.snapshot(shape).close();
+    assertThat(source.standbys("coordinator")).containsOnlyKeys(session.readsFrom());
+    assertThat(session.protection().waitsForStandbys()).isFalse();
+
+    try (StandbyWatch watch = source.standbys("coordinator").get(session.readsFrom()).get()) {
+      TestDatabase.await(() -> watch.replayLagMicros() == 0 && watch.working() == 0);
+      STANDBY.execute("SELECT pg_wal_replay_pause()");
+      try {
+        database.execute("INSERT INTO t VALUES (1)");
+        TestDatabase.await(() -> watch.replayLagMicros() > 300_000);
+        session.snapshot(shape).close();
+        assertThat(session.readsFrom()).isEqualTo(Source.PRIMARY);
+      } finally {
+        STANDBY.execute("SELECT pg_wal_replay_resume()");
+      }
+      TestDatabase.await(() -> watch.replayLagMicros() == 0);
+    }
   }
 
   private void assertPassedOver(Source source, Session session, String reason) {

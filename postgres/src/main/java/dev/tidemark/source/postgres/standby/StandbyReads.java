@@ -7,6 +7,7 @@ import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableException;
@@ -29,6 +30,7 @@ public final class StandbyReads implements AutoCloseable {
   private volatile @Nullable StandbyConnection connection;
   private volatile boolean closed;
   private @Nullable Standby connected;
+  private String server = Source.PRIMARY;
 
   public StandbyReads(Standbys standbys, Database primary, String owner, SourceOptions options) {
     this.standbys = standbys;
@@ -40,6 +42,7 @@ public final class StandbyReads implements AutoCloseable {
 
   /** Empty if the primary must serve the read. */
   public Optional<Snapshot> snapshot(Shape shape) {
+    passOver();
     if (standbys.brokenReads().isPrimarysTurn(shape.relation())) {
       return Optional.empty();
     }
@@ -48,6 +51,7 @@ public final class StandbyReads implements AutoCloseable {
       try {
         Snapshot snapshot = begin(standby, shape);
         standby.worked();
+        server = standby.url().address();
         return Optional.of(snapshot);
       } catch (ShapeChangedException | TableException e) {
         // These stop a table, so only the primary's word will do.
@@ -77,6 +81,16 @@ public final class StandbyReads implements AutoCloseable {
           .readInSnapshot(shapes, images, () -> ends.accept(snapshot.token()));
     }
     return true;
+  }
+
+  /** Notes that the primary serves the next read. */
+  public void passOver() {
+    server = Source.PRIMARY;
+  }
+
+  /** As {@link dev.tidemark.source.Session#readsFrom}. */
+  public String server() {
+    return server;
   }
 
   /** Ends another node's connections to every standby, without waiting. */

@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres.standby;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.StandbyWatch;
 import dev.tidemark.source.postgres.connection.Backends;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +74,16 @@ public final class Standbys {
     return Optional.of(String.join("; ", parts));
   }
 
+  /** As {@link dev.tidemark.source.Source#standbys}. */
+  public Map<String, Supplier<StandbyWatch>> watches(String owner) {
+    Map<String, Supplier<StandbyWatch>> watches = new TreeMap<>();
+    for (Standby standby : all) {
+      watches.put(
+          standby.url().address(), () -> new ReplayWatch(open(standby.url(), owner), names));
+    }
+    return watches;
+  }
+
   BrokenReads brokenReads() {
     return brokenReads;
   }
@@ -113,16 +126,21 @@ public final class Standbys {
     }
   }
 
-  /** The standby has room for one such connection, as it has for the coordinator's own. */
+  /** The standby has room for one such connection, as the primary has for the spare. */
   private void end(PostgresUrl url, String deadOwner, String self) {
     synchronized (url) {
-      try (Database database = Database.openAny(url, names.application(self))) {
-        database.setSilenceMillis(StandbyConnection.BRIEF_SILENCE_MILLIS);
+      try (Database database = open(url, self)) {
         new Backends(database, names, options.maxConnections()).end(deadOwner);
       } catch (SourceException e) {
         LOG.debug("A dead node's connections to a standby could not be ended", e);
       }
     }
+  }
+
+  private Database open(PostgresUrl url, String owner) {
+    Database database = Database.openAny(url, names.application(owner));
+    database.setSilenceMillis(StandbyConnection.BRIEF_SILENCE_MILLIS);
+    return database;
   }
 
   private long sessionsOn(Standby standby) {
