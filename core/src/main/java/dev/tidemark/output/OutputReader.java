@@ -13,6 +13,11 @@ public interface OutputReader {
    */
   long read(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink);
 
+  /** Hands over all the committed records of a lane that has its partition to itself. */
+  default void scan(Lane lane, Consumer<TopicReader.Stored> sink) {
+    throw new UnsupportedOperationException("this output keeps no Kafka records");
+  }
+
   /** Whether nothing follows the record with this seq, but for records above this position. */
   default boolean endsAt(Lane lane, long seq, long pos) {
     return read(lane, seq + 1, Long.MAX_VALUE, pos, _ -> {}) == seq;

@@ -13,7 +13,18 @@ public interface TopicReader {
    * @param lastSeq of the last row in the record
    */
   record Stored(
-      long offset, @Nullable Slice table, long lastSeq, long pos, @Nullable Slice value) {}
+      long offset,
+      @Nullable Slice table,
+      long lastSeq,
+      long pos,
+      @Nullable Slice value,
+      @Nullable Slice key) {
+    /** Without its key, which only a compacted topic's reader needs. */
+    public Stored(
+        long offset, @Nullable Slice table, long lastSeq, long pos, @Nullable Slice value) {
+      this(offset, table, lastSeq, pos, value, null);
+    }
+  }
 
   /**
    * Visits records from this offset, or the oldest that is kept, until the visitor returns false or

@@ -189,7 +189,9 @@ final class SimulatedProducer implements Takeover.Partitions {
         if (sent == null) {
           scan.marker(offset, stored.producer().id(), stored.producer().epoch());
         } else if (scan.wants(stored.producer().id(), stored.transactional())) {
-          scan.record(offset, sent.id().table().toString(), sent.row().seq(), sent.row().pos());
+          scan.record(offset, sent.id().table().toString(), sent.row().seq(), sent.row().pos(), 0);
+        } else {
+          scan.skip(offset, offset);
         }
       }
     });

@@ -30,6 +30,7 @@ import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.OutputReader;
@@ -42,6 +43,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -203,6 +206,11 @@ public final class Pipeline implements AutoCloseable {
     tables.create(placements, bytes);
   }
 
+  /** Call before the topics of these tables are created, so that the right ones are compacted. */
+  public void expectStarts(List<Capture> captures) {
+    topics.compaction().expect(captures);
+  }
+
   /** Mends the topics that have been replaced or lack replicas, or notes why it cannot. */
   public void reviewTopics() {
     topics.review();
@@ -256,8 +264,8 @@ public final class Pipeline implements AutoCloseable {
   }
 
   /** Whether an operator has set Kafka to delete old records of the table's topic. */
-  public boolean expires(Placement table) {
-    return new SettingsCheck(clients, topics).expires(table.topic());
+  public boolean expires(Placement table, boolean compact) {
+    return new SettingsCheck(clients, topics).expires(table.topic(), compact && !table.shared());
   }
 
   public TableTail tail(Placement placement) {
@@ -290,15 +298,23 @@ public final class Pipeline implements AutoCloseable {
 
   /** Changes nothing. Throws if Kafka cannot be reached. */
   public List<Problem> check() {
-    return check(List.of());
+    return check(List.of(), _ -> false);
   }
 
   /** As above, and also whether the topics that these tables would get are free. */
-  public List<Problem> check(List<TableName> included) {
+  public List<Problem> check(List<TableName> included, Predicate<TableName> compact) {
     Set<String> kept = named();
     kept.removeAll(names.expiring());
     List<Problem> problems = new ArrayList<>(catalogLoss().stream().toList());
-    problems.addAll(new SettingsCheck(clients, topics).check(kept, options.topicSettings()));
+    Set<String> compactable =
+        (problems.isEmpty() ? routes() : List.<Catalog.Route>of())
+            .stream()
+                .map(Catalog.Route::placement)
+                .filter(table -> !table.shared() && compact.test(table.table()))
+                .map(Placement::topic)
+                .collect(Collectors.toSet());
+    problems.addAll(
+        new SettingsCheck(clients, topics).check(kept, options.topicSettings(), compactable));
     if (catalogLoss().isEmpty()) {
       Map<TableName, String> placed = new HashMap<>();
       routes().forEach(route -> placed.put(route.placement().table(), route.placement().topic()));

@@ -41,7 +41,7 @@ final class VerifyCommand implements Callable<Integer> {
               control,
               pipeline.progress(),
               pipeline.topicReader(),
-              pipeline::expires,
+              table -> pipeline.expires(table, config.settings(table.table()).compact()),
               pace,
               config.node().spillDirectory());
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);
@@ -59,6 +59,12 @@ final class VerifyCommand implements Callable<Integer> {
         case Finding.Exact table -> {
           exact++;
           rows += table.rows();
+          if (table.leftOut() > 0) {
+            out.println(
+                Units.printable(
+                    "%s: %s changed while Kafka was compacting, and could not be compared"
+                        .formatted(table.table(), Units.count(table.leftOut(), "row"))));
+          }
           if (table.byDigest()) {
             out.println(
                 Units.printable(

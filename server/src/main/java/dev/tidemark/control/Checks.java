@@ -86,8 +86,10 @@ public final class Checks {
   public static List<SourceAdmin.Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
       List<SourceAdmin.Problem> problems = new ArrayList<>();
+      List<TableName> included = included(config);
+      uncompacted(config, included).ifPresent(problems::add);
       Stream.concat(
-              pipeline.check(included(config)).stream(),
+              pipeline.check(included, table -> config.settings(table).compact()).stream(),
               FixedSettings.conflicts(config, pipeline).stream())
           .forEach(found ->
               problems.add(
@@ -98,6 +100,28 @@ public final class Checks {
       String remedy = "check kafka.bootstrap and [kafka.properties]";
       return List.of(new SourceAdmin.Problem(String.valueOf(e.getMessage()), remedy, true));
     }
+  }
+
+  /** Only a note if the wish for compaction holds for some other table. */
+  private static Optional<SourceAdmin.Problem> uncompacted(
+      Config config, List<TableName> included) {
+    List<TableName> wished =
+        included.stream().filter(table -> config.table(table).compact()).toList();
+    List<TableName> denied =
+        wished.stream()
+            .filter(table -> config.output().sharedTopics() || !config.settings(table).compact())
+            .toList();
+    String others = denied.size() > 1 ? " and " + (denied.size() - 1) + " more" : "";
+    return denied.stream()
+        .findFirst()
+        .map(first ->
+            new SourceAdmin.Problem(
+                first
+                    + others
+                    + ": not compacted, as that takes the debezium format and a topic for each table",
+                "set those, or bound the topics with topic.retention.ms instead",
+                false,
+                denied.size() < wished.size()));
   }
 
   /** None if the source cannot be asked, which its own check reports. */

@@ -3,6 +3,7 @@ package dev.tidemark.node;
 import dev.tidemark.cluster.coordinator.tables.TableTopics;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
@@ -60,6 +61,11 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
   @Override
   public void expect(List<Listing> tables) {
     expectedBytes = tables.stream().collect(Collectors.toMap(Listing::name, Listing::bytes));
+  }
+
+  @Override
+  public void expectStarts(List<Capture> captures) {
+    pipeline.expectStarts(captures);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.encoding.LaneReplay;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,20 @@ final class LaneAudit {
   private final LaneProgress start;
   private final TableDifference.Part sum;
   private final LaneReplay replay;
+  private final CompactedAudit.@Nullable Lane byKey;
   private @Nullable Token token;
 
   /** With {@code byDigest}, only the records after {@code start} are read. */
-  LaneAudit(Capture capture, LaneProgress start, TableDifference balance, boolean byDigest) {
+  LaneAudit(
+      Capture capture,
+      LaneProgress start,
+      TableDifference balance,
+      boolean byDigest,
+      @Nullable CompactedAudit compacted) {
     this.start = start;
     sum = balance.new Part();
     replay = new LaneReplay(capture, byDigest ? start.seq() + 1 : start.firstSeq(), this::add);
+    byKey = compacted == null ? null : compacted.new Lane(start, this::isSeen);
     if (byDigest) {
       balance.add(start.digest());
     }
@@ -34,6 +42,19 @@ final class LaneAudit {
     return replay;
   }
 
+  void accept(TopicReader.Stored record) {
+    if (byKey == null) {
+      replay.accept(record);
+    } else {
+      byKey.replay().accept(record);
+    }
+  }
+
+  /** As {@link CompactedAudit.Lane#holes}. */
+  int compactedHoles() {
+    return byKey == null ? 0 : byKey.holes();
+  }
+
   /** From now on, only the transactions that this token saw count. */
   void limitTo(Token snapshot) {
     token = snapshot;
@@ -42,16 +63,23 @@ final class LaneAudit {
   /** {@code lastSeq} is one that the lane is known to have committed. Returns the flaws. */
   List<String> finish(long lastSeq) {
     sum.close();
-    replay.expect(lastSeq);
+    if (byKey == null) {
+      replay.expect(lastSeq);
+    }
+    List<String> flaws = byKey == null ? replay.flaws() : byKey.replay().flaws();
     String lane = start.placement().lanes() > 1 ? "lane " + start.lane() + ": " : "";
-    return replay.flaws().stream().map(flaw -> lane + flaw).toList();
+    return flaws.stream().map(flaw -> lane + flaw).toList();
+  }
+
+  private boolean isSeen(OutputRow row) {
+    return token == null || row.txid() == 0 || token.sees(row.txid());
   }
 
   private void add(OutputRow outputRow) {
     if (outputRow.op() == Op.TRUNCATE) {
       replay.flaw("seq " + outputRow.seq() + " is a truncate that progress does not know of");
     }
-    if (token == null || outputRow.txid() == 0 || token.sees(outputRow.txid())) {
+    if (isSeen(outputRow)) {
       if (outputRow.before() != null) {
         sum.add(outputRow.before(), -outputRow.count());
       }

@@ -3,17 +3,18 @@ package dev.tidemark.verify;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.TopicReader;
-import dev.tidemark.output.encoding.LaneReplay;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Reads one partition once, however many of its tables are being verified. */
 final class PartitionAudit {
+  private static final int MAX_PASSES = 10;
+
   private final TopicReader reader;
   private final Placement placement;
   private final int lane;
   private final long settledPos;
-  private final Map<Slice, LaneReplay> lanes = new HashMap<>();
+  private final Map<Slice, LaneAudit> lanes = new HashMap<>();
   private long nextOffset;
 
   /** Every commit up to {@code settledPos} had been logged before the first snapshot was taken. */
@@ -24,8 +25,8 @@ final class PartitionAudit {
     this.lane = lane;
   }
 
-  void add(LaneReplay replay) {
-    lanes.put(replay.table(), replay);
+  void add(LaneAudit audit) {
+    lanes.put(audit.replay().table(), audit);
   }
 
   /** These records need no token, so they can be read while the source is. */
@@ -33,12 +34,22 @@ final class PartitionAudit {
     read(settledPos);
   }
 
+  /** A record that compaction has just removed may have been replaced by one beyond the end. */
   void readRest() {
-    read(Long.MAX_VALUE);
+    int passes = 0;
+    int holes;
+    do {
+      holes = compactedHoles();
+      read(Long.MAX_VALUE);
+    } while (compactedHoles() > holes && ++passes < MAX_PASSES);
+  }
+
+  private int compactedHoles() {
+    return lanes.values().stream().mapToInt(LaneAudit::compactedHoles).sum();
   }
 
   private void read(long lastPos) {
-    LaneReplay owner = placement.shared() ? null : lanes.values().iterator().next();
+    LaneAudit owner = placement.shared() ? null : lanes.values().iterator().next();
     reader.read(
         placement,
         lane,
@@ -48,10 +59,10 @@ final class PartitionAudit {
             return false;
           }
           nextOffset = record.offset() + 1;
-          LaneReplay replay =
+          LaneAudit audit =
               owner != null || record.table() == null ? owner : lanes.get(record.table());
-          if (replay != null) {
-            replay.accept(record);
+          if (audit != null) {
+            audit.accept(record);
           }
           return true;
         });

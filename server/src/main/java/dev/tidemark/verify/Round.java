@@ -81,7 +81,7 @@ final class Round {
             .computeIfAbsent(
                 Map.entry(placement.topic(), placement.partition(index)),
                 _ -> new PartitionAudit(access.topics(), placement, index, pos))
-            .add(lane.replay());
+            .add(lane);
       }
     }
     return partitions.values();

@@ -17,16 +17,26 @@ import org.jspecify.annotations.Nullable;
 final class TableAudit implements AutoCloseable {
   private final Capture capture;
   private final TableDifference balance;
+  private final @Nullable CompactedAudit compacted;
   private final List<LaneAudit> lanes;
   private final List<String> flaws = new ArrayList<>();
   private long sourceRows;
   private @Nullable Token token;
   private @Nullable String obstacle;
 
-  TableAudit(Capture capture, List<LaneProgress> start, TableDifference balance, boolean byDigest) {
+  TableAudit(
+      Capture capture,
+      List<LaneProgress> start,
+      TableDifference balance,
+      boolean byDigest,
+      @Nullable CompactedAudit compacted) {
     this.capture = capture;
     this.balance = balance;
-    lanes = start.stream().map(lane -> new LaneAudit(capture, lane, balance, byDigest)).toList();
+    this.compacted = compacted;
+    lanes =
+        start.stream()
+            .map(lane -> new LaneAudit(capture, lane, balance, byDigest, compacted))
+            .toList();
   }
 
   Placement placement() {
@@ -58,7 +68,11 @@ final class TableAudit implements AutoCloseable {
           Range.ALL,
           image -> {
             sourceRows++;
-            sum.add(image, -1);
+            if (compacted == null) {
+              sum.add(image, -1);
+            } else {
+              compacted.expect(image);
+            }
             pace.accept(image.length());
           });
       token = snapshot.token();
@@ -77,6 +91,9 @@ final class TableAudit implements AutoCloseable {
     }
     for (int lane = 0; lane < lanes.size(); lane++) {
       flaws.addAll(lanes.get(lane).finish(reached.get(lane).seq()));
+    }
+    if (compacted != null) {
+      compacted.addTo(balance);
     }
   }
 
@@ -108,8 +125,13 @@ final class TableAudit implements AutoCloseable {
     return token != null && token.seesAllBelow(txid);
   }
 
+  long rowsLeftOut() {
+    return compacted == null ? 0 : compacted.leftOut();
+  }
+
+  /** A compacted topic does not show why a row is missing. */
   boolean lacksRecords() {
-    return lanes.stream().anyMatch(lane -> lane.replay().broken());
+    return compacted != null || lanes.stream().anyMatch(lane -> lane.replay().broken());
   }
 
   boolean isExact() {
@@ -119,5 +141,6 @@ final class TableAudit implements AutoCloseable {
   @Override
   public void close() {
     balance.close();
+    Optional.ofNullable(compacted).ifPresent(CompactedAudit::close);
   }
 }

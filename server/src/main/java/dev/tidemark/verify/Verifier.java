@@ -11,6 +11,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.encoding.LatestByKey;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import java.nio.file.Path;
@@ -192,7 +193,11 @@ public final class Verifier {
     Set<Integer> kept = table.byDigest ? Set.of() : Set.copyOf(table.suspects);
     TableDifference balance =
         new TableDifference(shape, table.buckets, kept, shareBytes, access.spillDirectory());
-    return Optional.of(new TableAudit(capture, lanes, balance, table.byDigest));
+    CompactedAudit compacted =
+        capture.isCompacted() && !table.byDigest
+            ? new CompactedAudit(capture, new LatestByKey(shareBytes / 2, access.spillDirectory()))
+            : null;
+    return Optional.of(new TableAudit(capture, lanes, balance, table.byDigest, compacted));
   }
 
   private void judge(TableAudit audit, long barrier, boolean waitedInFull) {
@@ -202,7 +207,7 @@ public final class Verifier {
     if (audit.obstacle().isPresent()) {
       retry(table, audit.obstacle().get());
     } else if (audit.isExact()) {
-      conclude(new Finding.Exact(name, audit.sourceRows(), table.byDigest));
+      conclude(new Finding.Exact(name, audit.sourceRows(), table.byDigest, audit.rowsLeftOut()));
     } else if (!table.byDigest && audit.lacksRecords() && access.expires().test(table.placement)) {
       table.byDigest = true;
       table.buckets = 1;

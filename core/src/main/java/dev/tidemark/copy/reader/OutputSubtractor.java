@@ -6,6 +6,8 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.encoding.CompactedReplay;
+import dev.tidemark.output.encoding.LatestByKey;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -41,6 +43,10 @@ final class OutputSubtractor {
     }
     Repair.Records next = left.removeFirst();
     Lane lane = new Lane(context.capture(), next.lane());
+    if (lane.capture().isCompacted()) {
+      subtractLatest(lane, next);
+      return TaskRunner.Step.BUSY;
+    }
     long reached =
         context
             .ports()
@@ -65,6 +71,38 @@ final class OutputSubtractor {
   private void subtract(OutputRow outputRow) {
     subtract(outputRow.before(), -outputRow.count());
     subtract(outputRow.after(), outputRow.count());
+    beat();
+  }
+
+  /** Holes are usual here, so only the digest can show that a row is missing. */
+  private void subtractLatest(Lane lane, Repair.Records wanted) {
+    Limits limits = context.limits();
+    try (LatestByKey rows = new LatestByKey(limits.budgetBytes() / 4, limits.spillDirectory())) {
+      CompactedReplay replay =
+          new CompactedReplay(
+              lane.capture(),
+              wanted.firstSeq(),
+              (record, key, row) ->
+                  rows.put(key, record.offset(), row == null ? null : row.after()));
+      context
+          .ports()
+          .emitted()
+          .scan(
+              lane,
+              record -> {
+                if (record.lastSeq() <= wanted.lastSeq()) {
+                  replay.accept(record);
+                }
+                beat();
+              });
+      rows.forEach(key -> {
+        subtract(key.row(), 1);
+        beat();
+      });
+    }
+  }
+
+  private void beat() {
     if (++records % 1024 == 0) {
       context.localTask().checkCancelled();
       context.localTask().beat();

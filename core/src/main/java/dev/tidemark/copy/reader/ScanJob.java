@@ -104,12 +104,11 @@ final class ScanJob implements Job {
       }
     } else {
       if (subtractor == null) {
-        List<Repair.Records> lanes = requireNonNull(work.repair()).lanes();
         subtractor =
             new OutputSubtractor(
                 context,
                 multiset,
-                lanes.stream().map(lane -> lane.part(reading - parts, parts)).toList());
+                share(requireNonNull(work.repair()).lanes(), reading - parts, parts));
       }
       TaskRunner.Step step = subtractor.step(nowMillis);
       if (step != TaskRunner.Step.IDLE) {
@@ -127,6 +126,13 @@ final class ScanJob implements Job {
     publish(work);
     context.report();
     return TaskRunner.Step.BUSY;
+  }
+
+  /** A compacted lane cannot be cut up, as a key's row is known only from all its records. */
+  private List<Repair.Records> share(List<Repair.Records> lanes, int part, int parts) {
+    return context.capture().isCompacted()
+        ? lanes.stream().filter(lane -> lane.lane() % parts == part).toList()
+        : lanes.stream().map(lane -> lane.part(part, parts)).toList();
   }
 
   private void publish(Work.Scan work) {

@@ -16,6 +16,9 @@ public final class TailScan {
   private boolean whole = true;
   private boolean fenced;
 
+  /** Whether compaction has removed something since the last record that was read. */
+  private boolean cut;
+
   TailScan(long ownProducerId, int ownProducerEpoch, List<Long> producers, Offsets.Next saved) {
     this.ownProducerId = ownProducerId;
     this.ownProducerEpoch = ownProducerEpoch;
@@ -41,16 +44,21 @@ public final class TailScan {
     return !transactional && producers.contains(producerId);
   }
 
-  public void record(long offset, String table, long seq, long pos) {
+  /** {@code part} counts from zero among the records that share a seq. */
+  public void record(long offset, String table, long seq, long pos, int part) {
     next = offset + 1;
-    tables.merge(
-        table,
-        new Tails.Last(seq, pos, 1),
-        (last, one) -> last.seq() == seq ? new Tails.Last(seq, pos, last.records() + 1) : one);
+    cut = false;
+    tables.put(table, new Tails.Last(seq, pos, part + 1));
+  }
+
+  /** Passes over a batch that is not wanted. */
+  public void skip(long firstOffset, long lastOffset) {
+    cut |= firstOffset > next;
+    next = lastOffset + 1;
   }
 
   public void marker(long offset, long producerId, int producerEpoch) {
-    next = offset + 1;
+    skip(offset, offset);
     fenced |= producerId == ownProducerId && producerEpoch == ownProducerEpoch;
   }
 
@@ -76,11 +84,12 @@ public final class TailScan {
 
   /** False if some of the tail may have been deleted. */
   boolean isWhole() {
-    return whole && fenced;
+    return whole && fenced && !cut;
   }
 
+  /** Compaction keeps a partition's last record unless that is a tombstone, which expires. */
   Map<String, Tails.Last> tables() {
-    return tables;
+    return cut ? Map.of() : tables;
   }
 
   Offsets.Next end() {

@@ -8,6 +8,7 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.source.Description;
 import java.util.List;
 
@@ -182,7 +183,10 @@ final class LaneLifecycle {
         lane.fail(SHAPE_CHANGED, false);
         return;
       }
-      boolean outdated = !sameRows || next.settings().format() != old.settings().format();
+      boolean outdated =
+          !sameRows
+              || next.settings().format() != old.settings().format()
+              || Codecs.changesCompactedKeys(old, next);
       if (outdated && (hadRows || lane.canTruncate()) && !empty(lane)) {
         return;
       }
@@ -210,7 +214,12 @@ final class LaneLifecycle {
 
   private static void reshape(LaneState lane, Shape shape, boolean imagesChanged) {
     Capture old = lane.capture();
-    boolean sameRows = !imagesChanged && lane.next() == null && shape.continues(old.shape());
+    boolean sameRows =
+        !imagesChanged
+            && lane.next() == null
+            && shape.continues(old.shape())
+            && !Codecs.changesCompactedKeys(
+                old, new Capture(shape, lane.placement, old.settings(), List.of()));
     if (!sameRows) {
       invalidate(lane);
     } else if (lane.state() == TableState.PENDING

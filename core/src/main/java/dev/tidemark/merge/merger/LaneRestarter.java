@@ -1,5 +1,7 @@
 package dev.tidemark.merge.merger;
 
+import dev.tidemark.model.chunk.Chunk;
+
 /** Stops a lane whose topic has lost or refused records, and gets it going again. */
 final class LaneRestarter {
   private static final String FRESH = "run tidemark resnapshot --fresh";
@@ -43,12 +45,22 @@ final class LaneRestarter {
     if (lane.canTruncate()) {
       truncate(lane);
       lane.freeze();
+    } else if (lane.capture().isCompacted() && hasEmittedChunks(lane)) {
+      // The repair's own records can have replaced those that it began with. The next counts them.
+      lane.freeze();
     } else {
       lane.fail(
           "what was emitted cannot be read back from its topic, and the debezium format has no truncate; "
               + FRESH,
           false);
     }
+  }
+
+  /** A repair's chunks cut up only the hash axis. */
+  private static boolean hasEmittedChunks(LaneState lane) {
+    LaneCopy copy = lane.copy();
+    return copy != null
+        && copy.uncovered().stream().anyMatch(left -> !left.equals(Chunk.of(left.range())));
   }
 
   private static void truncate(LaneState lane) {

@@ -413,7 +413,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   private void release() {
     for (LaneState lane : touched) {
-      boolean exact = lane.state() == TableState.LIVE && lane.lane().freshSeq() == 0;
+      // A late consumer of a compacted topic lacks the rows that later records have replaced.
+      boolean exact =
+          lane.state() == TableState.LIVE
+              && lane.lane().freshSeq() == 0
+              && !lane.capture().isCompacted();
       lane.emitter.release(exact ? RecordFlags.EXACT : RecordFlags.LAST);
       lane.touched = false;
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.model.table;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Everything that nodes must agree on to capture a table.
@@ -10,7 +11,23 @@ import java.util.List;
  */
 public record Capture(
     Shape shape, Placement placement, Settings settings, List<Integer> chunkColumns) {
+  /** The types of which the debezium format gives some unequal values alike. */
+  private static final Pattern BLURRED =
+      Pattern.compile("interval( .*|\\(.*)?|time(\\(\\d\\))? with time zone|.*\\[]");
+
   public TableName name() {
     return placement.table();
+  }
+
+  /**
+   * Whether Kafka may remove a record once its key has a later one. That takes a key that no other
+   * row of the topic shares: tables can have equal keys, and some types lose detail in one.
+   */
+  public boolean isCompacted() {
+    return settings.compact()
+        && !placement.shared()
+        && !shape.key().isEmpty()
+        && shape.key().stream()
+            .noneMatch(column -> BLURRED.matcher(shape.columns().get(column).type()).matches());
   }
 }

@@ -23,6 +23,7 @@ import dev.tidemark.output.json.JsonValue;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * same seq, which the header {@code part} tells apart. Segments must have one copy in each entry.
  */
 public final class DebeziumCodec implements Codec {
-  private static final Slice PART = Slice.utf8("part");
+  public static final Slice PART = Slice.utf8("part");
   private static final Slice NEW_KEY = Slice.utf8("__debezium.newkey");
   private static final Slice OLD_KEY = Slice.utf8("__debezium.oldkey");
   private static final Slice SNAPSHOT = Slice.utf8(",\"snapshot\":\"incremental\"");
@@ -43,6 +44,7 @@ public final class DebeziumCodec implements Codec {
   private final List<JsonValue> values;
   private final JsonObjects row;
   private final JsonObjects key;
+  private final boolean compacted;
   private final boolean tombstones;
   private final Slice keyOpening;
   private final Slice valueOpening;
@@ -58,7 +60,8 @@ public final class DebeziumCodec implements Codec {
     values = encodings.stream().map(Encoding::value).toList();
     row = JsonObjects.ofAll(shape, values);
     key = new JsonObjects(shape, shape.key(), values);
-    tombstones = settings.tombstones() && !key.isEmpty();
+    compacted = capture.isCompacted();
+    tombstones = compacted || (settings.tombstones() && !key.isEmpty());
     ConnectSchemas schemas = new ConnectSchemas(capture, encodings);
     keyOpening = settings.debeziumSchemas() ? opening(schemas.key()) : EMPTY;
     valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope()) : EMPTY;
@@ -91,7 +94,35 @@ public final class DebeziumCodec implements Codec {
 
   @Override
   public Consumer<Slice> decoder(Consumer<OutputRow> sink) {
-    return new DebeziumDecoder(shape, row, sourceOpening, sink);
+    return new DebeziumDecoder(shape, row, sourceOpening, !compacted, sink);
+  }
+
+  /** Gives a row's Kafka key. For one thread. */
+  public UnaryOperator<Slice> keys() {
+    Cells cells = new Cells(values.size());
+    return image -> keyOf(image, cells);
+  }
+
+  /** Whether a row has the same Kafka key under both captures, given the same key columns. */
+  public static boolean haveSameKeys(Capture one, Capture other) {
+    return one.settings().decimalStrings() == other.settings().decimalStrings()
+        && new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
+  }
+
+  private Slice keyOf(Slice image, Cells cells) {
+    ByteWriter out = new ByteWriter(keyOpening.length() + 32);
+    cells.split(image);
+    writeKey(out, cells);
+    return out.slice();
+  }
+
+  /** From the image that was split last. */
+  private void writeKey(ByteWriter out, Cells cells) {
+    if (!key.isEmpty()) {
+      out.write(keyOpening);
+      key.write(out, cells);
+      Writer.close(out, keyOpening);
+    }
   }
 
   private static Slice opening(String schema) {
@@ -115,8 +146,8 @@ public final class DebeziumCodec implements Codec {
       Slice before = outputRow.before();
       Slice after = outputRow.after();
       if (before != null && after != null && keysDiffer(before, after)) {
-        record(outputRow, before, null, RecordFlags.MORE, keyOf(after));
-        record(outputRow, null, after, ending, keyOf(before));
+        record(outputRow, before, null, RecordFlags.MORE, keyOf(after, cells));
+        record(outputRow, null, after, ending, keyOf(before, cells));
       } else {
         record(outputRow, before, after, ending, null);
       }
@@ -141,7 +172,7 @@ public final class DebeziumCodec implements Codec {
       boolean beforeIsExact = row.write(out, before, cells);
       out.write(EnvelopeFields.AFTER);
       boolean afterIsExact = row.write(out, after, cells);
-      writeKey(sink.key());
+      writeKey(sink.key(), cells);
       writeSource(out, outputRow);
       if (outputRow.op() == Op.UPDATE && (before == null || after == null)) {
         out.write(EnvelopeFields.KEY_CHANGE);
@@ -159,24 +190,8 @@ public final class DebeziumCodec implements Codec {
       close(out, valueOpening);
       finish(outputRow, after == null ? NEW_KEY : OLD_KEY, otherKey);
       if (tombstones && after == null) {
-        writeKey(sink.key());
+        writeKey(sink.key(), cells);
         finish(outputRow, NEW_KEY, otherKey);
-      }
-    }
-
-    private Slice keyOf(Slice image) {
-      ByteWriter out = new ByteWriter(keyOpening.length() + 32);
-      cells.split(image);
-      writeKey(out);
-      return out.slice();
-    }
-
-    /** From the image that was split last. */
-    private void writeKey(ByteWriter out) {
-      if (!key.isEmpty()) {
-        out.write(keyOpening);
-        key.write(out, cells);
-        close(out, keyOpening);
       }
     }
 

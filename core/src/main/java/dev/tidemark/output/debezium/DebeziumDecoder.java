@@ -18,20 +18,30 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads envelopes back. The two halves of a change of key come out as the one update they were. */
+/**
+ * Reads envelopes back. With {@code joinsHalves}, the two halves of a change of key come out as the
+ * one update they were. A compacted topic may have lost either.
+ */
 final class DebeziumDecoder implements Consumer<Slice> {
   private static final Slice SNAPSHOT = Slice.utf8(",\"snapshot\":");
 
   private final JsonObjects row;
   private final Slice sourceOpening;
+  private final boolean joinsHalves;
   private final Consumer<OutputRow> sink;
   private final Map<Slice, Integer> columnsByName = new HashMap<>();
   private final ImageBuilder image = new ImageBuilder();
   private @Nullable OutputRow firstHalf;
 
-  DebeziumDecoder(Shape shape, JsonObjects row, Slice sourceOpening, Consumer<OutputRow> sink) {
+  DebeziumDecoder(
+      Shape shape,
+      JsonObjects row,
+      Slice sourceOpening,
+      boolean joinsHalves,
+      Consumer<OutputRow> sink) {
     this.row = row;
     this.sourceOpening = sourceOpening;
+    this.joinsHalves = joinsHalves;
     this.sink = sink;
     shape
         .columns()
@@ -70,7 +80,7 @@ final class DebeziumDecoder implements Consumer<Slice> {
     Op op =
         in.take('r') ? Op.READ : after == null ? Op.DELETE : before == null ? Op.INSERT : Op.UPDATE;
     OutputRow outputRow = new OutputRow(seq, pos, op, 1, before, after, txid, commitMicros, origin);
-    if (!keyChange) {
+    if (!keyChange || !joinsHalves) {
       sink.accept(outputRow);
     } else if (after == null) {
       firstHalf = outputRow;

@@ -19,6 +19,14 @@ public final class Codecs {
     };
   }
 
+  /**
+   * Whether records under {@code next} would fail to replace those under {@code old} in a compacted
+   * topic, although the rows are the same. A key's bytes can include its schema.
+   */
+  public static boolean changesCompactedKeys(Capture old, Capture next) {
+    return old.isCompacted() && !DebeziumCodec.haveSameKeys(old, next);
+  }
+
   /** The codec of the early topic, whatever the table's format. */
   public static Codec early(Shape shape) {
     return new JsonCodec(shape);

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * Decodes one lane's stored records from some seq on, and notes all that breaks the topic's rules.
  */
 public final class LaneReplay {
-  private static final int MAX_FLAWS = 5;
+  static final int MAX_FLAWS = 5;
 
   private final Slice table;
   private final long firstSeq;

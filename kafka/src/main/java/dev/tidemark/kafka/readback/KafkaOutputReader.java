@@ -47,6 +47,18 @@ public final class KafkaOutputReader implements OutputReader {
   }
 
   @Override
+  public void scan(Lane lane, Consumer<TopicReader.Stored> sink) {
+    topics.read(
+        lane.capture().placement(),
+        lane.index(),
+        0,
+        record -> {
+          sink.accept(record);
+          return true;
+        });
+  }
+
+  @Override
   public boolean endsAt(Lane lane, long seq, long pos) {
     Pass pass = read(new Pass(lane, seq + 1, Long.MAX_VALUE, pos, _ -> {}));
     return pass.reached == seq && pass.replay.flaws().isEmpty();

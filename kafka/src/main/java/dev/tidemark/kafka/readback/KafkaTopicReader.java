@@ -92,7 +92,8 @@ public final class KafkaTopicReader implements TopicReader {
         header(record, TABLE),
         number(lastSeq != null ? lastSeq : header(record, SEQ)),
         number(header(record, POS)),
-        record.value() == null ? null : Slice.of(record.value()));
+        record.value() == null ? null : Slice.of(record.value()),
+        record.key() == null ? null : Slice.of(record.key()));
   }
 
   private static @Nullable Slice header(ConsumerRecord<byte[], byte[]> record, String name) {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Config;
@@ -35,6 +36,18 @@ public final class SettingsCheck {
     }
   }
 
+  private static final Flaw COMPACTED =
+      new Flaw("compaction removes records that counts depend on", "cleanup.policy=delete");
+  private static final Flaw COMPACTED_TABLE =
+      new Flaw(
+          "compacted, which only a keyed debezium table with compact = true can bear",
+          COMPACTED.setting());
+  private static final Flaw NOT_COMPACTED =
+      new Flaw(
+          "not compacted, which is right if the table has no primary key, and otherwise means that the topic is older than that setting",
+          "cleanup.policy=compact",
+          true);
+
   private final Clients clients;
   private final Topics topics;
 
@@ -43,7 +56,9 @@ public final class SettingsCheck {
     this.topics = topics;
   }
 
-  public List<Problem> check(Collection<String> kept, Map<String, String> chosenForOutput) {
+  /** {@code compactable} are the topics of the tables that have {@code compact} set. */
+  public List<Problem> check(
+      Collection<String> kept, Map<String, String> chosenForOutput, Set<String> compactable) {
     List<Problem> problems = new ArrayList<>();
     List<String> names = new ArrayList<>(kept);
     names.add(TRANSACTION_LOG);
@@ -66,6 +81,13 @@ public final class SettingsCheck {
             retentionFlaws(
                 setting -> value(config, setting), isOutput && TopicSettings.areSet(config)));
       }
+      if (compactable.contains(name) && !Compaction.isOn(config)) {
+        flaws.add(NOT_COMPACTED);
+      } else if (!compactable.contains(name)
+          && !name.equals(TRANSACTION_LOG)
+          && Compaction.isOn(config)) {
+        flaws.add(topics.names().isFixed(name) ? COMPACTED : COMPACTED_TABLE);
+      }
       flaws.forEach(flaw -> flawed.computeIfAbsent(flaw, _ -> new ArrayList<>()).add(name));
     }
     flawed.forEach((flaw, affected) -> problems.add(problem(flaw, affected)));
@@ -80,12 +102,13 @@ public final class SettingsCheck {
     return problems;
   }
 
-  /** Whether the topic has a retention of its own, or is compacted. */
-  public boolean expires(String topic) {
+  /** Whether the topic has a retention of its own, or is compacted and should not be. */
+  public boolean expires(String topic, boolean compactable) {
     return topics.maker().configs(List.of(topic)).values().stream()
         .anyMatch(config ->
             TopicSettings.areSet(config)
-                && !retentionFlaws(name -> value(config, name), true).isEmpty());
+                && (!retentionFlaws(name -> value(config, name), true).isEmpty()
+                    || (Compaction.isOn(config) && !compactable)));
   }
 
   private void checkPolicy(List<Problem> problems) {
@@ -182,10 +205,6 @@ public final class SettingsCheck {
 
   private static List<Flaw> retentionFlaws(Function<String, String> settings, boolean chosen) {
     List<Flaw> flaws = new ArrayList<>();
-    if (settings.apply(TopicConfig.CLEANUP_POLICY_CONFIG).contains("compact")) {
-      flaws.add(
-          new Flaw("compaction removes records that counts depend on", "cleanup.policy=delete"));
-    }
     if (number(settings.apply(TopicConfig.RETENTION_MS_CONFIG), -1) >= 0) {
       flaws.add(
           new Flaw(

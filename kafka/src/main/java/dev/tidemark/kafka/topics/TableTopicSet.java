@@ -53,7 +53,7 @@ public final class TableTopicSet {
 
   /** Why the topic must not be written to, as of the last look at it. */
   public Optional<String> refusal(String topic) {
-    return Optional.ofNullable(refusals.get(topic));
+    return Optional.ofNullable(refusals.get(topic)).or(() -> topics.compaction().refusal(topic));
   }
 
   /**
@@ -78,6 +78,11 @@ public final class TableTopicSet {
     vet(
         outcome.existing(),
         topics.maker().awaitAll(TopicMaker.names(outcome.existing()), _ -> true));
+    topics
+        .compaction()
+        .see(
+            outcome.created().keySet(),
+            topics.maker().configs(TopicMaker.names(outcome.existing())));
     awaitLeaders(outcome.created().keySet());
   }
 

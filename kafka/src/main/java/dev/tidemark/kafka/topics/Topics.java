@@ -56,6 +56,7 @@ public final class Topics {
   private final TopicNames names;
   private final Trimmer trimmer;
   private final TopicPolicy policy;
+  private final Compaction compaction = new Compaction();
 
   /** How to make each topic that holds no table, and its id when it was last found to be right. */
   private final Map<String, Runnable> makers = new ConcurrentHashMap<>();
@@ -132,6 +133,10 @@ public final class Topics {
     }
   }
 
+  public Compaction compaction() {
+    return compaction;
+  }
+
   List<NewTopic> wantedFor(List<Placement> placements) {
     Layout layout = layout();
     Map<String, NewTopic> topics = new LinkedHashMap<>();
@@ -139,7 +144,13 @@ public final class Topics {
       int partitions = placement.shared() ? layout.shards() : placement.lanes();
       topics.computeIfAbsent(
           placement.topic(),
-          name -> topic(name, partitions, layout.replicas(), Map.of(), options.topicSettings()));
+          name ->
+              topic(
+                  name,
+                  partitions,
+                  layout.replicas(),
+                  Map.of(),
+                  compaction.settings(name, options.topicSettings())));
     }
     return List.copyOf(topics.values());
   }

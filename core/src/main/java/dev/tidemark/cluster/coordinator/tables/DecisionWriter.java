@@ -3,6 +3,7 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ final class DecisionWriter {
   void file(List<Decision> decisions, long nowMillis) {
     List<Catalog.Route> routes = routes(decisions);
     placements.route(routes);
+    topics.expectStarts(captures(decisions));
     dockets.add(
         new Docket(
             decisions,
@@ -68,13 +70,19 @@ final class DecisionWriter {
   }
 
   private static List<Catalog.Route> routes(List<Decision> decisions) {
-    List<Catalog.Route> routes = new ArrayList<>();
+    return captures(decisions).stream()
+        .map(capture -> new Catalog.Route(capture.shape().relation(), capture.placement()))
+        .toList();
+  }
+
+  private static List<Capture> captures(List<Decision> decisions) {
+    List<Capture> captures = new ArrayList<>();
     for (Decision decision : decisions) {
       if (decision.mark() instanceof Mark.Start start) {
-        routes.add(new Catalog.Route(start.capture().shape().relation(), start.placement()));
+        captures.add(start.capture());
       }
     }
-    return routes;
+    return captures;
   }
 
   private void conclude(Docket docket, long nowMillis) {

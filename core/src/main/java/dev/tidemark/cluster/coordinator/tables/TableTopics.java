@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
@@ -17,6 +18,9 @@ public interface TableTopics {
 
   /** Tells how large the tables are whose topics may be asked for next. */
   default void expect(List<Listing> tables) {}
+
+  /** Tells how tables are about to be captured, before their topics are asked for. */
+  default void expectStarts(List<Capture> captures) {}
 
   /** Begins to create the topics that are missing, after those asked for earlier. */
   CompletableFuture<Void> create(List<Placement> placements);

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.read;
 
+import static dev.tidemark.output.debezium.DebeziumCodec.PART;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Decimal;
@@ -131,10 +132,15 @@ public final class TailReader {
                   record.offset(),
                   header(headers, Headers.TABLE).text(),
                   Decimal.parse(header(headers, Headers.SEQ)),
-                  Decimal.parse(header(headers, Headers.POS)));
+                  Decimal.parse(header(headers, Headers.POS)),
+                  headers.lastHeader(PART.text()) == null
+                      ? 0
+                      : (int) Decimal.parse(header(headers, PART)));
             }
             return true;
           });
+    } else {
+      scan.skip(batch.baseOffset(), batch.lastOffset());
     }
   }
 

@@ -1,0 +1,61 @@
+package dev.tidemark.output.encoding;
+
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.TopicReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** As {@link LaneReplay} for a compacted topic, in which a hole is no flaw. */
+public final class CompactedReplay {
+  /** Takes each record with its Kafka key. {@code row} is null for a tombstone. */
+  public interface Sink {
+    void accept(TopicReader.Stored record, Slice key, @Nullable OutputRow row);
+  }
+
+  private final Slice table;
+  private final long firstSeq;
+  private final Sink sink;
+  private final Consumer<Slice> decoder;
+  private final List<String> flaws = new ArrayList<>();
+  private @Nullable OutputRow decoded;
+
+  public CompactedReplay(Capture capture, long firstSeq, Sink sink) {
+    this.firstSeq = firstSeq;
+    this.sink = sink;
+    table = Slice.utf8(capture.name().toString());
+    decoder = Codecs.of(capture).decoder(row -> decoded = row);
+  }
+
+  public void accept(TopicReader.Stored record) {
+    Slice key = record.key();
+    if (key == null || record.lastSeq() < 0 || !table.equals(record.table())) {
+      flaw(record, "lacks this table's headers");
+    } else if (record.lastSeq() >= firstSeq) {
+      try {
+        decoded = null;
+        if (record.value() != null) {
+          decoder.accept(record.value());
+        }
+        sink.accept(record, key, decoded);
+      } catch (DamagedDataException e) {
+        flaw(record, "cannot be decoded: " + e.getMessage());
+      }
+    }
+  }
+
+  /** The first few. */
+  public List<String> flaws() {
+    return flaws;
+  }
+
+  private void flaw(TopicReader.Stored record, String text) {
+    if (flaws.size() < LaneReplay.MAX_FLAWS) {
+      flaws.add("the record at offset " + record.offset() + " " + text);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.verify;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.TopicReader;
+import dev.tidemark.output.debezium.DebeziumCodec;
+import dev.tidemark.output.encoding.CompactedReplay;
+import dev.tidemark.output.encoding.LatestByKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a compacted table with the source key by key, as a late consumer would read it.
+ *
+ * <p>A key's row in the snapshot is the {@code after} of its last record that the snapshot saw.
+ * Compaction may remove that record as soon as the key has another, so the {@code before} of the
+ * first that it did not see counts instead. If records were removed that are newer than the round,
+ * that one may be gone too. The keys that have changed since the snapshot are then left out.
+ */
+final class CompactedAudit implements AutoCloseable {
+  /** Ranks rise with offsets up to here. From the top they fall, for the unseen records. */
+  private static final long UNSEEN = Long.MAX_VALUE / 2;
+
+  private final Capture capture;
+  private final LatestByKey rows;
+  private final UnaryOperator<Slice> keys;
+  private final List<Lane> lanes = new ArrayList<>();
+  private long leftOut;
+
+  CompactedAudit(Capture capture, LatestByKey rows) {
+    this.capture = capture;
+    this.rows = rows;
+    keys = new DebeziumCodec(capture).keys();
+  }
+
+  /** Reads one lane's records, on one thread. */
+  final class Lane {
+    private final CompactedReplay replay;
+    private final Predicate<OutputRow> seen;
+    private final long startSeq;
+    private long seq;
+    private int holes;
+
+    Lane(LaneProgress start, Predicate<OutputRow> seen) {
+      this.seen = seen;
+      replay = new CompactedReplay(capture, start.firstSeq(), this::put);
+      startSeq = start.seq();
+      seq = startSeq;
+      lanes.add(this);
+    }
+
+    CompactedReplay replay() {
+      return replay;
+    }
+
+    /** How often it has found records removed that are newer than the round. */
+    int holes() {
+      return holes;
+    }
+
+    private void put(TopicReader.Stored record, Slice key, @Nullable OutputRow row) {
+      // A tombstone shares the seq of its delete, and only the delete names the transaction.
+      boolean lacksDelete = row == null && record.lastSeq() > seq;
+      holes += lacksDelete || record.lastSeq() > seq + 1 ? 1 : 0;
+      seq = Math.max(seq, record.lastSeq());
+      if (lacksDelete || (row != null && !seen.test(row))) {
+        rows.put(key, Long.MAX_VALUE - record.offset(), row == null ? null : row.before());
+      } else if (row != null || record.lastSeq() <= startSeq) {
+        rows.put(key, record.offset(), row == null ? null : row.after());
+      }
+    }
+  }
+
+  void expect(Slice sourceRow) {
+    rows.expect(keys.apply(sourceRow), sourceRow);
+  }
+
+  /** Adds the output minus the source, once both have been read. */
+  void addTo(TableDifference difference) {
+    boolean whole = lanes.stream().allMatch(lane -> lane.holes == 0);
+    try (TableDifference.Part sum = difference.new Part()) {
+      rows.forEach(key -> {
+        if (key.rank() > UNSEEN && !whole) {
+          leftOut += key.expected().size();
+          return;
+        }
+        key.expected().forEach(row -> sum.add(row, -1));
+        if (key.row() != null) {
+          sum.add(key.row(), 1);
+        }
+      });
+    }
+  }
+
+  /** How many of the source's rows could not be compared. */
+  long leftOut() {
+    return leftOut;
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}
