@@ -14,6 +14,7 @@
     <module>kafka</module>
     <module>postgres</module>
     <module>server</module>
+    <module>checker</module>
     <module>lab</module>
     <module>service</module>
     <module>client</module>

@@ -12,7 +12,13 @@
   <description>Tests the documented promises from outside, with commands, signals and stock clients.</description>
 
   <dependencies>
-    <!-- Only for the store's client. It also brings Kafka's client, pgjdbc and hash4j. -->
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-checker</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- Only for the store's client, and so that the service is built first. -->
     <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark</artifactId>

@@ -29,6 +29,29 @@ Sleeping and hoping places nothing, and hooks would put test code into the reade
 on the wire, so a proxy holds the reader's connection there. The test then reads the token out of the
 high mark and asserts that it saw the first delete and not the second.
 
+## One checker
+
+The acceptance trials were written from the docs alone, with consumers, decoders and rules of their own. That made two
+judges of one output, and each had rules that the other lacked. The tests on real processes never looked at digests, `schemas` or
+how soon a gap was announced, and the trials never looked at `ts`.
+
+| option | why not, or why |
+|---|---|
+| Keep the trials' judge | It knows ten fixed tables and keeps every row in memory, so it cannot serve `bench`, `trial` or `audit`. |
+| Keep both, and share their consumers | The rules would still be written twice, and differ. |
+| **Keep this checker, give it the trials' rules, and make the writers' record one more source of history** | Chosen. The trials keep their independence of any log decoder, and their failovers. |
+
+The module `checker` depends on no other, so the build enforces what a test did for seven packages. The few lines that read a
+config or the store's log are in `lab`. Rules that need to know what a test did apply where it declares its `Causes`.
+Each trial ends by withdrawing them and requiring findings, which shows that those rules were in force.
+
+The faults that the short trial planted in its recorded output are now planted in written stories, which take three seconds
+and no servers. Those in the rest of its record are still planted there.
+
+Two things were given up. Findings of a trial no longer show a row's values. And a record marked `exact` used to make the
+checker compare all lanes of its table. That is not promised, as one shard can have a gap by itself. It now compares
+the record's own lane, as the trials did, and the whole table wherever all lanes are exact.
+
 ## Wrong guesses
 
 - A low mark's range can be much wider than the chunk that follows it, so "the read that holds the

@@ -9,7 +9,7 @@
   </parent>
   <artifactId>tidemark-lab</artifactId>
   <name>Tidemark lab</name>
-  <description>The test bench: the store, the load, the checker, the benchmarks and the demo.</description>
+  <description>The test bench: the store, the load, the benchmarks and the demo.</description>
 
   <dependencies>
     <dependency>
@@ -20,6 +20,11 @@
     <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-postgres</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-checker</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -37,6 +37,7 @@
       <scope>runtime</scope>
       <excludes>
         <exclude>dev.tidemark:tidemark-lab</exclude>
+        <exclude>dev.tidemark:tidemark-checker</exclude>
         <exclude>org.rocksdb:rocksdbjni</exclude>
       </excludes>
     </dependencySet>
@@ -46,6 +47,7 @@
       <scope>runtime</scope>
       <includes>
         <include>dev.tidemark:tidemark-lab</include>
+        <include>dev.tidemark:tidemark-checker</include>
         <include>org.rocksdb:rocksdbjni</include>
       </includes>
     </dependencySet>

@@ -42,7 +42,10 @@ class ArchitectureTest {
 
   @Test
   void onlyTheAdapterAndTheToolsKnowKafka() {
-    onlyUsedBy(own("kafka", "checker", "bench", "demo", "local"), "org.apache.kafka..", "kafka..");
+    onlyUsedBy(
+        own("kafka", "checker", "audit", "bench", "demo", "local"),
+        "org.apache.kafka..",
+        "kafka..");
   }
 
   @Test
@@ -111,8 +114,7 @@ class ArchitectureTest {
             resideInAnyPackage(own("store"))
                 .and(not(resideInAnyPackage(own("store.client", "store.protocol")))))
         .check(CODE);
-    onlyUsedBy(
-        own("store", "source.store", "load", "checker", "cli", "demo", "bench"), own("store"));
+    onlyUsedBy(own("store", "source.store", "load", "audit", "cli", "demo", "bench"), own("store"));
   }
 
   @Test
@@ -121,10 +123,15 @@ class ArchitectureTest {
   }
 
   @Test
-  void theCheckerSharesNoCodeWithTheMerge() {
+  void theCheckerSharesNoCodeWithTheService() {
+    usesOnly(own("checker"), own("checker"));
+  }
+
+  @Test
+  void theAuditSharesNoCodeWithTheMerge() {
     noClasses()
         .that()
-        .resideInAnyPackage(own("checker"))
+        .resideInAnyPackage(own("audit"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
@@ -136,7 +143,6 @@ class ArchitectureTest {
                 "copy.planner",
                 "model.chunk",
                 "follow.journal"))
-        .allowEmptyShould(true)
         .check(CODE);
   }
 

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Trait;
-import dev.tidemark.acceptance.promises.Verdict;
+import dev.tidemark.acceptance.promises.Assessment;
 import dev.tidemark.acceptance.trial.Fault;
 import dev.tidemark.acceptance.trial.Trial;
 import java.nio.file.Path;
@@ -116,7 +116,9 @@ class LongTrialsIT {
     "postgres, json, per-table, 4, THREE_BROKERS BULKY",
     "store, mixed, per-table, 3, THREE_BROKERS WHOLE_TABLES",
     "store, debezium, shared, 4, THREE_BROKERS",
-    "store, arrow, per-table, 4, THREE_BROKERS BULKY"
+    "store, arrow, per-table, 4, THREE_BROKERS BULKY",
+    "postgres, mixed, per-table, 8, BULKY DEFAULTS",
+    "store, json, per-table, 8, BULKY DEFAULTS"
   })
   void withStorms(String source, String format, String topics, int shards, String traits)
       throws Exception {
@@ -169,7 +171,7 @@ class LongTrialsIT {
   }
 
   private void judge(Trial trial) throws Exception {
-    Verdict verdict = Verdict.on(trial.run(folder));
+    Assessment verdict = Assessment.of(trial.run(folder));
 
     System.out.println(trial.setup() + " " + verdict);
     assertThat(verdict.brokenPromises())

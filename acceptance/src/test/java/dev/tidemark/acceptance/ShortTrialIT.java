@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Trait;
-import dev.tidemark.acceptance.promises.Verdict;
+import dev.tidemark.acceptance.promises.Assessment;
 import dev.tidemark.acceptance.trial.Fault;
 import dev.tidemark.acceptance.trial.Trial;
 import java.nio.file.Path;
@@ -47,7 +47,7 @@ class ShortTrialIT {
 
   @Test
   void keepsEveryPromise() {
-    Verdict verdict = Verdict.on(history);
+    Assessment verdict = Assessment.of(history);
     System.out.println(verdict);
     assertThat(verdict.brokenPromises()).as("with logs in %s: %s", folder, verdict).isEmpty();
   }
@@ -57,6 +57,6 @@ class ShortTrialIT {
   void catchesAPlantedFault(Plant plant) {
     History planted = history.copy();
     plant.into(planted);
-    assertThat(Verdict.breaks(planted, plant.breaks)).isTrue();
+    assertThat(Assessment.of(planted).brokenPromises()).contains(plant.breaks);
   }
 }

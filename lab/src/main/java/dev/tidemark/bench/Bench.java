@@ -1,5 +1,6 @@
 package dev.tidemark.bench;
 
+import dev.tidemark.audit.Checkers;
 import dev.tidemark.checker.Checker;
 import dev.tidemark.checker.Verdict;
 import dev.tidemark.config.Config;
@@ -60,7 +61,7 @@ public record Bench(
       log.accept("checking the output");
       Verdict verdict;
       try (Checker checker =
-          Checker.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
+          Checkers.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
         verdict = checker.check(CHECK_TIMEOUT);
       }
       log.accept(verdict.summary());

@@ -1,5 +1,6 @@
 package dev.tidemark.demo;
 
+import dev.tidemark.audit.Checkers;
 import dev.tidemark.checker.Checker;
 import dev.tidemark.checker.Verdict;
 import dev.tidemark.config.Config;
@@ -61,7 +62,7 @@ public final class Demo {
       testbed.startBrokerDuring(config, load::fill);
       Verdict verdict;
       try (Checker checker =
-          Checker.start(
+          Checkers.start(
               config, testbed.directory().resolve("checker"), Checker.Mode.EVERY_POSITION)) {
         checker.followOutput();
         capture(testbed, config, load, checker);

@@ -2,6 +2,7 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.audit.Checkers;
 import dev.tidemark.checker.Checker;
 import dev.tidemark.checker.Verdict;
 import dev.tidemark.load.Layout;
@@ -55,7 +56,7 @@ class FormatsIT {
 
       rig.stopLoad();
       long rows = rig.assertExact().rows();
-      try (Checker late = Checker.start(rig.config(), rig.directory(), Checker.Mode.DIGEST)) {
+      try (Checker late = Checkers.start(rig.config(), rig.directory(), Checker.Mode.DIGEST)) {
         Verdict digests = late.check(Programs.PATIENCE);
         assertThat(digests.findings()).isEmpty();
         assertThat(digests.rows()).isEqualTo(rows);

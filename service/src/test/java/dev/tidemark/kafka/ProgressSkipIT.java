@@ -11,7 +11,6 @@ import dev.tidemark.checker.rules.DigestEvidence;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.testing.Programs;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -67,7 +66,7 @@ class ProgressSkipIT extends OnOneBroker {
       assertThat(progress.unfinished(table, 0, 10)).contains("public.t awaits a full report");
       reportInFull(40, 2);
       await(() -> progress.unfinished(table, 0, 40).isEmpty());
-      assertThat(progress.tables(table, List.of()).getFirst().lanes().getFirst().latest())
+      assertThat(progress.tables(Map.of()).getFirst().lanes().getFirst().latest())
           .extracting("pos", "previousPos")
           .containsExactly(40L, 10L);
     }

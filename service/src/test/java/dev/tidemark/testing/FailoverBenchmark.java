@@ -1,5 +1,6 @@
 package dev.tidemark.testing;
 
+import dev.tidemark.audit.Checkers;
 import dev.tidemark.checker.Checker;
 import dev.tidemark.config.Config;
 import dev.tidemark.kafka.ClusterWatch;
@@ -99,7 +100,7 @@ final class FailoverBenchmark {
     }
     if (!copying) {
       try (Checker checker =
-          Checker.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
+          Checkers.start(config, testbed.directory().resolve("checker"), Checker.Mode.DIGEST)) {
         System.out.println(checker.check(Programs.PATIENCE).summary());
       }
     }

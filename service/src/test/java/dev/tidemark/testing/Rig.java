@@ -2,6 +2,7 @@ package dev.tidemark.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.audit.Checkers;
 import dev.tidemark.checker.Checker;
 import dev.tidemark.checker.Verdict;
 import dev.tidemark.config.Config;
@@ -94,7 +95,7 @@ public final class Rig implements AutoCloseable {
                     kafka.proxyOf(index),
                     this::configOf)));
       }
-      checker = own(Checker.start(config(), directory, Checker.Mode.EVERY_POSITION));
+      checker = own(Checkers.start(config(), directory, Checker.Mode.EVERY_POSITION));
       checker.followOutput();
       watch = own(new Watch(this));
       built = true;

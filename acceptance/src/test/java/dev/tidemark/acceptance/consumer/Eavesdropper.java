@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Table;
+import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.promises.Conduct;
+import dev.tidemark.checker.consumer.Subscription;
+import dev.tidemark.checker.evidence.Deadline;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -13,17 +17,17 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 public final class Eavesdropper implements AutoCloseable {
   private final History history;
-  private final Listener listener;
+  private final Subscription subscription;
 
   public Eavesdropper(String bootstrap, History history) {
     this.history = history;
-    listener =
-        new Listener(
-            bootstrap,
-            "read_uncommitted",
+    subscription =
+        new Subscription(
+            Map.of("bootstrap.servers", bootstrap),
+            false,
             topic -> topic.startsWith(history.setup.topic("")),
-            this::search,
-            _ -> {});
+            batch -> batch.forEach(this::search));
+    subscription.start();
   }
 
   private void search(ConsumerRecord<byte[], byte[]> record) {
@@ -41,11 +45,11 @@ public final class Eavesdropper implements AutoCloseable {
   }
 
   public void finish() throws Exception {
-    listener.finish();
+    subscription.readToEnd(new Deadline(Time.PATIENCE));
   }
 
   @Override
   public void close() {
-    listener.close();
+    subscription.close();
   }
 }

@@ -1,55 +1,71 @@
 package dev.tidemark.acceptance.consumer;
 
-import dev.tidemark.acceptance.history.Claim;
-import dev.tidemark.acceptance.history.Event;
-import dev.tidemark.acceptance.history.History;
-import dev.tidemark.acceptance.history.Lane;
+import dev.tidemark.acceptance.history.Purge;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Time;
+import dev.tidemark.checker.consumer.Decoded;
+import dev.tidemark.checker.consumer.Delivery;
+import dev.tidemark.checker.consumer.Progress;
+import dev.tidemark.checker.consumer.Subscription;
+import dev.tidemark.checker.evidence.Columns;
+import dev.tidemark.checker.evidence.Deadline;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.Report;
+import dev.tidemark.checker.evidence.Timeline;
+import dev.tidemark.checker.rules.DigestEvidence;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** New consumers, which get only what Kafka still has. */
 public record Latecomer(String bootstrap, Setup setup) {
   /** The table must have a topic of its own. */
-  public List<Event> events(Table table) throws Exception {
-    List<Event> events = new ArrayList<>();
+  public List<Purge.Found> records(Table table) throws Exception {
+    List<Purge.Found> found = new ArrayList<>();
     read(
-        "read_committed",
+        true,
         setup.topicOf(table)::equals,
-        record -> events.addAll(Recorder.decode(record, setup.formatOf(table))));
-    return events;
+        record -> {
+          int lane = Delivery.of(record).lane().lane();
+          Decoded decoded = Decoded.of(record, Columns.UNKNOWN, true);
+          boolean hasNote =
+              decoded.values().stream().anyMatch(value -> value.column().equals("note"));
+          decoded.records().forEach(one -> found.add(new Purge.Found(lane, one, hasNote)));
+        });
+    return found;
   }
 
-  /** Each lane's latest report. A shard's reports count from its first full one. */
-  public Map<Lane, Claim> progress() throws Exception {
-    Map<Lane, Claim> latest = new HashMap<>();
-    Time.await(
-        "a full report of each shard",
-        () -> {
-          Reports reports = new Reports();
-          read(
-              "read_committed",
-              setup.topic("progress")::equals,
-              record -> reports.read(record).forEach(claim -> latest.put(claim.lane(), claim)));
-          return latest.keySet().containsAll(History.lanes());
-        });
-    return latest;
+  /**
+   * The latest report on each of the table's lanes, once there is one on every lane of every table.
+   */
+  public List<Report> progress(Table table) throws Exception {
+    Progress progress = new Progress(new DigestEvidence(), new Findings());
+    Set<String> all = Stream.of(Table.values()).map(Table::toString).collect(Collectors.toSet());
+    try (Subscription reports = Subscription.toReports(connection(), setup.pipeline(), progress)) {
+      reports.start();
+      reports.readToEnd(new Deadline(Time.PATIENCE));
+      Time.await("a full report of each shard", () -> progress.unfinished(all, 0, 0).isEmpty());
+    }
+    return progress.tables(Map.of()).stream()
+        .filter(one -> one.name().equals(table.toString()))
+        .flatMap(one -> one.lanes().stream())
+        .map(Timeline::latest)
+        .toList();
   }
 
   /** The topics in which any record has the text, be it aborted or internal. */
   public Set<String> topicsWith(String text) throws Exception {
     Set<String> topics = new TreeSet<>();
     read(
-        "read_uncommitted",
+        false,
         topic -> topic.startsWith(setup.topic("")),
         record -> {
           if (Eavesdropper.text(record).contains(text)) {
@@ -60,10 +76,18 @@ public record Latecomer(String bootstrap, Setup setup) {
   }
 
   private void read(
-      String isolation, Predicate<String> wanted, Consumer<ConsumerRecord<byte[], byte[]>> receiver)
+      boolean committed,
+      Predicate<String> wanted,
+      Consumer<ConsumerRecord<byte[], byte[]>> receiver)
       throws Exception {
-    try (Listener listener = new Listener(bootstrap, isolation, wanted, receiver, _ -> {})) {
-      listener.finish();
+    try (Subscription subscription =
+        new Subscription(connection(), committed, wanted, batch -> batch.forEach(receiver))) {
+      subscription.start();
+      subscription.readToEnd(new Deadline(Time.PATIENCE));
     }
+  }
+
+  private Map<String, Object> connection() {
+    return Map.of("bootstrap.servers", bootstrap);
   }
 }

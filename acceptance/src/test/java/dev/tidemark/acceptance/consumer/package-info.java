@@ -1,4 +1,4 @@
-/** Stock Kafka consumers, and decoders written from docs/formats.md. */
+/** A trial's consumers beside the checker's. */
 @NullMarked
 package dev.tidemark.acceptance.consumer;
 

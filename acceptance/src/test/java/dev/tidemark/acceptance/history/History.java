@@ -1,5 +1,7 @@
 package dev.tidemark.acceptance.history;
 
+import dev.tidemark.checker.Verdict;
+import dev.tidemark.checker.evidence.Causes;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -11,7 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** Everything recorded in one trial. The lists are in order of arrival. */
+/** Everything recorded in one trial, apart from the output, which the checker keeps. */
 public final class History {
   public final Setup setup;
 
@@ -23,26 +25,19 @@ public final class History {
   /** What was done to the topics of other programs. */
   public final List<String> harms = new ArrayList<>();
 
-  /** The source's tables and columns, read once the writers had stopped. */
+  /** The source's tables, read once the writers had stopped. */
   public final Map<Table, List<Row>> finalRows = new EnumMap<>(Table.class);
 
-  public final Map<Table, List<String>> finalColumns = new EnumMap<>(Table.class);
+  /** What was done to the trial, for which the docs relax a promise. */
+  public final Causes causes = Causes.declared();
 
-  /** What the read_committed consumer got. */
-  public final List<Event> events = new ArrayList<>();
+  /** The checker's verdict on the output, and its verdict once those causes are withdrawn. */
+  public Verdict output;
 
-  public final List<Event> early = new ArrayList<>();
-  public final List<Claim> claims = new ArrayList<>();
-  public final List<Shape> shapes = new ArrayList<>();
-  public final List<Delivery> committed = new ArrayList<>();
+  public Verdict outputWithoutCauses;
 
-  /** What the read_uncommitted consumer got. */
-  public final List<Delivery> uncommitted = new ArrayList<>();
-
-  /** The position from which a table may be under repair. Before it, no row may be stale. */
-  public final Map<Table, Long> disturbed = new EnumMap<>(Table.class);
-
-  public final List<Excuse> excuses = new ArrayList<>();
+  /** By the commit's position. */
+  public final Map<Long, Arrival> arrivals = new ConcurrentHashMap<>();
 
   /** The topics, internal ones too, in which a published note or an excluded one was seen. */
   public final Set<String> topicsWithNotes = ConcurrentHashMap.newKeySet();
@@ -56,6 +51,9 @@ public final class History {
 
   /** The source's position at each fault that was aimed at a table's copy. */
   public final Map<Long, Table> strikes = new HashMap<>();
+
+  /** How many of those met it. */
+  public long strikesThatMet;
 
   /** Empty if the table is in a shared topic, or the nodes run elsewhere. */
   public final List<Purge> purges = new ArrayList<>();
@@ -81,18 +79,13 @@ public final class History {
     copy.writeErrors.addAll(writeErrors);
     copy.harms.addAll(harms);
     copy.finalRows.putAll(finalRows);
-    copy.finalColumns.putAll(finalColumns);
-    copy.events.addAll(events);
-    copy.early.addAll(early);
-    copy.claims.addAll(claims);
-    copy.shapes.addAll(shapes);
-    copy.committed.addAll(committed);
-    copy.uncommitted.addAll(uncommitted);
-    copy.disturbed.putAll(disturbed);
-    copy.excuses.addAll(excuses);
+    copy.output = output;
+    copy.outputWithoutCauses = outputWithoutCauses;
+    copy.arrivals.putAll(arrivals);
     copy.topicsWithNotes.addAll(topicsWithNotes);
     copy.topicsWithExcludedNotes.addAll(topicsWithExcludedNotes);
     copy.strikes.putAll(strikes);
+    copy.strikesThatMet = strikesThatMet;
     copy.purges.addAll(purges);
     copy.calms.addAll(calms);
     copy.burdens.addAll(burdens);
@@ -102,13 +95,11 @@ public final class History {
   }
 
   public void disturb(long pos, Table... tables) {
-    Stream.of(tables).forEach(table -> disturbed.merge(table, pos, Math::min));
+    Stream.of(tables).forEach(table -> causes.disturb(table.toString(), pos));
   }
 
-  public boolean excuses(Excuse.Cause cause, Table table, long pos) {
-    return excuses.stream()
-        .anyMatch(one ->
-            one.cause() == cause && one.tables().contains(table) && one.positions().holds(pos));
+  public void excuse(Causes.Kind kind, long fromPos, long toPos, Table... tables) {
+    Stream.of(tables).forEach(table -> causes.excuse(kind, table.toString(), fromPos, toPos));
   }
 
   /** The committed transactions, by position. */
@@ -116,27 +107,5 @@ public final class History {
     NavigableMap<Long, Sent> log = new TreeMap<>();
     sent.stream().filter(s -> s.stamp() != null).forEach(s -> log.put(s.stamp().pos(), s));
     return log;
-  }
-
-  public static List<Lane> lanes() {
-    List<Lane> lanes = new ArrayList<>();
-    for (Table table : Table.values()) {
-      for (int number = 0; number < table.lanes; number++) {
-        lanes.add(new Lane(table, number));
-      }
-    }
-    return lanes;
-  }
-
-  public List<Event> eventsOf(Lane lane) {
-    return events.stream().filter(event -> event.lane().equals(lane)).toList();
-  }
-
-  public List<Claim> claimsOf(Lane lane) {
-    return claims.stream().filter(claim -> claim.lane().equals(lane)).toList();
-  }
-
-  public List<Shape> shapesOf(Lane lane) {
-    return shapes.stream().filter(shape -> shape.lane().equals(lane)).toList();
   }
 }

@@ -1,7 +1,8 @@
 package dev.tidemark.acceptance.history;
 
+import dev.tidemark.checker.evidence.Received;
+import dev.tidemark.checker.evidence.Report;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -9,18 +10,22 @@ import java.util.Set;
  *
  * @param holdersBefore the topics that had a note before the purge, internal ones included
  * @param holdersAfter those that still had one after it
+ * @param progress the latest report on each of the table's lanes
  */
 public record Purge(
     Set<String> holdersBefore,
     Set<String> holdersAfter,
-    List<Event> events,
-    Map<Lane, Claim> progress) {
+    List<Found> records,
+    List<Report> progress) {
   public static final Table TABLE = Table.PARCELS;
 
   /** Every note of that table has this in it. */
   public static final String MARKER = "pur93d";
 
-  public Purge with(List<Event> otherEvents) {
-    return new Purge(holdersBefore, holdersAfter, otherEvents, progress);
+  /** A record of the table's topic. */
+  public record Found(int lane, Received record, boolean hasNote) {}
+
+  public Purge with(List<Found> otherRecords) {
+    return new Purge(holdersBefore, holdersAfter, otherRecords, progress);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.acceptance.history;
 
+import dev.tidemark.checker.evidence.RowIdentity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,18 @@ public record Row(int hash, Map<String, String> cells) {
   @Override
   public String toString() {
     return cells.toString();
+  }
+
+  /** The checker's name for a row, or for none. */
+  public static long identity(Row row) {
+    if (row == null) {
+      return RowIdentity.NONE;
+    }
+    long sum = 0;
+    for (Map.Entry<String, String> cell : row.cells.entrySet()) {
+      sum += RowIdentity.cell(RowIdentity.column(cell.getKey()), cell.getValue());
+    }
+    return RowIdentity.row(sum);
   }
 
   public String get(String column) {

@@ -13,8 +13,8 @@ public record Sent(long receipt, List<Step> steps, Answer answer, long answerMil
     NONE
   }
 
-  /** The source's own id and position for a commit. */
-  public record Stamp(long txid, long pos) {}
+  /** The source's own id, position and time for a commit. */
+  public record Stamp(long txid, long pos, long commitMicros) {}
 
   public Sent stamped(Stamp logged) {
     return new Sent(receipt, steps, answer, answerMillis, logged);

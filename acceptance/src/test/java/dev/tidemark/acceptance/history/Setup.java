@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 public record Setup(
     String pipeline, String source, String format, String topics, int shards, Set<Trait> traits) {
   public static final int MAX_CONNECTIONS = 10;
+  private static final int DEFAULT_CONNECTIONS = 16;
   public static final List<Table> BULKY = List.of(Table.RESHAPED, Table.SCANS);
 
   public Setup(String source, String format, String topics, int shards, Trait... traits) {
@@ -17,6 +18,10 @@ public record Setup(
 
   public boolean has(Trait trait) {
     return traits.contains(trait);
+  }
+
+  public int maxConnections() {
+    return has(Trait.DEFAULTS) ? DEFAULT_CONNECTIONS : MAX_CONNECTIONS;
   }
 
   public boolean bulky() {

@@ -10,5 +10,9 @@ public enum Trait {
   NEIGHBOURS,
   /** PostgreSQL has a synchronous standby, which serves reads and can take over. */
   STANDBY,
-  THREE_BROKERS
+  THREE_BROKERS,
+  /**
+   * The config has no setting that tunes or limits the copy, so the brake alone holds reads back.
+   */
+  DEFAULTS
 }

@@ -1,5 +1,5 @@
 /**
- * What writers sent and consumers received. Plain values, so that a test can plant faults in them.
+ * What writers sent, and what a trial saw. Plain values, so that a test can plant faults in them.
  */
 @NullMarked
 package dev.tidemark.acceptance.history;

@@ -2,9 +2,12 @@ package dev.tidemark.acceptance.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.Callable;
 
 public final class Time {
+  public static final Duration PATIENCE = Duration.ofMinutes(3);
+
   private Time() {}
 
   public static void sleepMillis(long millis) {
@@ -23,7 +26,7 @@ public final class Time {
 
   public static void await(String what, long everyMillis, Callable<Boolean> condition)
       throws Exception {
-    long deadlineMillis = System.currentTimeMillis() + 180_000;
+    long deadlineMillis = System.currentTimeMillis() + PATIENCE.toMillis();
     while (!condition.call()) {
       assertThat(System.currentTimeMillis()).as("waiting for " + what).isLessThan(deadlineMillis);
       sleepMillis(everyMillis);

@@ -1,15 +1,10 @@
 package dev.tidemark.acceptance.promises;
 
 public enum Promise {
-  EXACT,
-  NOTHING_LOST,
-  STABLE,
+  /** All that the checker judges: P1 to P3, and the topics progress, early and schemas. */
+  OUTPUT,
   HARMLESS,
   PROMPT,
-  THRIFTY,
-  PROGRESS,
-  EARLY,
-  SCHEMAS,
   COMMANDS,
   DISCREET,
   PURGED,

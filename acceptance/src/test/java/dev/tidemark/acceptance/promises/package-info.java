@@ -1,6 +1,6 @@
 /**
- * Judges a history. What a table held at each position follows from what the writers sent and from
- * the positions that the source itself gave their commits, never from Tidemark's output.
+ * Judges a trial. The checker has judged its output, and this package adds what only a trial can
+ * see: harm to the source, lag, exit codes, leaks, and whether the trial itself was sound.
  */
 @NullMarked
 package dev.tidemark.acceptance.promises;

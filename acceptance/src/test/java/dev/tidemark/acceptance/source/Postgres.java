@@ -13,6 +13,7 @@ import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.promises.Conduct;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -34,6 +35,8 @@ public final class Postgres implements Database {
 
   /** Not captured, so Tidemark never locks it. */
   private static final String SPARE = "witness.spare";
+
+  private static final long YEAR_2000_MICROS = 946_684_800_000_000L;
 
   private final Superuser server;
   private final Bystander bystander;
@@ -231,7 +234,8 @@ public final class Postgres implements Database {
   }
 
   /**
-   * In pgoutput, an Insert's first value starts at byte 14, and a Commit is reported at its end.
+   * In pgoutput, an Insert's first value starts at byte 14, and a Commit's time at byte 19. A
+   * Commit is reported at its end.
    */
   @Override
   public Map<Long, Sent.Stamp> stamps() throws SQLException {
@@ -249,7 +253,9 @@ public final class Postgres implements Database {
         if (messages.getString(1).equals("I")) {
           receipt = Long.parseLong(new String(messages.getBytes(4), UTF_8));
         } else if (messages.getString(1).equals("C")) {
-          stamps.putIfAbsent(receipt, new Sent.Stamp(messages.getLong(2), messages.getLong(3)));
+          long commitMicros = ByteBuffer.wrap(messages.getBytes(4)).getLong(5) + YEAR_2000_MICROS;
+          stamps.putIfAbsent(
+              receipt, new Sent.Stamp(messages.getLong(2), messages.getLong(3), commitMicros));
         }
       }
     }

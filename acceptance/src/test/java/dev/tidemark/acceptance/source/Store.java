@@ -15,6 +15,7 @@ import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreSnapshot;
 import dev.tidemark.store.protocol.ColumnSpec;
 import dev.tidemark.store.protocol.ColumnType;
+import dev.tidemark.store.protocol.Commit;
 import dev.tidemark.store.protocol.TableDefinition;
 import dev.tidemark.store.protocol.TableSpec;
 import dev.tidemark.store.protocol.Transaction;
@@ -30,12 +31,9 @@ public final class Store implements Database {
   private final Map<Table, Long> relations = new EnumMap<>(Table.class);
   private final Map<Table, List<String>> columns = new ConcurrentHashMap<>();
   private final Map<Long, Sent.Stamp> stamps = new ConcurrentHashMap<>();
+  private final Map<Long, Commit> answers = new ConcurrentHashMap<>();
   private final long receipts;
-
-  /**
-   * After a restart the store offers expired log again, but without the definitions that it needs.
-   */
-  private long expiredPos;
+  private long readPos;
 
   Store(String url) {
     this.url = url;
@@ -79,7 +77,7 @@ public final class Store implements Database {
 
   @Override
   public Session connect() {
-    return new StoreSession(client(), relations, columns, receipts, stamps);
+    return new StoreSession(client(), relations, columns, receipts, answers);
   }
 
   @Override
@@ -129,7 +127,6 @@ public final class Store implements Database {
     readLog();
     try (StoreClient client = client()) {
       client.expireLog();
-      expiredPos = client.status().logStart();
     }
   }
 
@@ -139,7 +136,7 @@ public final class Store implements Database {
     return stamps;
   }
 
-  /** An acknowledgement carries its stamp. This finds those of commits whose answer was lost. */
+  /** The log must agree with every answer, and also has the commits whose answer was lost. */
   private void readLog() {
     LogHandler handler =
         new LogHandler() {
@@ -147,15 +144,19 @@ public final class Store implements Database {
 
           @Override
           public void begin(long pos, long txid, long timeMicros) {
-            stamp = new Sent.Stamp(txid, pos);
+            stamp = new Sent.Stamp(txid, pos, timeMicros);
           }
 
           @Override
           public void change(TableDefinition table, Slice before, Slice after) {
             if (table.relation() == receipts && before == null) {
-              Sent.Stamp acknowledged =
-                  stamps.put(Long.parseLong(Image.values(after, 1).getFirst()), stamp);
-              assertThat(acknowledged).isIn(null, stamp);
+              long receipt = Long.parseLong(Image.values(after, 1).getFirst());
+              stamps.put(receipt, stamp);
+              Commit answer = answers.get(receipt);
+              if (answer != null) {
+                assertThat(List.of(answer.txid(), answer.pos()))
+                    .containsExactly(stamp.txid(), stamp.pos());
+              }
             }
           }
 
@@ -170,10 +171,11 @@ public final class Store implements Database {
         };
     long endPos = position();
     try (StoreClient client = client()) {
-      LogReader log = client.log(Math.max(expiredPos, client.status().logStart()));
+      LogReader log = client.log(Math.max(readPos, client.status().logStart()));
       while (log.pos() < endPos) {
         log.poll(handler, 100);
       }
+      readPos = log.pos();
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.acceptance.source;
 
-import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Step;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.model.row.Image;
@@ -17,13 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Turns steps into the store's transactions. All sessions share the columns and the stamps. */
+/** Turns steps into the store's transactions. All sessions share the columns and the answers. */
 record StoreSession(
     StoreClient client,
     Map<Table, Long> relations,
     Map<Table, List<String>> columns,
     long receipts,
-    Map<Long, Sent.Stamp> stamps)
+    Map<Long, Commit> answers)
     implements Database.Session {
 
   @Override
@@ -32,8 +31,7 @@ record StoreSession(
     steps.forEach(step -> add(transaction, step));
     transaction.insert(receipts, Image.of(List.of(Long.toString(receipt))));
     if (commit) {
-      Commit done = client.commit(transaction);
-      stamps.put(receipt, new Sent.Stamp(done.txid(), done.pos()));
+      answers.put(receipt, client.commit(transaction));
     } else {
       client.begin(transaction).rollBack();
     }

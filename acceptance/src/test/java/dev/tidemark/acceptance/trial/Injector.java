@@ -1,10 +1,8 @@
 package dev.tidemark.acceptance.trial;
 
-import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Step;
-import dev.tidemark.acceptance.history.Stretch;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Daemon;
 import dev.tidemark.acceptance.process.Deed;
@@ -13,10 +11,11 @@ import dev.tidemark.acceptance.source.Database;
 import dev.tidemark.acceptance.source.Postgres;
 import dev.tidemark.acceptance.source.Server;
 import dev.tidemark.acceptance.source.StandbyPair;
+import dev.tidemark.acceptance.source.Store;
+import dev.tidemark.checker.evidence.Causes;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -98,7 +97,7 @@ final class Injector {
         operator.expect(0, "", "pause");
         operator.expect(0, "", "resume");
       }
-      case DISCARD_LOG -> lose(Excuse.Cause.LOST_LOG, status, database::discardLog);
+      case DISCARD_LOG -> lose(Causes.Kind.LOST_LOG, status, this::discardLog);
       case CROWD -> crowd(status);
       case LOSE_CHECKPOINTS -> loseTopics(status, "_checkpoints");
       case LOSE_CATALOG -> loseTopics(status, "_catalog");
@@ -199,7 +198,7 @@ final class Injector {
 
   private void loseTopics(JsonNode status, String... suffixes) throws Exception {
     lose(
-        Excuse.Cause.LOST_TOPIC,
+        Causes.Kind.LOST_TOPIC,
         status,
         () -> {
           try (Admin admin = operator.kafka()) {
@@ -213,23 +212,36 @@ final class Injector {
     }
   }
 
-  private void lose(Excuse.Cause cause, JsonNode status, Deed loss) throws Exception {
+  /**
+   * The store's log is the only record of its commits' times, so none may come between its last
+   * reading and its loss.
+   */
+  void discardLog() throws Exception {
+    if (database instanceof Store store) {
+      store.stamps();
+      writers.betweenWrites(store::discardLog);
+    } else {
+      database.discardLog();
+    }
+  }
+
+  private void lose(Causes.Kind cause, JsonNode status, Deed loss) throws Exception {
     history.disturb(Operator.reachedPos(status), Table.values());
     cluster.whileDead(() -> {
       Time.sleepMillis(OUTAGE_MILLIS);
       loss.run();
     });
-    if (cause == Excuse.Cause.LOST_LOG) {
+    if (cause == Causes.Kind.LOST_LOG) {
       cluster.awaitNodes();
       excuseUntilMergersPass(cause, Operator.reachedPos(status));
     } else {
-      excuse(cause, Operator.reachedPos(status), Long.MAX_VALUE, Table.values());
+      history.excuse(cause, Operator.reachedPos(status), Long.MAX_VALUE, Table.values());
     }
   }
 
-  private void excuseUntilMergersPass(Excuse.Cause cause, long fromPos) throws Exception {
+  private void excuseUntilMergersPass(Causes.Kind cause, long fromPos) throws Exception {
     operator.expect(0, "", "resume");
-    excuse(cause, fromPos, database.position(), Table.values());
+    history.excuse(cause, fromPos, database.position(), Table.values());
   }
 
   private void rewrite(Table table, Step.Triggers triggers, JsonNode status) throws Exception {
@@ -238,17 +250,17 @@ final class Injector {
     define(new Step.Rewrite(table, "rewritten " + ++definitions, triggers));
     if (triggers != Step.Triggers.ON) {
       Time.sleepMillis(FINDING_DDL_MILLIS);
-      excuse(Excuse.Cause.HIDDEN_DDL, fromPos, database.position(), table);
+      history.excuse(Causes.Kind.HIDDEN_DDL, fromPos, database.position(), table);
     }
     if (triggers == Step.Triggers.DISABLED) {
       history.disturb(Operator.reachedPos(status), Table.values());
-      excuseUntilMergersPass(Excuse.Cause.LOST_LOG, Operator.reachedPos(status));
+      excuseUntilMergersPass(Causes.Kind.LOST_LOG, Operator.reachedPos(status));
     }
   }
 
   private void unpublish(Table table, JsonNode status) throws Exception {
     history.disturb(Operator.reachedPos(status), table);
-    excuse(Excuse.Cause.UNPUBLISHED, Operator.reachedPos(status), Long.MAX_VALUE, table);
+    history.excuse(Causes.Kind.UNPUBLISHED, Operator.reachedPos(status), Long.MAX_VALUE, table);
     Connection inTheWay = ((Postgres) database).unpublish(table);
     cluster.whileFrozen(() -> {
       inTheWay.close();
@@ -259,15 +271,6 @@ final class Injector {
   /** Once every table is live again, nothing is excused any longer. */
   void recover() throws Exception {
     operator.awaitLive();
-    long pos = database.position();
-    history.excuses.replaceAll(open ->
-        new Excuse(
-            open.cause(),
-            open.tables(),
-            new Stretch(open.positions().from(), Math.min(open.positions().to(), pos))));
-  }
-
-  void excuse(Excuse.Cause cause, long fromPos, long toPos, Table... tables) {
-    history.excuses.add(new Excuse(cause, Set.of(tables), new Stretch(fromPos, toPos)));
+    history.causes.endAt(database.position());
   }
 }

@@ -3,7 +3,6 @@ package dev.tidemark.acceptance.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.acceptance.consumer.Latecomer;
-import dev.tidemark.acceptance.history.Event;
 import dev.tidemark.acceptance.history.Purge;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.process.Time;
@@ -33,7 +32,7 @@ final class LateExclusion {
     latecomer = new Latecomer(operator.bootstrap(), setup);
   }
 
-  /** The writers and the recorder must have finished. */
+  /** The writers and the checker must have finished. */
   void run(Injector injector) throws Exception {
     operator.configure(Trial.LATER_READ_CAP_MB_S, Purge.TABLE);
     cluster.whileDead(() -> {});
@@ -50,7 +49,7 @@ final class LateExclusion {
   private void purge() throws Exception {
     String topic = setup.topicOf(Purge.TABLE);
     Set<String> holdersBefore = latecomer.topicsWith(Purge.MARKER);
-    List<Event> whole = latecomer.events(Purge.TABLE);
+    List<Purge.Found> whole = latecomer.records(Purge.TABLE);
     operator.expect(0, "purge", "check");
     operator.expect(0, topic, "purge");
     try (Admin admin = operator.kafka()) {
@@ -62,7 +61,7 @@ final class LateExclusion {
       operator.expect(1, GROUP, "purge", "--yes");
       admin.deleteConsumerGroups(List.of(GROUP)).all().get();
     }
-    assertThat(latecomer.events(Purge.TABLE).size())
+    assertThat(latecomer.records(Purge.TABLE).size())
         .as("records after a listing and a refused purge")
         .isEqualTo(whole.size());
 
@@ -75,8 +74,8 @@ final class LateExclusion {
             new Purge(
                 holdersBefore,
                 holdersOnceTrimmed(),
-                latecomer.events(Purge.TABLE),
-                latecomer.progress()));
+                latecomer.records(Purge.TABLE),
+                latecomer.progress(Purge.TABLE)));
   }
 
   private Set<String> holdersOnceTrimmed() throws Exception {

@@ -1,11 +1,22 @@
 package dev.tidemark.acceptance.trial;
 
 import dev.tidemark.acceptance.consumer.Eavesdropper;
-import dev.tidemark.acceptance.consumer.Recorder;
+import dev.tidemark.acceptance.consumer.StockArrow;
+import dev.tidemark.acceptance.history.Arrival;
 import dev.tidemark.acceptance.history.History;
+import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Stretch;
+import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
+import dev.tidemark.checker.Checker;
+import dev.tidemark.checker.Pipeline;
+import dev.tidemark.checker.consumer.Decoded;
+import dev.tidemark.checker.consumer.Delivery;
+import dev.tidemark.checker.evidence.Evidence;
+import dev.tidemark.checker.evidence.Received;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What every trial has around its faults: writers, consumers, and a calm at the end. */
 final class Observation implements AutoCloseable {
@@ -15,7 +26,8 @@ final class Observation implements AutoCloseable {
   private final Operator operator;
   private final Database database;
   private final History history;
-  private final Recorder recorder;
+  private final WritersLog log = new WritersLog();
+  private final Checker checker;
   private final Eavesdropper eavesdropper;
 
   /** Kafka must be up, and no node yet. */
@@ -24,9 +36,43 @@ final class Observation implements AutoCloseable {
     this.database = database;
     this.writers = writers;
     history = operator.history();
-    recorder = new Recorder(operator.bootstrap(), history);
+    checker =
+        Checker.start(pipeline(), operator.installation().folder(), Checker.Mode.EVERY_POSITION);
+    checker.observe(this::received);
+    checker.followOutput();
     eavesdropper = new Eavesdropper(operator.bootstrap(), history);
     writers.start();
+  }
+
+  private Pipeline pipeline() {
+    Setup setup = history.setup;
+    Map<String, Evidence.Output> outputs = new HashMap<>();
+    for (Table table : Table.values()) {
+      outputs.put(
+          table.toString(), new Evidence.Output(setup.topicOf(table), setup.formatOf(table)));
+    }
+    return new Pipeline(
+        setup.pipeline(),
+        Map.of("bootstrap.servers", operator.bootstrap()),
+        () -> log,
+        history.causes,
+        outputs);
+  }
+
+  private void received(Delivery delivery, Decoded decoded) {
+    Table table = Table.named(delivery.lane().table());
+    if (decoded.records().stream().anyMatch(Received::read)) {
+      history.lastReadPos.merge(table, delivery.pos(), Math::max);
+    }
+    if (decoded.records().stream().anyMatch(record -> record.commit() != 0)) {
+      history.arrivals.merge(
+          delivery.pos(),
+          new Arrival(delivery.record().timestamp(), System.currentTimeMillis()),
+          Arrival::latest);
+    }
+    if (decoded.format().equals("arrow")) {
+      StockArrow.requireSame(delivery.record().value(), decoded.records());
+    }
   }
 
   /** The faults must be over, and every table live. */
@@ -37,9 +83,24 @@ final class Observation implements AutoCloseable {
     history.calms.add(new Stretch(calmMillis, System.currentTimeMillis()));
     writers.finish(history, sourceCrashes);
     operator.awaitLive();
-    recorder.finish();
+    judgeOutput();
     history.burdens.addAll(database.burdens());
     history.writeErrors.addAll(database.harmToOthers());
+  }
+
+  private void judgeOutput() {
+    log.complete(history.log());
+    history.output = checker.check(Time.PATIENCE);
+    // Shown at once, as it would be lost if a later step of the trial gave up.
+    System.out.println(
+        history.setup + " is " + history.output.summary() + " " + history.output.findings());
+    history.strikesThatMet =
+        history.strikes.entrySet().stream()
+            .filter(strike -> !checker.wasLiveAfter(strike.getValue().toString(), strike.getKey()))
+            .count();
+    history.causes.withdraw();
+    history.outputWithoutCauses = checker.check(Time.PATIENCE);
+    checker.close();
   }
 
   /** Leaves the pipeline damaged, so it comes last. */
@@ -50,7 +111,7 @@ final class Observation implements AutoCloseable {
 
   @Override
   public void close() {
-    recorder.close();
+    checker.close();
     eavesdropper.close();
   }
 }

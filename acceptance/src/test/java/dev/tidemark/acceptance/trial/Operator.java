@@ -44,37 +44,26 @@ record Operator(
         new StringBuilder(
             """
             name = "%s"
-            shards = %d
-            [source]
-            url = "%s"
             %s
-            include = ["public.*"]
-            exclude = ["public.Vault", "public.safe", "public.card%%", "public.secerts"]
-            max_connections = %d
-            max_slowdown_percent = 0
-            max_read_mb_s = %s
-            [kafka]
-            bootstrap = "%s"
-            [output]
-            topics = "%s"
-            tombstones = true
-            [copy]
-            chunk_mb = %s
-            [node]
-            spill_directory = "."
+            source.url = "%s"
+            %s
+            source.include = ["public.*"]
+            source.exclude = ["public.Vault", "public.safe", "public.card%%", "public.secerts"]
+            kafka.bootstrap = "%s"
+            output.topics = "%s"
+            output.tombstones = true
+            node.spill_directory = "."
             """
                 .formatted(
                     setup.pipeline(),
-                    setup.shards(),
+                    setup.has(Trait.DEFAULTS) ? "" : tuning(readCapMbS),
                     sourceUrl,
                     replicaUrls.isEmpty()
                         ? ""
-                        : "replicas = " + JsonMapper.shared().writeValueAsString(replicaUrls),
-                    Setup.MAX_CONNECTIONS,
-                    readCapMbS,
+                        : "source.replicas = "
+                            + JsonMapper.shared().writeValueAsString(replicaUrls),
                     bootstrap,
-                    setup.topics(),
-                    chunkMb(setup)));
+                    setup.topics()));
     for (Table table : Table.values()) {
       config.append(
           "[tables.\"%s\"]\nformat = \"%s\"\npartitions = %d\n"
@@ -85,6 +74,19 @@ record Operator(
               : "");
     }
     return config.toString();
+  }
+
+  /** Small chunks and a steady cap make a copy of small tables last through its faults. */
+  private String tuning(double readCapMbS) {
+    return """
+    shards = %d
+    source.max_connections = %d
+    source.max_slowdown_percent = 0
+    source.max_read_mb_s = %s
+    copy.chunk_mb = %s
+    """
+        .formatted(
+            history.setup.shards(), Setup.MAX_CONNECTIONS, readCapMbS, chunkMb(history.setup));
   }
 
   private static double chunkMb(Setup setup) {

@@ -7,10 +7,11 @@ import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.history.Trait;
 import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
-import dev.tidemark.acceptance.promises.Verdict;
+import dev.tidemark.acceptance.promises.Assessment;
 import dev.tidemark.acceptance.source.Database;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -69,6 +70,9 @@ public final class RemoteTrial implements Callable<Integer> {
       description = "Two tables of 40 MB or more. Raise --read-cap to match.")
   boolean bulky;
 
+  @Option(names = "--defaults", description = "No cap or other tuning; the brake is on.")
+  boolean defaults;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new RemoteTrial()).execute(arguments));
   }
@@ -82,7 +86,7 @@ public final class RemoteTrial implements Callable<Integer> {
             format,
             topics,
             4,
-            bulky ? Set.of(Trait.BULKY) : Set.of());
+            traits());
     History history = new History(setup);
     Installation installation = Installation.in(Files.createDirectories(folder.toAbsolutePath()));
     try (Database database = Database.at(sourceUrl, setup);
@@ -103,10 +107,21 @@ public final class RemoteTrial implements Callable<Integer> {
         observation.misuse();
       }
     }
-    Verdict verdict = Verdict.on(history);
+    Assessment verdict = Assessment.of(history);
     System.out.println(
         setup + (verdict.brokenPromises().isEmpty() ? " passed " : " FAILED ") + verdict);
     return verdict.brokenPromises().isEmpty() ? 0 : 1;
+  }
+
+  private Set<Trait> traits() {
+    Set<Trait> traits = EnumSet.noneOf(Trait.class);
+    if (bulky) {
+      traits.add(Trait.BULKY);
+    }
+    if (defaults) {
+      traits.add(Trait.DEFAULTS);
+    }
+    return traits;
   }
 
   /** A command or DDL may meet a fault here, so its failure means nothing. */

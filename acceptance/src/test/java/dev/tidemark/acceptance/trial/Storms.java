@@ -1,16 +1,17 @@
 package dev.tidemark.acceptance.trial;
 
-import dev.tidemark.acceptance.history.Excuse;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.process.Deed;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.source.Database;
 import dev.tidemark.acceptance.source.Postgres;
+import dev.tidemark.checker.evidence.Causes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import tools.jackson.databind.JsonNode;
 
@@ -36,9 +37,11 @@ final class Storms {
     BUILD_INDEX
   }
 
-  /** None of these is swapped, or its identity would be given back to the other table. */
   private static final List<Table> REFUSED =
-      List.of(Table.PARCELS, Table.PINGS, Table.PEOPLE, Table.TIES);
+      List.of(Table.PARCELS, Table.PINGS, Table.PEOPLE, Table.HEAP, Table.TIES);
+
+  private static final Map<Table, Table> SWAPPED =
+      Map.of(Table.HEAP, Table.EMPTIED, Table.EMPTIED, Table.HEAP);
 
   private static final List<Fault> AFTERSHOCKS =
       List.of(Fault.KILL_MERGER, Fault.FREEZE_MERGER, Fault.KILL_RELAY, Fault.FREEZE_COORDINATOR);
@@ -108,7 +111,7 @@ final class Storms {
       setIdentity(table, "FULL");
     }
     refused.clear();
-    if (history.excuses.stream().anyMatch(excuse -> excuse.positions().holds(Long.MAX_VALUE))) {
+    if (history.causes.anyOpen()) {
       // Waiting for live gives up on a failed table, so each must first have mended itself.
       long pos = database.position();
       Time.await(
@@ -132,12 +135,14 @@ final class Storms {
       }
       case CRASH_SOURCE -> injector.inject(Fault.CRASH_SOURCE, status);
       case DISCARD_LOG -> {
-        excuseFrom(Operator.reachedPos(status), Excuse.Cause.LOST_LOG, Table.values());
-        database.discardLog();
+        excuseFrom(Operator.reachedPos(status), Causes.Kind.LOST_LOG, Table.values());
+        injector.discardLog();
       }
       case SWAP_NAMES -> {
-        excuseFrom(database.position(), Excuse.Cause.UNPUBLISHED, Table.HEAP, Table.EMPTIED);
+        excuseFrom(database.position(), Causes.Kind.UNPUBLISHED, Table.HEAP, Table.EMPTIED);
         writers.swap(Table.HEAP, Table.EMPTIED, history);
+        // A replica identity goes with its table, and so must be given back under the other name.
+        refused.replaceAll(table -> SWAPPED.getOrDefault(table, table));
       }
       case REFUSE_BRIEFLY -> {
         Table table = refuse(pick(REFUSED));
@@ -150,7 +155,7 @@ final class Storms {
   }
 
   private Table refuse(Table table) throws Exception {
-    excuseFrom(database.position(), Excuse.Cause.UNPUBLISHED, table);
+    excuseFrom(database.position(), Causes.Kind.UNPUBLISHED, table);
     setIdentity(table, "DEFAULT");
     return table;
   }
@@ -159,9 +164,9 @@ final class Storms {
     writers.betweenWrites(() -> ((Postgres) database).setIdentity(table, identity));
   }
 
-  private void excuseFrom(long pos, Excuse.Cause cause, Table... tables) {
+  private void excuseFrom(long pos, Causes.Kind cause, Table... tables) {
     history.disturb(pos, tables);
-    injector.excuse(cause, pos, Long.MAX_VALUE, tables);
+    history.excuse(cause, pos, Long.MAX_VALUE, tables);
   }
 
   private <T> T pick(List<T> choices) {

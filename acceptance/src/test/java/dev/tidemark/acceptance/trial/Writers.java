@@ -127,13 +127,7 @@ final class Writers implements AutoCloseable {
     Map<Long, Sent.Stamp> stamps = database.stamps();
     ledger.all().forEach(one -> history.sent.add(one.stamped(stamps.get(one.receipt()))));
     for (Table table : Table.values()) {
-      List<String> columns = new ArrayList<>(Table.COLUMNS);
-      for (Sent one : history.log().values()) {
-        if (one.steps().getFirst() instanceof Step.AddColumn added && added.table() == table) {
-          columns.add(added.name());
-        }
-      }
-      history.finalColumns.put(table, columns);
+      List<String> columns = WritersLog.columns(table, history.log().values());
       history.finalRows.put(table, database.rows(table, columns));
     }
   }

@@ -2,6 +2,7 @@ package dev.tidemark.bench.trial;
 
 import static dev.tidemark.bench.Result.rounded;
 
+import dev.tidemark.audit.Checkers;
 import dev.tidemark.bench.trial.WriterWatch.Moment;
 import dev.tidemark.checker.Checker;
 import dev.tidemark.checker.Verdict;
@@ -57,7 +58,7 @@ public final class Trial {
   public Verdict check() {
     log.accept("checking the output");
     // This mode keeps nothing in its folder.
-    try (Checker checker = Checker.start(machines.config(), Path.of(""), Checker.Mode.DIGEST)) {
+    try (Checker checker = Checkers.start(machines.config(), Path.of(""), Checker.Mode.DIGEST)) {
       Verdict verdict = checker.check(PATIENCE);
       if (verdict.exact()) {
         machines.succeed();

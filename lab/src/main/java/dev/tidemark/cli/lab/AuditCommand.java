@@ -1,8 +1,8 @@
 package dev.tidemark.cli.lab;
 
+import dev.tidemark.audit.Audit;
+import dev.tidemark.audit.AuditPart;
 import dev.tidemark.checker.Verdict;
-import dev.tidemark.checker.audit.Audit;
-import dev.tidemark.checker.audit.AuditPart;
 import dev.tidemark.cli.ConfigOption;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;

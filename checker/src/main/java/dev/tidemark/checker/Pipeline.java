@@ -1,0 +1,21 @@
+package dev.tidemark.checker;
+
+import dev.tidemark.checker.evidence.Causes;
+import dev.tidemark.checker.evidence.Deadline;
+import dev.tidemark.checker.evidence.Evidence;
+import dev.tidemark.checker.source.SourceLog;
+import java.util.Map;
+
+/**
+ * What the checker is told about the pipeline that it judges.
+ *
+ * @param kafka the properties with which a stock client reaches the brokers
+ * @param source opens the source's history from the present on, each time that it is called
+ * @param outputs by table, the topic and format that it must have; any will do for one left out
+ */
+public record Pipeline(
+    String name,
+    Map<String, Object> kafka,
+    Deadline.Attempt<SourceLog> source,
+    Causes causes,
+    Map<String, Evidence.Output> outputs) {}

@@ -1,0 +1,63 @@
+package dev.tidemark.checker.consumer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.checker.evidence.Evidence;
+import dev.tidemark.checker.evidence.Received;
+import dev.tidemark.checker.evidence.RowIdentity;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * A Kafka record of a table, as its headers name it.
+ *
+ * @param part numbers the records that share a seq
+ */
+public record Delivery(
+    ConsumerRecord<byte[], byte[]> record, Evidence.LaneName lane, long seq, int part, long pos) {
+
+  public static Delivery of(ConsumerRecord<byte[], byte[]> record) {
+    return new Delivery(
+        record,
+        new Evidence.LaneName(header(record, "table"), optionalNumber(record, "lane")),
+        Long.parseLong(header(record, "seq")),
+        optionalNumber(record, "part"),
+        Long.parseLong(header(record, "pos")));
+  }
+
+  boolean agreesWith(Decoded decoded) {
+    Received first = decoded.records().getFirst();
+    Received last = decoded.records().getLast();
+    long lastSeq =
+        decoded.format().equals("arrow") ? Long.parseLong(header(record, "last_seq")) : seq;
+    return first.seq() == seq && last.seq() == lastSeq && first.pos() == pos && last.pos() == pos;
+  }
+
+  /** Of all that a resend must keep: the partition, the key, the value and the headers. */
+  long hash() {
+    long hash = RowIdentity.mix(RowIdentity.column(record.topic()), record.partition());
+    hash =
+        RowIdentity.mix(
+            hash,
+            RowIdentity.mix(RowIdentity.bytes(record.key()), RowIdentity.bytes(record.value())));
+    for (Header header : record.headers()) {
+      hash =
+          RowIdentity.mix(
+              hash,
+              RowIdentity.mix(RowIdentity.column(header.key()), RowIdentity.bytes(header.value())));
+    }
+    return hash;
+  }
+
+  private static int optionalNumber(ConsumerRecord<byte[], byte[]> record, String name) {
+    return record.headers().lastHeader(name) == null ? 0 : Integer.parseInt(header(record, name));
+  }
+
+  private static String header(ConsumerRecord<byte[], byte[]> record, String name) {
+    Header header = record.headers().lastHeader(name);
+    if (header == null || header.value() == null) {
+      throw new Malformed("it lacks the header " + name);
+    }
+    return new String(header.value(), UTF_8);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.checker.consumer;
+
+import dev.tidemark.checker.evidence.Digest;
+import dev.tidemark.checker.evidence.Received;
+import dev.tidemark.checker.evidence.RowIdentity;
+import org.jspecify.annotations.Nullable;
+
+/** A record's fields as any format names them, and the rules that tie them together. */
+final class Fields {
+  long seq;
+  long pos;
+  String op = "";
+  long count;
+  Images.Image before = Images.Image.NONE;
+  Images.Image after = Images.Image.NONE;
+  long txid;
+  long commitMicros;
+  @Nullable String origin;
+  boolean last;
+  boolean exact;
+
+  Received toReceived() {
+    boolean hasBefore = before.identity() != RowIdentity.NONE;
+    boolean hasAfter = after.identity() != RowIdentity.NONE;
+    boolean fits =
+        switch (op) {
+          case "read", "insert" -> !hasBefore && hasAfter;
+          case "update" -> hasBefore && hasAfter;
+          case "delete" -> hasBefore && !hasAfter;
+          case "truncate" -> !hasBefore && !hasAfter;
+          default -> false;
+        };
+    Malformed.unless(fits, "its op does not fit its images");
+    Malformed.unless(count > 0 || op.equals("truncate"), "its count is not positive");
+    Malformed.unless(
+        origin == null || origin.equals("boundary") || origin.equals("repair"),
+        "its origin is unknown");
+    boolean business = origin == null && !op.equals("read") && !op.equals("truncate");
+    Malformed.unless(!business || (txid != 0 && commitMicros != 0), "it lacks txid or ts");
+    long commit = business ? RowIdentity.commit(txid, commitMicros) : 0;
+    Digest digest = after.digest().plus(before.digest(), -1);
+    return new Received(
+        seq,
+        pos,
+        count,
+        before.identity(),
+        after.identity(),
+        commit,
+        digest,
+        op.equals("read"),
+        last,
+        exact);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.tidemark.checker.consumer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tidemark.checker.evidence.Appearance;
+import dev.tidemark.checker.evidence.Digest;
+import dev.tidemark.checker.evidence.RowIdentity;
+import java.io.ByteArrayOutputStream;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Builds the images of one Kafka record, cell by cell, in the order of their columns. */
+final class Images {
+  /** A row, by its identity and by what it adds to a digest. */
+  record Image(long identity, Digest digest) {
+    static final Image NONE = new Image(RowIdentity.NONE, Digest.ZERO);
+  }
+
+  private final boolean detailed;
+  private final Set<Appearance.Value> values = new HashSet<>();
+  private final ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+  private int pendingNulls;
+  private long cells;
+
+  /** Unless {@code detailed}, it works out identities alone. */
+  Images(boolean detailed) {
+    this.detailed = detailed;
+  }
+
+  void addNull() {
+    pendingNulls++;
+  }
+
+  /** Returns what the cell adds to its row's identity. */
+  long add(String column, String kind, String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    return add(column, kind, utf8, 0, utf8.length);
+  }
+
+  long add(String column, String kind, byte[] utf8, int offset, int length) {
+    if (detailed) {
+      values.add(new Appearance.Value(column, kind));
+      encode(utf8, offset, length);
+    }
+    long cell = RowIdentity.cell(RowIdentity.column(column), utf8, offset, length);
+    cells += cell;
+    return cell;
+  }
+
+  /**
+   * As the digest is defined: a NULL is a zero unless it trails, and a text follows its length plus
+   * one.
+   */
+  private void encode(byte[] utf8, int offset, int length) {
+    for (; pendingNulls > 0; pendingNulls--) {
+      encoded.write(0);
+    }
+    int number = length + 1;
+    for (; number > 0x7f; number >>>= 7) {
+      encoded.write(number | 0x80);
+    }
+    encoded.write(number);
+    encoded.write(utf8, offset, length);
+  }
+
+  /** Ends a row, after which the next may begin. */
+  Image finish() {
+    Digest digest = Digest.ZERO;
+    if (detailed) {
+      HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(encoded.toByteArray());
+      digest = new Digest(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+      encoded.reset();
+    }
+    Image image = new Image(RowIdentity.row(cells), digest);
+    cells = 0;
+    pendingNulls = 0;
+    return image;
+  }
+
+  Set<Appearance.Value> values() {
+    return values;
+  }
+}

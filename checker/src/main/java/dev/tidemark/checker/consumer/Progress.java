@@ -1,0 +1,164 @@
+package dev.tidemark.checker.consumer;
+
+import dev.tidemark.checker.evidence.Causes;
+import dev.tidemark.checker.evidence.Columns;
+import dev.tidemark.checker.evidence.Digest;
+import dev.tidemark.checker.evidence.Evidence;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.Report;
+import dev.tidemark.checker.evidence.Timeline;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What the progress topic has said so far. Safe to share between threads. */
+public final class Progress {
+  private final Evidence evidence;
+  private final Findings findings;
+  private final Causes causes;
+  private final Set<String> topics = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Place> shards = new HashMap<>();
+  private final Map<String, Lanes> tables = new TreeMap<>();
+
+  /** The shards of which no report has been missed since a full one. */
+  private final Set<Integer> whole = new HashSet<>();
+
+  private int skips;
+
+  /** At {@code wholePos}, every lane of the shard is known to have stood as last reported. */
+  private record Place(int epoch, long pos, long wholePos) {}
+
+  private record Lanes(List<Integer> shards, List<Timeline> timelines) {}
+
+  public Progress(Evidence evidence, Findings findings) {
+    this(evidence, findings, Causes.unknown());
+  }
+
+  public Progress(Evidence evidence, Findings findings, Causes causes) {
+    this.causes = causes;
+    this.evidence = evidence;
+    this.findings = findings;
+  }
+
+  public synchronized void add(byte[] json) {
+    JsonNode report = JsonMapper.shared().readTree(json);
+    int shard = report.required("shard").asInt();
+    // A rebuilt catalog raises the epoch too. If no restore can have done so, positions still
+    // compare.
+    int epoch = causes.complete() ? 0 : report.required("epoch").asInt();
+    long pos = report.required("pos").asLong();
+    Place previous = shards.get(shard);
+    if (previous == null || previous.epoch() != epoch) {
+      previous = new Place(epoch, 0, 0);
+    }
+    if (pos < previous.pos()) {
+      findings.add("shard " + shard, "progress falls from " + previous.pos() + " to " + pos);
+    }
+    if (report.required("full").asBoolean()) {
+      whole.add(shard);
+    }
+    // Until the next full report, a partial one vouches only for the lanes that it lists.
+    shards.put(shard, new Place(epoch, pos, whole.contains(shard) ? pos : previous.wholePos()));
+    for (JsonNode lane : report.required("lanes")) {
+      String table = lane.required("table").asString();
+      int index = lane.required("lane").asInt();
+      Report said =
+          new Report(
+              epoch,
+              pos,
+              previous.wholePos(),
+              lane.required("state").asString(),
+              lane.required("generation").asLong(),
+              lane.required("seq").asLong(),
+              lane.required("first_seq").asLong(),
+              lane.required("early_seq").asLong(),
+              lane.required("rows").asLong(),
+              Digest.parse(lane.required("digest").asString()),
+              lane.path("waiting").asBoolean(false),
+              lane.at("/gap/from").asLong(0),
+              lane.at("/gap/to").asLong(0),
+              lane.path("events_to").asLong(Long.MAX_VALUE));
+      if (said.seq() > 0) {
+        topics.add(lane.required("topic").asString());
+      }
+      tables.computeIfAbsent(table, _ -> lanesOf(lane)).timelines().get(index).add(said);
+      evidence.reported(new Evidence.LaneName(table, index), said);
+    }
+  }
+
+  /** Whether any lane has been said to have records in this topic. */
+  boolean names(String topic) {
+    return topics.contains(topic);
+  }
+
+  /** Kafka has deleted reports of this shard that were yet to be read. */
+  public synchronized void skipped(int shard) {
+    skips += whole.remove(shard) ? 1 : 0;
+  }
+
+  public synchronized int skips() {
+    return skips;
+  }
+
+  private static Lanes lanesOf(JsonNode lane) {
+    List<Integer> shards = lane.required("shards").valueStream().map(JsonNode::asInt).toList();
+    return new Lanes(shards, shards.stream().map(_ -> new Timeline()).toList());
+  }
+
+  public synchronized int epoch() {
+    return shards.values().stream().mapToInt(Place::epoch).max().orElse(0);
+  }
+
+  /** Why these tables are not all live at or beyond a position yet, if they are not. */
+  public synchronized Optional<String> unfinished(Set<String> names, int leastEpoch, long pos) {
+    for (String name : names) {
+      Lanes lanes = tables.get(name);
+      for (int lane = 0; lane == 0 || (lanes != null && lane < lanes.shards().size()); lane++) {
+        Report latest = lanes == null ? null : lanes.timelines().get(lane).latest();
+        Place place = lanes == null ? null : shards.get(lanes.shards().get(lane));
+        if (lanes == null || latest == null || place == null) {
+          return Optional.of(name + " is not in the progress topic");
+        }
+        if (!whole.contains(lanes.shards().get(lane))) {
+          return Optional.of(name + " awaits a full report");
+        }
+        if (!latest.live() || place.epoch() < leastEpoch || place.pos() < pos) {
+          return Optional.of(
+              "%s is %s at pos %d of epoch %d, and the source is at %d"
+                  .formatted(name, latest.state(), place.pos(), place.epoch(), pos));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  public synchronized boolean wasLiveAfter(String table, long pos) {
+    return Stream.ofNullable(tables.get(table))
+        .flatMap(lanes -> lanes.timelines().getFirst().spans().stream())
+        .filter(span -> span.lastPos() > pos)
+        .limit(1)
+        .anyMatch(span -> span.first().live());
+  }
+
+  /** Every table that has been reported. The timelines go on changing with later reports. */
+  public synchronized List<Evidence.Table> tables(Map<String, Columns> existing) {
+    List<Evidence.Table> all = new ArrayList<>();
+    tables.forEach((name, lanes) -> {
+      List<Long> reached =
+          lanes.shards().stream()
+              .map(shard -> shards.getOrDefault(shard, new Place(0, 0, 0)).wholePos())
+              .toList();
+      all.add(new Evidence.Table(name, lanes.timelines(), reached, existing.get(name)));
+    });
+    return all;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tidemark.checker.evidence;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects what the source did and what consumers got, and judges it. The source, progress and each
+ * isolation level may each be fed by a thread of its own, but none of them during {@link #judge}.
+ */
+public interface Evidence extends AutoCloseable {
+  /** Which of a lane's two runs of seq a record belongs to. */
+  enum Topic {
+    TABLE,
+    EARLY
+  }
+
+  record LaneName(String table, int lane) {}
+
+  /** What a judgement found, apart from its findings. */
+  record Totals(long rows, long positions, long events, long resends) {
+    public static final Totals NONE = new Totals(0, 0, 0, 0);
+
+    public Totals plus(Totals other) {
+      return new Totals(
+          rows + other.rows,
+          positions + other.positions,
+          events + other.events,
+          resends + other.resends);
+    }
+  }
+
+  /**
+   * What is known of the run, apart from the source's history and the output.
+   *
+   * @param unrecorded where the source's history is not known
+   * @param outputs by table, where and in which format its records were asked for
+   * @param keys gives a row's key, or the row itself where that is not known
+   */
+  record Context(
+      List<Stretch> unrecorded,
+      Causes causes,
+      Map<String, Output> outputs,
+      LongUnaryOperator keys) {}
+
+  record Output(String topic, String format) {}
+
+  /**
+   * A table to judge.
+   *
+   * @param lanes each lane's timeline, by lane
+   * @param reached the position that each lane's progress has reached
+   * @param columns null for a dropped table, which is not compared with the source
+   */
+  record Table(String name, List<Timeline> lanes, List<Long> reached, @Nullable Columns columns) {
+    public boolean exists() {
+      return columns != null;
+    }
+
+    public boolean hadGap() {
+      return lanes.stream().anyMatch(lane -> !lane.gaps().isEmpty());
+    }
+  }
+
+  void source(String table, SourceChange change);
+
+  /** The source was replaced, so its history so far no longer counts. */
+  void forgetSource();
+
+  void received(LaneName lane, Topic topic, Received record);
+
+  /** A Kafka record as it was delivered: its {@code ResendRules.id} and a hash of its bytes. */
+  void delivered(LaneName lane, Topic topic, boolean committed, long id, long bytes);
+
+  void reported(LaneName lane, Report report);
+
+  void described(LaneName lane, Schema schema);
+
+  void appeared(LaneName lane, Topic topic, Appearance.Feature feature, long seq);
+
+  /** Whether it has a use for digests, features and schemas, which take time to work out. */
+  boolean detailed();
+
+  Totals judge(List<Table> tables, Context context, Findings findings);
+
+  @Override
+  void close();
+}

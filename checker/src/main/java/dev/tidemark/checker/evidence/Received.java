@@ -1,0 +1,63 @@
+package dev.tidemark.checker.evidence;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of the output, whatever its format.
+ *
+ * @param commit as {@link RowIdentity#commit} for a business event, and zero for any other record
+ * @param digest what each of its {@code count} changes adds to the lane's digest
+ * @param read whether its {@code op} is {@code read}
+ */
+public record Received(
+    long seq,
+    long pos,
+    long count,
+    long before,
+    long after,
+    long commit,
+    Digest digest,
+    boolean read,
+    boolean last,
+    boolean exact) {
+
+  public boolean truncates() {
+    return before == RowIdentity.NONE && after == RowIdentity.NONE;
+  }
+
+  /** How many rows a record other than a truncate adds to its table. */
+  public long growth() {
+    return (after == RowIdentity.NONE ? 0 : count) - (before == RowIdentity.NONE ? 0 : count);
+  }
+
+  /** The update that a delete and this insert make up, if they share a seq. */
+  public Received joinedTo(Received deletion) {
+    Digest both = digest.plus(deletion.digest, 1);
+    return deletion.seq == seq && deletion.commit == commit
+        ? new Received(seq, pos, count, deletion.before, after, commit, both, read, last, exact)
+        : this;
+  }
+
+  public void writeTo(Spool.Tape tape) {
+    tape.add(count << 3 | (read ? 4 : 0) | (last ? 2 : 0) | (exact ? 1 : 0));
+    tape.add(seq).add(pos).add(before).add(after).add(commit).add(digest.high()).add(digest.low());
+  }
+
+  public static @Nullable Received next(Spool.Reader in) {
+    if (!in.hasNext()) {
+      return null;
+    }
+    long packed = in.next();
+    return new Received(
+        in.next(),
+        in.next(),
+        packed >> 3,
+        in.next(),
+        in.next(),
+        in.next(),
+        new Digest(in.next(), in.next()),
+        (packed & 4) != 0,
+        (packed & 2) != 0,
+        (packed & 1) != 0);
+  }
+}

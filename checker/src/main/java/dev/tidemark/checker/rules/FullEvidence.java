@@ -1,0 +1,178 @@
+package dev.tidemark.checker.rules;
+
+import dev.tidemark.checker.evidence.Appearance;
+import dev.tidemark.checker.evidence.Causes;
+import dev.tidemark.checker.evidence.Evidence;
+import dev.tidemark.checker.evidence.Findings;
+import dev.tidemark.checker.evidence.Received;
+import dev.tidemark.checker.evidence.Report;
+import dev.tidemark.checker.evidence.Schema;
+import dev.tidemark.checker.evidence.SourceChange;
+import dev.tidemark.checker.evidence.Spool;
+import dev.tidemark.checker.evidence.Stretch;
+import dev.tidemark.checker.evidence.Timeline;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+
+/** Keeps every change and record on disk, and judges every position. */
+public final class FullEvidence implements Evidence {
+  private static final int JUDGING_THREADS = 4;
+
+  private final Spool sourceSpool;
+  private final Spool committedSpool;
+  private final Spool uncommittedSpool;
+  private final Spool progressSpool;
+  private final Map<String, Spool.Tape> histories = new ConcurrentHashMap<>();
+  private final Map<Run, Spool.Tape> records = new ConcurrentHashMap<>();
+  private final Map<Run, Spool.Tape> committed = new ConcurrentHashMap<>();
+  private final Map<Run, Spool.Tape> uncommitted = new ConcurrentHashMap<>();
+  private final Map<LaneName, Spool.Tape> claims = new ConcurrentHashMap<>();
+  private final Map<LaneName, List<Schema>> schemas = new ConcurrentHashMap<>();
+  private final Map<Run, Appearance> appearances = new ConcurrentHashMap<>();
+  private final Spool.Tape empty;
+
+  private record Run(LaneName lane, Topic topic) {}
+
+  public FullEvidence(Path directory) {
+    sourceSpool = new Spool(directory);
+    committedSpool = new Spool(directory);
+    uncommittedSpool = new Spool(directory);
+    progressSpool = new Spool(directory);
+    empty = sourceSpool.newTape();
+  }
+
+  @Override
+  public void source(String table, SourceChange change) {
+    change.writeTo(histories.computeIfAbsent(table, _ -> sourceSpool.newTape()));
+  }
+
+  @Override
+  public void forgetSource() {
+    histories.clear();
+  }
+
+  @Override
+  public void received(LaneName lane, Topic topic, Received record) {
+    record.writeTo(records.computeIfAbsent(new Run(lane, topic), _ -> committedSpool.newTape()));
+  }
+
+  @Override
+  public void delivered(LaneName lane, Topic topic, boolean isCommitted, long id, long bytes) {
+    Spool spool = isCommitted ? committedSpool : uncommittedSpool;
+    (isCommitted ? committed : uncommitted)
+        .computeIfAbsent(new Run(lane, topic), _ -> spool.newTape())
+        .add(id)
+        .add(bytes);
+  }
+
+  @Override
+  public void reported(LaneName lane, Report report) {
+    ClaimRules.write(report, claims.computeIfAbsent(lane, _ -> progressSpool.newTape()));
+  }
+
+  @Override
+  public void described(LaneName lane, Schema schema) {
+    schemas.computeIfAbsent(lane, _ -> new ArrayList<>()).add(schema);
+  }
+
+  @Override
+  public void appeared(LaneName lane, Topic topic, Appearance.Feature feature, long seq) {
+    appearance(new Run(lane, topic)).add(feature, seq);
+  }
+
+  private Appearance appearance(Run run) {
+    return appearances.computeIfAbsent(run, _ -> new Appearance());
+  }
+
+  @Override
+  public boolean detailed() {
+    return true;
+  }
+
+  @Override
+  public Totals judge(List<Table> tables, Context context, Findings findings) {
+    sourceSpool.flush();
+    committedSpool.flush();
+    uncommittedSpool.flush();
+    progressSpool.flush();
+    return tables.stream()
+        .gather(Gatherers.mapConcurrent(JUDGING_THREADS, t -> judge(t, context, findings)))
+        .reduce(Totals.NONE, Totals::plus);
+  }
+
+  private Totals judge(Table table, Context context, Findings findings) {
+    long resends = 0;
+    Consumer<String> inTable = text -> findings.add(table.name(), text);
+    RowLanes rowLanes = new RowLanes(table.lanes().size(), context);
+    List<LaneCursor> cursors = new ArrayList<>();
+    for (int index = 0; index < table.lanes().size(); index++) {
+      LaneName lane = new LaneName(table.name(), index);
+      String where = table.lanes().size() == 1 ? "" : "lane " + index + ": ";
+      resends += judgeLane(table, lane, context, text -> inTable.accept(where + text));
+      Run main = new Run(lane, Topic.TABLE);
+      rowLanes.learn(index, read(records, main), inTable);
+      boolean debezium =
+          schemas.getOrDefault(lane, List.of()).stream()
+              .anyMatch(schema -> schema.format().equals("debezium"));
+      cursors.add(
+          new LaneCursor(
+              table.lanes().get(index),
+              read(records, main),
+              read(records, new Run(lane, Topic.EARLY)),
+              debezium));
+    }
+    Replay replay =
+        new Replay(table, context, read(histories, table.name()), cursors, rowLanes, inTable);
+    return replay.run().plus(new Totals(0, 0, 0, resends));
+  }
+
+  /** The rules that need no other lane. Returns the number of resends. */
+  private long judgeLane(Table table, LaneName lane, Context context, Consumer<String> inMain) {
+    Timeline timeline = table.lanes().get(lane.lane());
+    long reached = table.reached().get(lane.lane());
+    Causes causes = context.causes();
+    Run main = new Run(lane, Topic.TABLE);
+    Run early = new Run(lane, Topic.EARLY);
+    Consumer<String> inEarly = text -> inMain.accept("early: " + text);
+
+    List<Stretch> skipped = LaneRules.checkTable(read(records, main), reached, inMain);
+    List<Stretch> earlySkipped =
+        LaneRules.checkEarly(
+            read(records, early), skipped, timeline.firstOfEpoch() != null, inEarly);
+    new ClaimRules(read(records, main), read(records, early), skipped, causes, inMain)
+        .check(read(claims, lane), timeline, reached);
+    SchemaRules described = new SchemaRules(schemas.getOrDefault(lane, List.of()), causes, inMain);
+    described.checkRecords(appearance(main));
+    described.checkEarly(appearance(early));
+    described.checkLast(table.columns(), context.outputs().get(table.name()));
+    if (causes.complete()) {
+      CauseRules caused = new CauseRules(table.name(), causes, inMain);
+      caused.checkReports(timeline, reached);
+      caused.checkRecords(read(records, main), read(histories, table.name()));
+    }
+    // A record that was sent ahead stays uncommitted only while writes go on, or if a topic is
+    // lost.
+    boolean mayRunAhead = causes.mayHaveLostATopic();
+    return ResendRules.check(
+            read(committed, main), read(uncommitted, main), skipped, mayRunAhead, inMain)
+        + ResendRules.check(
+            read(committed, early), read(uncommitted, early), earlySkipped, mayRunAhead, inEarly);
+  }
+
+  private <K> Spool.Reader read(Map<K, Spool.Tape> tapes, K key) {
+    return tapes.getOrDefault(key, empty).reader();
+  }
+
+  @Override
+  public void close() {
+    sourceSpool.close();
+    committedSpool.close();
+    uncommittedSpool.close();
+    progressSpool.close();
+  }
+}
