@@ -8,11 +8,13 @@ import dev.tidemark.config.Sources;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.load.Database;
 import dev.tidemark.load.Table;
+import dev.tidemark.local.BrokerSettings;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.testbed.SourceServer;
 import dev.tidemark.testbed.Testbed;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -43,8 +45,10 @@ public record Bench(
       SourceServer server = testbed.start(source);
       Data data = new Data(Database.at(server.url()), scenario, seed);
       if (scenario.number("brokers") > 1) {
-        testbed.replicate(
-            scenario.number("brokers"), Map.of("num.replica.fetchers", scenario.text("fetchers")));
+        Map<String, String> settings =
+            new HashMap<>(scenario.text("stock").equals("on") ? BrokerSettings.STOCK : Map.of());
+        settings.put("num.replica.fetchers", scenario.text("fetchers"));
+        testbed.replicate(scenario.number("brokers"), settings);
       }
       Config config =
           testbed.configure(data.prefix() + "bench", toml(scenario, server.url(), data));

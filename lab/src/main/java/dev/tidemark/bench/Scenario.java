@@ -42,7 +42,7 @@ public record Scenario(String name, Map<String, String> settings) {
       "measure=copy tables=0 rows=5000000 layout=keyed shape=order tidewater_tables=0"
           + " tidewater_rows=400000 rate=0 changes=2000000 seconds=15 format=json topics=per-table"
           + " partitions=1 nodes=1 heap_mb=0 connections=16 flush=on chunk_mb=0 compression=zstd brokers=1"
-          + " fetchers=1 shards=8 consumers=4 huge=0 command=verify";
+          + " stock=off fetchers=1 shards=8 consumers=4 huge=0 command=verify";
 
   private static final String TIDEWATER = "tidewater_tables=4000";
   private static final Map<String, String> NAMED = new LinkedHashMap<>();
@@ -175,6 +175,7 @@ public record Scenario(String name, Map<String, String> settings) {
     List.of("nodes", "brokers", "fetchers", "consumers", "changes", "seconds")
         .forEach(key -> require(number(key) > 0, key + " must be above 0"));
     require(text("flush").matches("on|off|none"), "flush must be on, off or none");
+    require(text("stock").matches("on|off"), "stock must be on or off");
     command();
     int big = bigTables("").size();
     int small = tidewaterTables("").size();
