@@ -56,6 +56,7 @@ final class JournalReplayer implements AutoCloseable {
   private Phase phase = Phase.REFILL;
   private Sequencer sequencer;
   private long offset;
+  private long commitMillis;
 
   JournalReplayer(
       int shard,
@@ -97,6 +98,11 @@ final class JournalReplayer implements AutoCloseable {
         && !waiting.getFirst().batch().to().betweenTransactions();
   }
 
+  /** When the source committed the last transaction that has been merged, by its own clock. */
+  long commitMillis() {
+    return commitMillis;
+  }
+
   JournalPosition here() {
     return new JournalPosition(
         offset, sequencer.epoch(), sequencer.boot(), sequencer.cursor(), sequencer.last());
@@ -130,6 +136,12 @@ final class JournalReplayer implements AutoCloseable {
         merger.parkHeldChanges();
       }
       offset = next.offset() + 1;
+      for (Entry entry : next.batch().entries().reversed()) {
+        if (entry instanceof Entry.Begin begin) {
+          commitMillis = begin.commitMicros() / 1000;
+          break;
+        }
+      }
       advancePhase();
     }
   }

@@ -41,6 +41,7 @@ public final class ShardRunner implements AutoCloseable {
   private JournalPosition reported;
   private long committedEmitted;
   private long sentEmitted;
+  private long sentCommitMillis;
   private long uncommittedMillis;
   private boolean hasState;
   private boolean partlyCommitted;
@@ -116,7 +117,10 @@ public final class ShardRunner implements AutoCloseable {
   public void step(long nowMillis) {
     planIfDue(nowMillis);
     int gapMillis = Math.max(log.isPlain() ? FLUSH_MILLIS : COMMIT_MILLIS, log.commitGapMillis());
-    boolean sendIsDue = nowMillis >= sentMillis + gapMillis;
+    // The gap is there to gather changes. A merger that is behind has them without waiting.
+    boolean sendIsDue =
+        nowMillis >= sentMillis + gapMillis
+            || replayer.commitMillis() >= sentCommitMillis + gapMillis;
     if (replayer.isAtRest()
         && !merger.isDamaged()
         && ((sendIsDue && nowMillis >= committedMillis + COMMIT_MILLIS) || replayer.awaitsSave())) {
@@ -176,6 +180,7 @@ public final class ShardRunner implements AutoCloseable {
   private void noteSent(long nowMillis) {
     sentEmitted = merger.emitted();
     sentMillis = nowMillis;
+    sentCommitMillis = replayer.commitMillis();
   }
 
   private void planIfDue(long nowMillis) {
