@@ -52,6 +52,11 @@ final class SimulatedJournalWriter implements JournalWriter {
   }
 
   @Override
+  public boolean hasBacklog() {
+    return inFlight.size() >= 4;
+  }
+
+  @Override
   public long durable() {
     if (broker.world.now() >= failsAt) {
       throw new Broker.Unreachable("an append failed");

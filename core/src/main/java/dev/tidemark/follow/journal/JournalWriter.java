@@ -18,6 +18,9 @@ public interface JournalWriter extends AutoCloseable {
   /** Appends in order. Blocks only while too many bytes are on their way. */
   void append(int shard, byte[] batch);
 
+  /** Whether enough is on its way to keep a partition busy. If not, an append will not block. */
+  boolean hasBacklog();
+
   /**
    * How many of this writer's appends, counted from its first, are durable. Throws if one failed.
    */

@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the log is read on, so only the shards that the transaction touches wait for it.
  */
 final class Outbox implements AutoCloseable {
-  /**
-   * So many batches of a split transaction go straight out, and so many from disk are in flight.
-   */
+  /** So many batches of a split transaction go straight out. */
   private static final int DIRECT_BATCHES = 16;
 
   private record Held(int shard, long offset) {}
@@ -32,7 +30,6 @@ final class Outbox implements AutoCloseable {
   private final Path spillDirectory;
   private final Deque<Held> held = new ArrayDeque<>();
   private final BitSet heldShards = new BitSet();
-  private final Deque<Long> inFlight = new ArrayDeque<>();
   private final Deque<Detour> detours = new ArrayDeque<>();
   private @Nullable SpillFile file;
   private long appends;
@@ -73,7 +70,7 @@ final class Outbox implements AutoCloseable {
         sendHeld();
       }
     }
-    if (huge && file == null) {
+    if (huge && file == null && journal.hasBacklog()) {
       file = new SpillFile(spillDirectory);
       detourFrom = appends;
       detourPos = to.pos();
@@ -82,6 +79,7 @@ final class Outbox implements AutoCloseable {
     if (file != null && (huge || heldShards.get(shard))) {
       hold(file, shard, batch);
       limitBytes = huge ? 2 * file.size() : limitBytes;
+      pump();
     } else {
       send(shard, batch);
     }
@@ -89,11 +87,8 @@ final class Outbox implements AutoCloseable {
 
   /** Sends as much from disk as keeps the way clear for the other shards. */
   void pump() {
-    long durable = journal.durable();
-    inFlight.removeIf(count -> count <= durable);
-    while (file != null && inFlight.size() < DIRECT_BATCHES) {
+    while (file != null && !journal.hasBacklog()) {
       sendHeld();
-      inFlight.add(sent);
     }
   }
 

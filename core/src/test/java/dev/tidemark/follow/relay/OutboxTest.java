@@ -45,6 +45,11 @@ class OutboxTest {
     }
 
     @Override
+    public boolean hasBacklog() {
+      return shards.stream().mapToInt(List::size).sum() - durable >= 16;
+    }
+
+    @Override
     public long durable() {
       return durable;
     }
@@ -70,6 +75,18 @@ class OutboxTest {
       }
       assertThat(outbox.durable()).isEqualTo(HUGE + 2);
       assertThat(journal.shards.get(0)).hasSize(HUGE + 1).isSorted();
+    }
+  }
+
+  @Test
+  void theJournalIsFedWhileTheHugeTransactionIsStillComing() {
+    try (Outbox outbox = new Outbox(journal, spills)) {
+      for (int part = 1; part < HUGE; part++) {
+        journal.durable = part / 2;
+        outbox.append(0, new byte[] {(byte) part}, new Cursor(10, part));
+      }
+      assertThat(outbox.isHolding()).isTrue();
+      assertThat(journal.shards.get(0)).hasSizeGreaterThan(HUGE / 2).isSorted();
     }
   }
 

@@ -190,6 +190,11 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Override
+  public boolean hasBacklog() {
+    return false;
+  }
+
+  @Override
   public long durable() {
     return 0;
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.kafka.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.JournalWriter;
@@ -8,14 +10,15 @@ import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.ClientSettings;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.send.JournalWrites;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.Sender;
-import dev.tidemark.kafka.protocol.send.Writes;
 import dev.tidemark.kafka.topics.Topics;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 
 /** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
@@ -23,13 +26,21 @@ public final class KafkaJournalWriter implements JournalWriter {
   /** A merger learns from the size of a fetch that it must acquire the {@link LargeRowLock}. */
   private static final int PLAIN_ABOVE_BYTES = 1 << 20;
 
+  /** One that is on its way, one that is being encoded, and one that gathers. */
+  private static final int BACKLOG_BATCHES = 3;
+
   private final Topics topics;
   private final BrokerClientPool brokerClients;
   private final ClientSettings settings;
   private final Executor encoders;
   private final int shards;
   private final Sender sender;
-  private final AtomicLong durable = new AtomicLong();
+  private final long backlogBytes;
+
+  /** The numbers of the appends that are on their way. */
+  private final NavigableSet<Long> unstored = new ConcurrentSkipListSet<>();
+
+  private long appends;
 
   public KafkaJournalWriter(Clients clients, Topics topics) {
     this.topics = topics;
@@ -37,10 +48,12 @@ public final class KafkaJournalWriter implements JournalWriter {
     settings = clients.settings();
     encoders = clients.encoders();
     shards = topics.shards();
+    long batchBytes = clients.buffers().batchBytes();
+    backlogBytes = BACKLOG_BATCHES * batchBytes;
     sender =
         new Sender(
             "sender-journal",
-            new Writes(clients.brokerClient("relay"), topics::createFixed),
+            new JournalWrites(clients.brokerClient("relay"), topics::createFixed, batchBytes),
             clients.buffers());
   }
 
@@ -69,8 +82,11 @@ public final class KafkaJournalWriter implements JournalWriter {
             ? PendingBatch.uncompressed(partition, encoders)
             : new PendingBatch(partition, settings.compression(), encoders);
     pendingBatch.add(batch.length + 16L, true, builder -> builder.add(null, Slice.of(batch)));
+    long number = appends++;
+    unstored.add(number);
+    pendingBatch.whenStored(_ -> unstored.remove(number));
     sender.awaitRoom();
-    sender.commit(List.of(pendingBatch), durable::incrementAndGet);
+    sender.write(List.of(pendingBatch));
     if (LargeRowLock.isLarge(batch.length)) {
       sender.awaitRoom();
     }
@@ -79,7 +95,13 @@ public final class KafkaJournalWriter implements JournalWriter {
   @Override
   public long durable() {
     sender.check();
-    return durable.get();
+    return requireNonNullElse(unstored.ceiling(0L), appends);
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    sender.check();
+    return sender.holds(backlogBytes);
   }
 
   @Override

@@ -124,8 +124,13 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
   }
 
   @Override
-  public synchronized boolean hasBacklog() {
-    return heldBytes >= 2 * buffers.batchBytes();
+  public boolean hasBacklog() {
+    return holds(2 * buffers.batchBytes());
+  }
+
+  /** Whether it holds this much, or as much as it may. */
+  public synchronized boolean holds(long bytes) {
+    return heldBytes >= bytes || !buffers.hasRoom(heldBytes);
   }
 
   /** Throws if a write or a commit has failed. */

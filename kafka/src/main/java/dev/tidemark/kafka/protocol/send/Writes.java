@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the pending batches of a turn. They go in rounds of one batch for each partition, so a
- * retry cannot reorder anything. A partition with a backlog of numbered batches gets an {@link
- * Overlap} instead, which outlasts the turn, so that it holds up no other partition and is never
- * left with nothing in flight.
+ * retry cannot reorder anything. A partition with a backlog gets an {@link Overlap} instead, which
+ * outlasts the turn, so that it holds up no other partition and is never left with nothing in
+ * flight.
  */
-public final class Writes implements Sender.Worker {
+final class Writes implements AutoCloseable {
   /** Where a batch went: its first offset, the one after its last, and a hash of the topic's id. */
   record Stored(long offset, long end, int topicId) {}
 
@@ -44,31 +44,21 @@ public final class Writes implements Sender.Worker {
   private final BrokerClient brokerClient;
   private final Function<BrokerClient, Appends> appends;
   private final BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal;
-  private final @Nullable BrokerClientPool spareClients;
+  private final BrokerClientPool spareClients;
   private final Map<TopicPartition, Overlap> overlaps = new HashMap<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("overlap").daemon().factory());
 
-  /** For batches that may be stored twice. Takes over the client. */
-  public Writes(BrokerClient brokerClient, Runnable recreateTopics) {
-    this(brokerClient, null, on -> new Appends(on, null, recreateTopics), (_, one) -> one.seal());
-  }
-
+  /** Takes over the client. {@code seal} numbers each batch. */
   Writes(
       BrokerClient brokerClient,
-      @Nullable BrokerClientPool spareClients,
+      BrokerClientPool spareClients,
       Function<BrokerClient, Appends> appends,
       BiFunction<TopicPartition, EncodedBatch, MemoryRecords> seal) {
     this.brokerClient = brokerClient;
     this.spareClients = spareClients;
     this.appends = appends;
     this.seal = seal;
-  }
-
-  @Override
-  public void work(Sender.Turn turn) {
-    await(store(turn.queues(), turn.release()));
-    turn.afterCommit().forEach(Runnable::run);
   }
 
   /**
@@ -117,9 +107,8 @@ public final class Writes implements Sender.Worker {
   }
 
   private @Nullable Overlap overlapFor(TopicPartition partition, Deque<PendingBatch> queue) {
-    BrokerClientPool pool = spareClients;
     boolean backlog = queue.size() > 1 || queue.getFirst().bytes() >= BACKLOG_BYTES;
-    if (pool == null || !backlog || overlaps.size() >= MOST_OVERLAPS) {
+    if (!backlog || overlaps.size() >= MOST_OVERLAPS) {
       return overlaps.get(partition);
     }
     return overlaps.computeIfAbsent(
@@ -128,7 +117,7 @@ public final class Writes implements Sender.Worker {
             new Overlap(
                 batch -> seal.apply(partition, batch),
                 records ->
-                    pool.use(on ->
+                    spareClients.use(on ->
                         requireNonNull(append(on, Map.of(partition, records)).get(partition))),
                 threads));
   }
