@@ -1,18 +1,12 @@
 package dev.tidemark.source.postgres.connection;
 
 import dev.tidemark.source.SourceException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.WeakHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,11 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class PrimaryFinder {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryFinder.class);
-
-  /** How long the other hosts have to show a later timeline, once one primary has answered. */
-  private static final Duration GRACE = Duration.ofMillis(250);
-
-  private static final Duration ASK_AGAIN = Duration.ofMillis(200);
 
   private static final String TIMELINE =
       "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int";
@@ -55,36 +44,13 @@ public final class PrimaryFinder {
     if (servers.size() == 1) {
       return ask(servers.getFirst(), application, false).database();
     }
-    CompletableFuture<Void> over = new CompletableFuture<>();
-    List<CompletableFuture<SourceException>> failures = new ArrayList<>();
-    List<CompletableFuture<Answer>> answers = new ArrayList<>();
-    for (PostgresUrl server : servers) {
-      CompletableFuture<SourceException> failure = new CompletableFuture<>();
-      CompletableFuture<Answer> answer = new CompletableFuture<>();
-      failures.add(failure);
-      answers.add(answer);
-      Thread.startVirtualThread(() -> askUntil(over, server, application, answer, failure));
-    }
-    CompletableFuture<?>[] replies = new CompletableFuture<?>[servers.size()];
-    for (int index = 0; index < replies.length; index++) {
-      replies[index] = CompletableFuture.anyOf(answers.get(index), failures.get(index));
-      var _ = answers.get(index).thenRun(() -> endAfterGrace(over));
-    }
-    var _ = CompletableFuture.allOf(replies).thenRun(() -> over.complete(null));
-    over.join();
-    Answer best =
-        answers.stream()
-            .map(answer -> answer.getNow(null))
-            .filter(Objects::nonNull)
-            .max(Comparator.comparingInt(answer -> answer.primary().timeline()))
-            .orElse(null);
-    for (CompletableFuture<Answer> answer : answers) {
-      var _ = answer.thenAccept(each -> closeUnless(each.equals(best), each));
-    }
-    if (best == null) {
-      throw noPrimary(failures.stream().map(CompletableFuture::join).toList());
-    }
-    return best.database();
+    List<Supplier<Answer>> hosts =
+        servers.stream()
+            .<Supplier<Answer>>map(server -> () -> ask(server, application, false))
+            .toList();
+    return new HostPoll<>(hosts, answer -> answer.database().close())
+        .best(Comparator.comparingInt(answer -> answer.primary().timeline()))
+        .database();
   }
 
   /** Opens a replication connection to the same server as {@code door}. */
@@ -104,23 +70,6 @@ public final class PrimaryFinder {
    */
   public boolean notice(Database database) {
     return admit(database, Primary.of(database));
-  }
-
-  /** A standby is asked again while a silent host is awaited, as it may be promoted meanwhile. */
-  private void askUntil(
-      CompletableFuture<Void> over,
-      PostgresUrl server,
-      String application,
-      CompletableFuture<Answer> answer,
-      CompletableFuture<SourceException> failure) {
-    while (!over.isDone() && !answer.isDone()) {
-      try {
-        answer.complete(ask(server, application, false));
-      } catch (SourceException e) {
-        failure.complete(e);
-        LockSupport.parkNanos(ASK_AGAIN.toNanos());
-      }
-    }
   }
 
   private Answer ask(PostgresUrl server, String application, boolean replication) {
@@ -156,25 +105,5 @@ public final class PrimaryFinder {
     latestTimelines.put(primary.identity(), primary.timeline());
     opened.put(database, primary);
     return true;
-  }
-
-  private static void endAfterGrace(CompletableFuture<Void> over) {
-    var _ = over.completeOnTimeout(null, GRACE.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  private static void closeUnless(boolean kept, Answer answer) {
-    if (!kept) {
-      answer.database().close();
-    }
-  }
-
-  private static SourceException noPrimary(List<SourceException> failures) {
-    String message =
-        failures.stream()
-            .map(SourceException::getMessage)
-            .collect(Collectors.joining("; ", "no host of source.url is a usable primary: ", ""));
-    return failures.stream().anyMatch(SourceException::isCrowded)
-        ? SourceException.crowded(message, null)
-        : new SourceException(message);
   }
 }
