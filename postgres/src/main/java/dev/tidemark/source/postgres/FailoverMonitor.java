@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import dev.tidemark.source.FailoverReadiness;
+import dev.tidemark.source.FailoverReadiness.Outcome;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
@@ -33,10 +34,16 @@ final class FailoverMonitor {
     if (answered && System.nanoTime() - dueNanos >= 0) {
       dueNanos = System.nanoTime() + INTERVAL.toNanos();
       FailoverCheck check = FailoverCheck.of(primary, connector.primary(), connector.names());
-      next =
-          CompletableFuture.supplyAsync(
-              () -> check.outlook(owner, true), Thread::startVirtualThread);
+      next = CompletableFuture.supplyAsync(() -> inspect(check), Thread::startVirtualThread);
     }
     return latest;
+  }
+
+  private Optional<FailoverReadiness> inspect(FailoverCheck check) {
+    Optional<FailoverReadiness> readiness = check.readiness(owner);
+    if (readiness.filter(found -> found.outcome() == Outcome.LOSES_EVENTS).isPresent()) {
+      check.dropFormerSlots(owner);
+    }
+    return readiness;
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 
@@ -47,6 +48,7 @@ public final class Database implements AutoCloseable {
   private final Connection connection;
   private final PostgresUrl url;
   private final String address;
+  private @Nullable String identity;
 
   private Database(Connection connection, PostgresUrl url) {
     this.connection = connection;
@@ -180,12 +182,17 @@ public final class Database implements AutoCloseable {
     return number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint");
   }
 
+  /** Asked once, as it cannot change while the connection lasts. */
   public String identity() {
-    return text(
-        """
-        SELECT 'postgresql:' || system_identifier || ':' || oid
-        FROM pg_control_system(), pg_database WHERE datname = current_database()
-        """);
+    if (identity == null) {
+      identity =
+          text(
+              """
+              SELECT 'postgresql:' || system_identifier || ':' || oid
+              FROM pg_control_system(), pg_database WHERE datname = current_database()
+              """);
+    }
+    return identity;
   }
 
   /** How long a call may hear nothing from the server; zero for ever. */

@@ -38,6 +38,9 @@ public record FailoverCheck(
       FROM string_to_table(current_setting('synchronized_standby_slots', true), ',') name
       """;
 
+  private static final String SLOT = "FROM pg_replication_slots WHERE slot_name = ?";
+  private static final String SYNCS = "SELECT current_setting('sync_replication_slots')::boolean";
+
   /** Takes what it needs from the primary. The slower questions to standbys come later. */
   public static FailoverCheck of(Database primary, PrimaryFinder finder, Names names) {
     return new FailoverCheck(
@@ -62,7 +65,7 @@ public record FailoverCheck(
   /** What stalls the relay, and the readiness as a note. It changes nothing. */
   public List<Problem> problems(Database primary) {
     List<Problem> problems = new ArrayList<>(stalls(primary));
-    outlook(Source.COMMAND, false)
+    readiness(Source.COMMAND)
         .ifPresent(found -> problems.add(Problem.note(found.sentence(), found.remedy())));
     return problems;
   }
@@ -80,11 +83,8 @@ public record FailoverCheck(
                 false));
   }
 
-  /**
-   * The worst readiness among the standbys; empty if the source has none. With {@code mend}, it
-   * drops a slot that a former primary has kept, as that stands in the way of the copy.
-   */
-  public Optional<FailoverReadiness> outlook(String owner, boolean mend) {
+  /** The worst readiness among the standbys; empty if the source has none. It changes nothing. */
+  public Optional<FailoverReadiness> readiness(String owner) {
     if (others.isEmpty() && !hasStandbys) {
       return Optional.empty();
     }
@@ -101,11 +101,31 @@ public record FailoverCheck(
                   "list every host that may be promoted in source.url"));
     }
     return others.stream()
-        .map(server -> ask(server, names.application(owner), mend))
+        .map(server -> ask(server, names.application(owner)))
         .max(Comparator.comparing(FailoverReadiness::outcome));
   }
 
-  private FailoverReadiness ask(PostgresUrl server, String application, boolean mend) {
+  /**
+   * A former primary keeps its own slot when it becomes a standby, and that stands in the way of
+   * the copy.
+   */
+  public void dropFormerSlots(String owner) {
+    for (PostgresUrl server : syncsSlots ? others : List.<PostgresUrl>of()) {
+      try (Database standby = Database.openAny(server, names.application(owner))) {
+        if (standby.isStandby() && standby.test(SYNCS)) {
+          standby.find(
+              "SELECT pg_drop_replication_slot(slot_name) "
+                  + SLOT
+                  + " AND NOT synced AND NOT active",
+              names.object());
+        }
+      } catch (SourceException e) {
+        // The readiness stays as it is, so the caller comes again.
+      }
+    }
+  }
+
+  private FailoverReadiness ask(PostgresUrl server, String application) {
     String address = server.address();
     try (Database standby = Database.openAny(server, application)) {
       if (!standby.isStandby()) {
@@ -117,20 +137,13 @@ public record FailoverCheck(
       if (!syncsSlots) {
         return tooOld();
       }
-      String slot = "FROM pg_replication_slots WHERE slot_name = ?";
-      boolean syncs = standby.test("SELECT current_setting('sync_replication_slots')::boolean");
-      if (syncs && mend) {
-        standby.find(
-            "SELECT pg_drop_replication_slot(slot_name) " + slot + " AND NOT synced AND NOT active",
-            names.object());
-      }
       if (!standby.test(
-          "SELECT synced AND NOT temporary AND invalidation_reason IS NULL " + slot,
+          "SELECT synced AND NOT temporary AND invalidation_reason IS NULL " + SLOT,
           names.object())) {
         return new FailoverReadiness(
             LOSES_EVENTS,
             "%s has no usable copy of the slot %s".formatted(address, names.object()),
-            syncs
+            standby.test(SYNCS)
                 ? "let the nodes run for a minute; the standby needs hot_standby_feedback,"
                     + " primary_slot_name, and a dbname in primary_conninfo"
                 : "set sync_replication_slots = on and hot_standby_feedback = on there");

@@ -42,7 +42,8 @@ class HostPollTest {
   @Test
   void givesEveryRefusalInTheOrderOfTheHosts() {
     List<Supplier<Integer>> hosts =
-        List.of(failing(new SourceException("down")), failing(SourceException.crowded("full", null)));
+        List.of(
+            failing(new SourceException("down")), failing(SourceException.crowded("full", null)));
 
     assertThatThrownBy(() -> best(hosts))
         .hasMessageEndingWith("down; full")
