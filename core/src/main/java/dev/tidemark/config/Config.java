@@ -2,6 +2,7 @@ package dev.tidemark.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
@@ -23,6 +24,7 @@ import java.util.Set;
  * @param shards used only when the pipeline is created
  * @param shardsAreSet whether the file names that number; if not, any that the pipeline has will do
  * @param tables by the name that users see, or by a pattern
+ * @param inheritableSections those with no keys but the ones that partitions take from a parent
  */
 public record Config(
     String name,
@@ -35,7 +37,10 @@ public record Config(
     Node node,
     Map<String, Table> tables,
     TablePatterns sections,
-    TablePatterns excludingSections) {
+    TablePatterns excludingSections,
+    Set<String> inheritableSections,
+    TopicNaming topics,
+    InheritedKey<Boolean> keepOnDrop) {
 
   /**
    * The database.
@@ -178,7 +183,17 @@ public record Config(
         own.compact());
   }
 
+  /** For a new table that is no partition. */
   public Settings settings(TableName name) {
+    return settings(name, List.of(), List.of());
+  }
+
+  /**
+   * A table for which the file has no {@code on_drop} keeps what its {@code lanes} have. A
+   * partition is often detached just before it is dropped, and its parent's section then no longer
+   * reaches it.
+   */
+  public Settings settings(TableName name, List<TableName> parents, List<LaneProgress> lanes) {
     Table table = table(name);
     // Other formats ignore these four, so changing them must not restart such a table.
     boolean debezium = table.format() == Format.DEBEZIUM;
@@ -188,7 +203,10 @@ public record Config(
         debezium && output.debeziumSchemas(),
         debezium && output.tombstones(),
         debezium && output.decimalStrings(),
-        debezium && table.compact());
+        debezium && table.compact(),
+        keepOnDrop
+            .of(name, parents)
+            .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop)));
   }
 
   public SourceOptions sourceOptions() {

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Holds every key, with its default and its limits. */
 final class ConfigParser {
@@ -58,7 +60,39 @@ final class ConfigParser {
         new TablePatterns(
             tables.keySet().stream()
                 .filter(table -> sections.section(table).keys().contains("exclude_columns"))
-                .toList()));
+                .toList()),
+        tables.keySet().stream()
+            .filter(table -> Set.of("topic", "on_drop").containsAll(sections.section(table).keys()))
+            .collect(Collectors.toUnmodifiableSet()),
+        new TopicNaming(
+            name,
+            outputTopic(root.section("output"), name, output),
+            inherited(sections, "topic", section -> TopicTemplate.parse(section, name))),
+        inherited(
+            sections,
+            "on_drop",
+            section -> section.choice("on_drop", "delete", "keep").equals("keep")));
+  }
+
+  private static TopicTemplate outputTopic(Section section, String name, Config.Output output) {
+    if (!section.keys().contains("topic")) {
+      return output.sharedTopics() ? TopicTemplate.SHARED : TopicTemplate.PER_TABLE;
+    }
+    if (output.sharedTopics()) {
+      throw section.invalid("topic", "and topics = \"shared\" each name the topics; remove one");
+    }
+    return TopicTemplate.parse(section, name);
+  }
+
+  private static <T> InheritedKey<T> inherited(
+      Section sections, String key, Function<Section, T> value) {
+    Map<String, T> values = new TreeMap<>();
+    for (String table : sections.keys()) {
+      if (sections.section(table).keys().contains(key)) {
+        values.put(table, value.apply(sections.section(table)));
+      }
+    }
+    return new InheritedKey<>(values);
   }
 
   private static Config.Source source(Section section) {
@@ -125,6 +159,7 @@ final class ConfigParser {
   private static Config.Output output(Section section) {
     section.allowing(
         "format",
+        "topic",
         "topics",
         "debezium_schemas",
         "tombstones",
@@ -158,7 +193,14 @@ final class ConfigParser {
   private static Config.Table table(
       Section section, Config.Source source, Config.Kafka kafka, Config.Output output, int shards) {
     section.allowing(
-        "chunk_column", "exclude_columns", "format", "partitions", "on_schema_change", "compact");
+        "chunk_column",
+        "exclude_columns",
+        "format",
+        "partitions",
+        "on_schema_change",
+        "compact",
+        "topic",
+        "on_drop");
     Optional<String> chunkColumn = section.text("chunk_column");
     Set<String> excluded = sorted(section.texts("exclude_columns", List.of()));
     if (chunkColumn.filter(excluded::contains).isPresent()) {

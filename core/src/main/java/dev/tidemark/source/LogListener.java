@@ -2,6 +2,8 @@ package dev.tidemark.source;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +29,10 @@ public interface LogListener {
   /**
    * The source itself has begun to log a new table, whose changes may follow in this transaction.
    *
+   * @param parents the tables that it is a partition of, the nearest first
    * @param late whether the table may have had changes before, which the log lacks
    */
-  default void created(Shape shape, boolean late) {
+  default void created(Shape shape, List<TableName> parents, boolean late) {
     altered(shape.relation(), new Description.Usable(shape), true);
   }
 

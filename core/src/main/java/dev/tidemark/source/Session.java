@@ -109,11 +109,21 @@ public interface Session extends AutoCloseable {
   @Override
   void close();
 
-  /** A table, with rough figures that may be stale. {@code writes} is a running count. */
+  /**
+   * A table, with rough figures that may be stale. {@code writes} is a running count.
+   *
+   * @param parents the tables that it is a partition of, the nearest first
+   */
   record Listing(
-      TableName name, long relation, long bytes, long rows, long writes, boolean hasChildren) {
+      TableName name,
+      long relation,
+      long bytes,
+      long rows,
+      long writes,
+      boolean hasChildren,
+      List<TableName> parents) {
     public Listing(TableName name, long relation, long bytes, long rows, long writes) {
-      this(name, relation, bytes, rows, writes, false);
+      this(name, relation, bytes, rows, writes, false, List.of());
     }
   }
 }

@@ -22,7 +22,6 @@ import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.merge.shard.ShardRunner;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
@@ -94,16 +93,6 @@ final class SimulatedNode implements Mailbox, TableTopics {
   @Override
   public Optional<Assignment> assignment() {
     return membership.clusterState().map(ClusterMessage.ClusterState::assignment);
-  }
-
-  @Override
-  public String topicFor(TableName table) {
-    return table.toString();
-  }
-
-  @Override
-  public boolean shared() {
-    return false;
   }
 
   @Override

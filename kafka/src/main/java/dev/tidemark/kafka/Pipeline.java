@@ -186,16 +186,6 @@ public final class Pipeline implements AutoCloseable {
     return progress.soFar();
   }
 
-  /** The topic to ask the catalog for. It may answer with another, if two tables' would collide. */
-  public String topicFor(TableName table) {
-    return options.sharedTopics() ? names.shared() : names.of(table);
-  }
-
-  /** Whether {@link #topicFor} gives one topic for all tables. */
-  public boolean sharedTopics() {
-    return options.sharedTopics();
-  }
-
   /** Creates those of the tables' topics that are missing. See {@link #topicRefusal} afterwards. */
   public void createTopics(List<Placement> placements) {
     createTopics(placements, Map.of());
@@ -268,8 +258,8 @@ public final class Pipeline implements AutoCloseable {
     return new SettingsCheck(clients, topics).expires(table.topic(), compact && !table.shared());
   }
 
-  public TableTail tail(Placement placement) {
-    return new TableTail(reads, topics, placement);
+  public TableTail tail(List<Placement> placements) {
+    return new TableTail(reads, topics, placements);
   }
 
   public Purge purge() {
@@ -301,8 +291,8 @@ public final class Pipeline implements AutoCloseable {
     return check(List.of(), _ -> false);
   }
 
-  /** As above, and also whether the topics that these tables would get are free. */
-  public List<Problem> check(List<TableName> included, Predicate<TableName> compact) {
+  /** As above, and also whether the topics that these tables have or would get are free. */
+  public List<Problem> check(List<Placement> included, Predicate<TableName> compact) {
     Set<String> kept = named();
     kept.removeAll(names.expiring());
     List<Problem> problems = new ArrayList<>(catalogLoss().stream().toList());
@@ -321,7 +311,7 @@ public final class Pipeline implements AutoCloseable {
       Set<String> needed =
           new HashSet<>(
               List.of(names.of(Topic.PROGRESS), names.of(Topic.SCHEMAS), names.of(Topic.EARLY)));
-      included.forEach(table -> needed.add(placed.getOrDefault(table, topicFor(table))));
+      included.forEach(table -> needed.add(placed.getOrDefault(table.table(), table.topic())));
       problems.addAll(tables.check(needed));
     }
     return problems;

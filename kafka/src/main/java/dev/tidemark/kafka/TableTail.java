@@ -9,66 +9,54 @@ import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.arrow.ArrowCodec;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** One table's committed records as lines of JSON, lane after lane. For one thread. */
+/** Some tables' committed records as lines of JSON, partition after partition. For one thread. */
 public final class TableTail {
   private final CommittedReads reads;
   private final Topics topics;
-  private final Placement placement;
-  private final byte[] table;
-  private final long[] nextOffsets;
+  private final Set<String> tables = new HashSet<>();
+  private final Map<TopicPartition, Long> nextOffsets = new LinkedHashMap<>();
 
-  TableTail(CommittedReads reads, Topics topics, Placement placement) {
+  TableTail(CommittedReads reads, Topics topics, List<Placement> placements) {
     this.reads = reads;
     this.topics = topics;
-    this.placement = placement;
-    table = placement.table().toString().getBytes(UTF_8);
-    nextOffsets = new long[placement.lanes()];
+    for (Placement placement : placements) {
+      tables.add(placement.table().toString());
+      for (int lane = 0; lane < placement.lanes(); lane++) {
+        nextOffsets.put(new TopicPartition(placement.topic(), placement.partition(lane)), 0L);
+      }
+    }
+    if (placements.size() > 1) {
+      // One partition of a table may have no topic yet, or none any more.
+      Set<String> present = topics.list();
+      nextOffsets.keySet().removeIf(partition -> !present.contains(partition.topic()));
+    }
   }
 
-  /** Leaves only each lane's last records to be read. */
+  /** Leaves only each partition's last records to be read. */
   public void skipToLast(int records) {
-    for (int lane = 0; lane < nextOffsets.length; lane++) {
-      Topics.Extent extent = topics.extent(partition(lane));
-      Deque<Long> offsets = new ArrayDeque<>();
-      // Offsets also go to commit markers and to other tables, so how far back to look is unknown.
-      long from = extent.end();
-      for (long span = 2L * records; offsets.size() < records && from > extent.start(); span *= 4) {
-        from = extent.end() - span;
-        offsets.clear();
-        reads.committed(
-            partition(lane),
-            from,
-            record -> {
-              if (record.offset() < extent.end() && isOwn(record)) {
-                offsets.add(record.offset());
-              }
-              if (offsets.size() > records) {
-                offsets.remove();
-              }
-              return record.offset() < extent.end();
-            });
-      }
-      nextOffsets[lane] = offsets.isEmpty() ? extent.end() : offsets.element();
-    }
+    nextOffsets.replaceAll((partition, _) -> offsetOfLast(partition, records));
   }
 
   /** Gives what has been committed since the last call. */
   public void read(Consumer<String> lines) {
-    for (int lane = 0; lane < nextOffsets.length; lane++) {
-      int current = lane;
+    for (Map.Entry<TopicPartition, Long> next : nextOffsets.entrySet()) {
       reads.committed(
-          partition(lane),
-          nextOffsets[lane],
+          next.getKey(),
+          next.getValue(),
           record -> {
-            nextOffsets[current] = record.offset() + 1;
+            next.setValue(record.offset() + 1);
             if (isOwn(record)) {
               print(record.value(), lines);
             }
@@ -77,13 +65,33 @@ public final class TableTail {
     }
   }
 
-  private TopicPartition partition(int lane) {
-    return new TopicPartition(placement.topic(), placement.partition(lane));
+  private long offsetOfLast(TopicPartition partition, int records) {
+    Topics.Extent extent = topics.extent(partition);
+    Deque<Long> offsets = new ArrayDeque<>();
+    // Offsets also go to commit markers and to other tables, so how far back to look is unknown.
+    long from = extent.end();
+    for (long span = 2L * records; offsets.size() < records && from > extent.start(); span *= 4) {
+      from = extent.end() - span;
+      offsets.clear();
+      reads.committed(
+          partition,
+          from,
+          record -> {
+            if (record.offset() < extent.end() && isOwn(record)) {
+              offsets.add(record.offset());
+            }
+            if (offsets.size() > records) {
+              offsets.remove();
+            }
+            return record.offset() < extent.end();
+          });
+    }
+    return offsets.isEmpty() ? extent.end() : offsets.element();
   }
 
   private boolean isOwn(ConsumerRecord<byte[], byte[]> record) {
     Header name = record.headers().lastHeader(Headers.TABLE.text());
-    return name != null && Arrays.equals(name.value(), table);
+    return name != null && name.value() != null && tables.contains(new String(name.value(), UTF_8));
   }
 
   /** A tombstone is JSON's null. An arrow record gives a line for each of its rows. */

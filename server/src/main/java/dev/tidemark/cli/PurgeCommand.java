@@ -35,7 +35,7 @@ final class PurgeCommand implements Runnable {
     Config config = configOption.loadRunning();
     PrintWriter out = spec.commandLine().getOut();
     try (StatusReader reader = new StatusReader(config)) {
-      List<Placement> tables = TableChoice.among(reader.placementsEver(), names);
+      List<Placement> tables = TableChoice.among(config, reader.placementsEver(), names);
       Purge purge = new ExcludedColumnCheck(config, reader.pipeline(), tables).purge();
       if (purge.leavesStaged()) {
         out.println("Staged chunks stay while tables are copied; purge again once all are live.");

@@ -1,9 +1,9 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
 import dev.tidemark.control.TableChoice;
 import dev.tidemark.kafka.TableTail;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.status.StatusReader;
 import java.io.PrintWriter;
 import java.util.List;
@@ -44,9 +44,12 @@ final class TailCommand implements Callable<Integer> {
     if (last != null && last < 0) {
       throw new ConfigException("--last must not be negative");
     }
-    try (StatusReader reader = new StatusReader(config.loadRunning())) {
-      Placement placement = TableChoice.among(reader.placementsEver(), List.of(table)).getFirst();
-      TableTail tail = reader.pipeline().tail(placement);
+    Config loaded = config.loadRunning();
+    try (StatusReader reader = new StatusReader(loaded)) {
+      TableTail tail =
+          reader
+              .pipeline()
+              .tail(TableChoice.among(loaded, reader.placementsEver(), List.of(table)));
       if (last != null) {
         tail.skipToLast(last);
       }

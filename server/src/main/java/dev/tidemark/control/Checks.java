@@ -7,6 +7,7 @@ import dev.tidemark.config.TablePatterns;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.node.FixedSettings;
 import dev.tidemark.source.Session;
@@ -51,7 +52,21 @@ public final class Checks {
     List<String> names = tables.stream().map(TableName::toString).toList();
     List<SourceAdmin.Problem> problems = new ArrayList<>();
     for (String section : config.tables().keySet()) {
-      if (tables.stream().noneMatch(new TablePatterns(List.of(section))::matches)) {
+      TablePatterns pattern = new TablePatterns(List.of(section));
+      if (tables.stream().anyMatch(pattern::matches)) {
+        continue;
+      }
+      if (others.stream().anyMatch(pattern::matches)) {
+        if (!config.inheritableSections().contains(section)) {
+          problems.add(
+              new SourceAdmin.Problem(
+                  "[tables.\""
+                      + section
+                      + "\"] names no table with rows of its own, and partitions take only topic and on_drop from a parent",
+                  "put its other keys under a pattern that matches the partitions",
+                  false));
+        }
+      } else {
         problems.add(
             new SourceAdmin.Problem(
                 "[tables.\"" + section + "\"] names no table of the source",
@@ -86,11 +101,13 @@ public final class Checks {
   public static List<SourceAdmin.Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
       List<SourceAdmin.Problem> problems = new ArrayList<>();
-      List<TableName> included = included(config);
+      List<Placement> included = included(config);
       uncompacted(config, included).ifPresent(problems::add);
-      Stream.concat(
+      Stream.of(
               pipeline.check(included, table -> config.settings(table).compact()).stream(),
-              FixedSettings.conflicts(config, pipeline).stream())
+              FixedSettings.conflicts(config, pipeline).stream(),
+              FixedSettings.strays(config, pipeline, included).stream())
+          .flatMap(found -> found)
           .forEach(found ->
               problems.add(
                   new SourceAdmin.Problem(found.what(), found.fix(), false, found.note())));
@@ -104,12 +121,13 @@ public final class Checks {
 
   /** Only a note if the wish for compaction holds for some other table. */
   private static Optional<SourceAdmin.Problem> uncompacted(
-      Config config, List<TableName> included) {
-    List<TableName> wished =
-        included.stream().filter(table -> config.table(table).compact()).toList();
+      Config config, List<Placement> included) {
+    List<Placement> wished =
+        included.stream().filter(table -> config.table(table.table()).compact()).toList();
     List<TableName> denied =
         wished.stream()
-            .filter(table -> config.output().sharedTopics() || !config.settings(table).compact())
+            .filter(table -> table.shared() || !config.settings(table.table()).compact())
+            .map(Placement::table)
             .toList();
     String others = denied.size() > 1 ? " and " + (denied.size() - 1) + " more" : "";
     return denied.stream()
@@ -124,10 +142,15 @@ public final class Checks {
                 denied.size() < wished.size()));
   }
 
-  /** None if the source cannot be asked, which its own check reports. */
-  private static List<TableName> included(Config config) {
+  /**
+   * As they would be placed now. None if the source cannot be asked, which its own check reports.
+   */
+  private static List<Placement> included(Config config) {
     try (Session session = Sources.open(config).connect(Source.COMMAND)) {
-      return session.list().stream().map(Session.Listing::name).filter(config::includes).toList();
+      return session.list().stream()
+          .filter(table -> config.includes(table.name()))
+          .map(table -> config.topics().place(table.name(), table.parents(), List.of()))
+          .toList();
     } catch (SourceException unreachable) {
       return List.of();
     }

@@ -23,10 +23,12 @@ import java.util.stream.IntStream;
 
 /** Writes marks on the source's spare connection, and sees them through. */
 public final class Control implements AutoCloseable {
+  private final Config config;
   private final StatusReader reader;
   private final Source source;
 
   public Control(Config config) {
+    this.config = config;
     this.reader = new StatusReader(config);
     this.source = Sources.open(config, reader.pipeline().catalog());
   }
@@ -35,7 +37,7 @@ public final class Control implements AutoCloseable {
   public List<Placement> tables(List<String> names) {
     Map<String, Placement> captured = reader.placements();
     captured.values().removeIf(table -> anyLane(table, lane -> lane.state() == TableState.RETIRED));
-    return TableChoice.among(captured, names);
+    return TableChoice.among(config, captured, names);
   }
 
   /** Pauses or resumes these tables, or all if there are no names. Returns which, in words. */

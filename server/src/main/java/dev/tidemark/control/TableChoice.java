@@ -1,37 +1,92 @@
 package dev.tidemark.control;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
+import dev.tidemark.config.Sources;
 import dev.tidemark.config.Spelling;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the tables that a user named on the command line. */
 public final class TableChoice {
-  private TableChoice() {}
+  private final Config config;
+  private final Map<String, Placement> tables;
+  private @Nullable Map<String, List<TableName>> listedParents;
 
-  /** All tables if there are no names. A name may leave out the schema if that leaves no doubt. */
-  public static List<Placement> among(Map<String, Placement> tables, List<String> names) {
-    return names.isEmpty()
-        ? List.copyOf(tables.values())
-        : names.stream().map(name -> find(tables, name)).distinct().toList();
+  private TableChoice(Config config, Map<String, Placement> tables) {
+    this.config = config;
+    this.tables = tables;
   }
 
-  private static Placement find(Map<String, Placement> tables, String name) {
-    Placement exact = tables.get(name);
-    if (exact != null) {
-      return exact;
+  /**
+   * All tables if there are no names. A partitioned table's name stands for its partitions, and a
+   * name may leave out the schema if that leaves no doubt.
+   */
+  public static List<Placement> among(
+      Config config, Map<String, Placement> tables, List<String> names) {
+    TableChoice choice = new TableChoice(config, tables);
+    return names.isEmpty()
+        ? List.copyOf(tables.values())
+        : names.stream().flatMap(name -> choice.find(name).stream()).distinct().toList();
+  }
+
+  private List<Placement> find(String name) {
+    // A table that was replaced by a partitioned one leaves its name behind in the catalog.
+    if (tables.containsKey(name)
+        && tables.values().stream()
+            .flatMap(table -> table.parents().stream())
+            .noneMatch(parent -> parent.toString().equals(name))) {
+      return List.of(tables.get(name));
     }
-    List<Placement> found =
-        tables.values().stream().filter(table -> table.table().table().equals(name)).toList();
+    Map<TableName, List<Placement>> members = new TreeMap<>();
+    for (Placement table : tables.values()) {
+      Stream.concat(Stream.of(table.table()), parents(table).stream())
+          .forEach(one -> members.computeIfAbsent(one, _ -> new ArrayList<>()).add(table));
+    }
+    List<TableName> found =
+        members.keySet().stream().filter(one -> one.toString().equals(name)).toList();
+    if (found.isEmpty()) {
+      found = members.keySet().stream().filter(one -> one.table().equals(name)).toList();
+    }
     if (found.size() == 1) {
-      return found.getFirst();
+      return requireNonNull(members.get(found.getFirst()));
     }
+    List<String> known = members.keySet().stream().map(TableName::toString).toList();
     throw new ConfigException(
         found.isEmpty()
             ? "no captured table is named "
                 + name
-                + Spelling.suggestion(name.contains(".") ? name : "public." + name, tables.keySet())
-            : name + " is in several schemas; name one, as in " + found.getFirst().table());
+                + Spelling.suggestion(name.contains(".") ? name : "public." + name, known)
+            : name + " is in several schemas; name one, as in " + found.getFirst());
+  }
+
+  /** The source knows of later attaches and detaches, and the catalog of dropped partitions. */
+  private List<TableName> parents(Placement table) {
+    if (listedParents == null) {
+      listedParents = list();
+    }
+    return listedParents.getOrDefault(table.table().toString(), table.parents());
+  }
+
+  private Map<String, List<TableName>> list() {
+    try (Session session = Sources.open(config).connect(Source.COMMAND)) {
+      return session.list().stream()
+          .collect(Collectors.toMap(table -> table.name().toString(), Session.Listing::parents));
+    } catch (SourceException unreachable) {
+      // Reading Kafka must not need the source, and other commands report it when they connect.
+      return Map.of();
+    }
   }
 }

@@ -1,14 +1,19 @@
 package dev.tidemark.node;
 
 import dev.tidemark.config.Config;
+import dev.tidemark.config.TopicNaming;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** Finds where a config asks for another value of something that a pipeline cannot change. */
 public final class FixedSettings {
@@ -55,7 +60,21 @@ public final class FixedSettings {
                     .formatted(table.lanes())));
       }
     }
-    if (tables.stream().anyMatch(table -> table.shared() != pipeline.sharedTopics())) {
+    TopicNaming topics = config.topics();
+    List<Placement> moved =
+        tables.stream()
+            .filter(table -> topics.conflict(table).isPresent())
+            .filter(table -> isCaptured(pipeline.progress().lanes(table)))
+            .toList();
+    if (!moved.isEmpty()) {
+      problems.add(
+          new Problem(
+              "the config changes the topic of %d of the tables".formatted(moved.size()),
+              topics.conflict(moved.getFirst()).orElseThrow()));
+    }
+    if (tables.stream()
+        .filter(table -> !topics.hasTemplate(table) && topics.conflict(table).isEmpty())
+        .anyMatch(table -> table.shared() != config.output().sharedTopics())) {
       problems.add(
           new Problem(
               "output.topics applies only to new tables, and others stay in the topics where they began",
@@ -63,6 +82,42 @@ public final class FixedSettings {
               true));
     }
     return problems;
+  }
+
+  /**
+   * A note on those of the {@code wanted} placements whose table is elsewhere for a reason that no
+   * config can mend: it was placed before it was attached or before 0.4.0, or its topic was taken.
+   */
+  public static Optional<Problem> strays(Config config, Pipeline pipeline, List<Placement> wanted) {
+    if (!pipeline.exists() || pipeline.catalogLoss().isPresent()) {
+      return Optional.empty();
+    }
+    Map<TableName, Placement> placed = new HashMap<>();
+    pipeline
+        .catalog()
+        .routes()
+        .forEach(one -> placed.put(one.placement().table(), one.placement()));
+    List<String> strays = new ArrayList<>();
+    for (Placement table : wanted) {
+      Placement found = placed.getOrDefault(table.table(), table);
+      boolean detached = table.parents().isEmpty() && !found.parents().isEmpty();
+      if (!found.topic().equals(table.topic())
+          && !detached
+          && config.topics().hasTemplate(table)
+          && config.topics().conflict(found).isEmpty()) {
+        strays.add(
+            "%s is in %s and not in %s".formatted(table.table(), found.topic(), table.topic()));
+      }
+    }
+    String more =
+        strays.size() > 1 ? ", and %d more are elsewhere too".formatted(strays.size() - 1) : "";
+    return strays.stream()
+        .findFirst()
+        .map(first ->
+            new Problem(
+                first + more + ", as a table stays in the topic where it began",
+                "have consumers read the topics that tidemark status --json gives",
+                true));
   }
 
   private static boolean isCaptured(List<LaneProgress> lanes) {

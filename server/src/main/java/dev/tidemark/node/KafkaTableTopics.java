@@ -49,16 +49,6 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
   }
 
   @Override
-  public String topicFor(TableName table) {
-    return pipeline.topicFor(table);
-  }
-
-  @Override
-  public boolean shared() {
-    return pipeline.sharedTopics();
-  }
-
-  @Override
   public void expect(List<Listing> tables) {
     expectedBytes = tables.stream().collect(Collectors.toMap(Listing::name, Listing::bytes));
   }

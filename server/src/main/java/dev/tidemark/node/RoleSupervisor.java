@@ -174,7 +174,7 @@ final class RoleSupervisor {
             self,
             pipeline.journalWriter(),
             pipeline.catalog(),
-            new NewTablePlacer(config, pipeline.catalog(), pipeline.shards(), pipeline::topicFor),
+            new NewTablePlacer(config, pipeline.catalog(), pipeline.shards()),
             config.node().spillDirectory());
     return new Run(relay::step, relay::close);
   }

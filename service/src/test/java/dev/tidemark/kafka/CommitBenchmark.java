@@ -53,7 +53,7 @@ final class CommitBenchmark {
             shared);
     try (Pipeline pipeline = Pipeline.open(options)) {
       long startNanos = System.nanoTime();
-      List<Lane> lanes = create(pipeline, tables);
+      List<Lane> lanes = create(pipeline, tables, shared);
       System.out.printf(
           "created %d tables in %.1f s%n", tables, (System.nanoTime() - startNanos) / 1e9);
       List<ShardLog> logs =
@@ -78,13 +78,16 @@ final class CommitBenchmark {
     }
   }
 
-  private static List<Lane> create(Pipeline pipeline, int tables) {
+  private static List<Lane> create(Pipeline pipeline, int tables, boolean shared) {
     List<Placement> placements = new ArrayList<>();
     for (int index = 0; index < tables; index++) {
       TableName table = new TableName("public", "t" + index);
       placements.add(
           new Placement(
-              table, pipeline.topicFor(table), pipeline.sharedTopics(), List.of(index % SHARDS)));
+              table,
+              pipeline.name() + "." + (shared ? "tables" : table),
+              shared,
+              List.of(index % SHARDS)));
     }
     pipeline.create();
     pipeline.catalog().add(placements.stream().map(one -> new Catalog.Route(1, one)).toList());

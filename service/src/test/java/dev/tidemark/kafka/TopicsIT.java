@@ -21,6 +21,7 @@ import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
 import dev.tidemark.status.Status;
@@ -154,6 +155,10 @@ class TopicsIT extends OnOneBroker {
     Catalog.Binding first = catalog.bind(new Catalog.Binding("a", "x", 0));
     assertThat(catalog.predatesTombstones()).isFalse();
     List<Catalog.Route> routes = new ArrayList<>();
+    var naming =
+        Config.parse(
+                "name = '%s'\nsource.url = 'store://s:1'\nkafka.bootstrap = 'k:1'".formatted(name))
+            .topics();
     for (TableName table :
         List.of(
             new TableName("a_b", "c"),
@@ -161,8 +166,7 @@ class TopicsIT extends OnOneBroker {
             new TableName("a", "b.c"),
             new TableName("a", "b-2Ec"),
             new TableName("_journal", "ü ".repeat(60)))) {
-      routes.add(
-          new Catalog.Route(1, new Placement(table, pipeline.topicFor(table), false, List.of(0))));
+      routes.add(new Catalog.Route(1, naming.place(table, List.of(), List.of(0))));
     }
     List<Placement> placed = catalog.add(routes).stream().map(Catalog.Route::placement).toList();
     pipeline.createTopics(placed);
@@ -177,6 +181,46 @@ class TopicsIT extends OnOneBroker {
           .containsExactly(new Catalog.Route(2, placed.get(1)));
     }
     assertThat(catalog.routes()).hasSize(6);
+  }
+
+  @Test
+  void tablesShareATopicOnlyIfAllOfThemMeanTo() {
+    List<Catalog.Route> routes = new ArrayList<>();
+    for (String table : List.of("own", "shared1", "shared2")) {
+      var wanted =
+          new Placement(
+              new TableName("public", table), name + ".a", !table.equals("own"), List.of(0));
+      routes.add(new Catalog.Route(1, wanted));
+    }
+
+    List<String> topics =
+        pipeline.catalog().add(routes).stream().map(one -> one.placement().topic()).toList();
+
+    assertThat(topics.getFirst()).isEqualTo(name + ".a");
+    assertThat(topics.get(1)).startsWith(name + ".a-").isEqualTo(topics.get(2));
+  }
+
+  @Test
+  void anotherPipelinesEmptyTopicIsNeitherTakenNorDestroyed() {
+    Placement wanted =
+        new Placement(new TableName("public", "t"), "named-" + name, false, List.of(0));
+    pipeline.catalog().add(List.of(new Catalog.Route(1, wanted)));
+    pipeline.createTopics(List.of(wanted));
+
+    try (Pipeline second =
+        Pipeline.open(new KafkaOptions(name + "b", broker.bootstrap(), Map.of(), 2, false))) {
+      second.create();
+      await(() -> second.check(List.of(wanted), _ -> false).toString().contains("another program"));
+      second.catalog().add(List.of(new Catalog.Route(1, wanted)));
+      second.createTopics(List.of(wanted));
+      assertThat(second.topicRefusal(wanted).orElseThrow()).contains("another pipeline");
+      pipeline.reviewTopics();
+      assertThat(pipeline.topicRefusal(wanted)).isEmpty();
+
+      second.catalog().bury(List.of(Tombstone.of(wanted, List.of(1L))));
+      assertThat(second.destroy(true)).doesNotContain(wanted.topic());
+    }
+    assertThat(pipeline.destroy(false)).contains(wanted.topic());
   }
 
   @Test

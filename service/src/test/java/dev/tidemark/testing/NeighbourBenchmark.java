@@ -107,7 +107,7 @@ final class NeighbourBenchmark {
   private Placement placement(Table table) {
     int shard = table.equals(giant) ? 0 : SMALL.indexOf(table) % 2;
     return new Placement(
-        table.tableName(), pipeline.topicFor(table.tableName()), false, List.of(shard));
+        table.tableName(), pipeline.name() + "." + table.tableName(), false, List.of(shard));
   }
 
   private void measurePhases(Load hot, int hotWritesPerSecond) {

@@ -2,6 +2,7 @@ package dev.tidemark.follow.relay;
 
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 public interface NewTableFilter {
   NewTableFilter NONE = _ -> Map.of();
 
+  /** What the source says of a table that it has begun to log. */
+  record Created(Shape shape, List<TableName> parents, boolean late) {}
+
   /** How a table is captured, and what is left of an earlier one of its name. */
   record Admitted(Capture capture, @Nullable Tombstone namesake) {}
 
   /** Those that may, by relation. Their routes are in the catalog when this returns. */
-  Map<Long, Admitted> admit(List<Shape> tables);
+  Map<Long, Admitted> admit(List<Created> tables);
 }

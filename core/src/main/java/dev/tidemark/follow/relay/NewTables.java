@@ -1,8 +1,10 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.relay.NewTableFilter.Created;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.ArrayList;
@@ -24,16 +26,14 @@ final class NewTables implements LogListener {
   private final NewTableFilter admission;
   private final List<Created> waiting = new ArrayList<>();
 
-  private record Created(Shape shape, boolean late) {}
-
   NewTables(LogListener next, NewTableFilter admission) {
     this.next = next;
     this.admission = admission;
   }
 
   @Override
-  public void created(Shape shape, boolean late) {
-    waiting.add(new Created(shape, late));
+  public void created(Shape shape, List<TableName> parents, boolean late) {
+    waiting.add(new Created(shape, parents, late));
     if (waiting.size() == BATCH_TABLES) {
       admit();
     }
@@ -77,12 +77,11 @@ final class NewTables implements LogListener {
   }
 
   private void admit() {
-    Map<Long, NewTableFilter.Admitted> admitted =
-        admission.admit(waiting.stream().map(Created::shape).toList());
+    Map<Long, NewTableFilter.Admitted> admitted = admission.admit(List.copyOf(waiting));
     for (Created table : waiting) {
       NewTableFilter.Admitted found = admitted.get(table.shape().relation());
       if (found == null) {
-        next.created(table.shape(), table.late());
+        next.created(table.shape(), table.parents(), table.late());
       } else {
         next.mark(
             Slice.of(new Mark.Created(found.capture(), table.late(), found.namesake()).encode()));

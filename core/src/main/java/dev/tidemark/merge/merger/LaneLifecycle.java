@@ -115,7 +115,12 @@ final class LaneLifecycle {
         lane.unfollow();
       }
       case Description.Dropped _ -> {
-        lane.tryToEmpty();
+        if (!lane.capture().settings().keepOnDrop()) {
+          lane.tryToEmpty();
+        } else if (lane.written && !lane.canTruncate()) {
+          // Otherwise a table that took the name would be repaired against these rows.
+          lane.abandonOutput();
+        }
         lane.freeze();
         lane.unfollow();
       }
@@ -191,9 +196,13 @@ final class LaneLifecycle {
         return;
       }
     }
+    boolean inherited = lane.hasInheritedRows();
     lane.follow(next, !start.late());
     lane.approved = false;
     lane.emitter.schema(lane.lane());
+    if (inherited && lane.canTruncate()) {
+      lane.emitter.truncate(lane.lane(), false);
+    }
     lane.beginCopy(
         lane.written ? LaneCopy.Mode.REPAIR : LaneCopy.Mode.FRESH,
         start.estimatedBytes(),

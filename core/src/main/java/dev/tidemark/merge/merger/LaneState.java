@@ -435,7 +435,14 @@ final class LaneState {
     emitter.emptied();
     written = false;
     freshSeq = emitter.save().firstSeq();
-    setCapture(capture());
+    if (hasCapture()) {
+      setCapture(capture());
+    }
+  }
+
+  /** Whether consumers still hold the rows of a forgotten table that had this name. */
+  boolean hasInheritedRows() {
+    return !isKnown() && freshSeq != 0;
   }
 
   void dropCopy() {

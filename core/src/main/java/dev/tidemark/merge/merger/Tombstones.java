@@ -19,9 +19,11 @@ final class Tombstones {
   static void forget(LaneState lane, Tombstone tombstone) {
     LaneEmitter.Saved emitted = lane.emitter.save();
     boolean idle = lane.state() == TableState.RETIRED || !lane.hasCapture();
+    boolean hasRows = !emitted.digest().equals(Digest.EMPTY);
     if (!idle
-        || !emitted.digest().equals(Digest.EMPTY)
-        || !tombstone.raised(lane.index, emitted.seq(), emitted.earlySeq()).equals(tombstone)) {
+        || !tombstone
+            .raised(lane.index, emitted.seq(), emitted.earlySeq(), hasRows)
+            .equals(tombstone)) {
       return;
     }
     ShardContext shard = lane.shard;
@@ -43,6 +45,9 @@ final class Tombstones {
       long earlySeq = Math.max(emitted.earlySeq(), tombstone.earlySeqs().get(lane.index));
       lane.emitter =
           new LaneEmitter(lane.shard, new LaneEmitter.Saved(seq, earlySeq, seq + 1, Digest.EMPTY));
+      if (tombstone.leavesRows()) {
+        lane.abandonOutput();
+      }
     }
   }
 }

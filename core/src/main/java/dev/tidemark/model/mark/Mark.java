@@ -114,7 +114,10 @@ public sealed interface Mark {
   record Refuse(Placement placement, long basis, String reason, boolean retry)
       implements ForTable {}
 
-  /** The table is no longer captured. If it was dropped, its output is emptied. */
+  /**
+   * The table is no longer captured. With {@code dropped} its output is emptied, and else it
+   * stands.
+   */
   record Retire(Placement placement, long basis, boolean written, boolean dropped)
       implements ForTable {}
 

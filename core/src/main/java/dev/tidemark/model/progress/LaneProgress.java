@@ -1,5 +1,7 @@
 package dev.tidemark.model.progress;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
@@ -50,6 +52,19 @@ public record LaneProgress(
   /** Whether the lane is deleting what it has emitted, row by row. */
   public boolean retracting() {
     return state == TableState.REPAIRING && relation == 0;
+  }
+
+  /**
+   * Whether consumers may hold rows of a retired lane. A format with no truncate gives up counting
+   * the rows that it keeps, so its digest does not show them.
+   */
+  public boolean leavesRows() {
+    return !digest.equals(Digest.EMPTY)
+        || (keepsOnDrop() && !requireNonNull(settings).format().hasTruncate() && seq > 0);
+  }
+
+  public boolean keepsOnDrop() {
+    return settings != null && settings.keepOnDrop();
   }
 
   /** The records from {@code firstSeq} to {@code lastSeq} add up to {@code digest}. */

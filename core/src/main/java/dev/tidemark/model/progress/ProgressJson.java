@@ -86,6 +86,8 @@ public final class ProgressJson {
 
   private record FrozenReport(long seq, long rows, String digest) {}
 
+  private record ParentReport(String schema, String name) {}
+
   private record GapReport(long from, long to) {}
 
   private record LaneReport(
@@ -123,7 +125,9 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean debeziumSchemas,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tombstones,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ParentReport> parents) {
 
     static LaneReport of(LaneProgress lane) {
       Placement placement = lane.placement();
@@ -167,12 +171,23 @@ public final class ProgressJson {
           settings != null && settings.debeziumSchemas(),
           settings != null && settings.tombstones(),
           settings != null && settings.decimalStrings(),
-          settings != null && settings.compact());
+          settings != null && settings.compact(),
+          settings != null && settings.keepOnDrop(),
+          placement.parents().stream()
+              .map(one -> new ParentReport(one.schema(), one.table()))
+              .toList());
     }
 
     LaneProgress toModel() {
       return new LaneProgress(
-          new Placement(new TableName(schema, name), topic, shared, shards),
+          new Placement(
+              new TableName(schema, name),
+              topic,
+              shared,
+              shards,
+              parents == null
+                  ? List.of()
+                  : parents.stream().map(one -> new TableName(one.schema(), one.name())).toList()),
           lane,
           state,
           relation,
@@ -180,7 +195,13 @@ public final class ProgressJson {
           format == null
               ? null
               : new Settings(
-                  format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, compact),
+                  format,
+                  stopOnSchemaChange,
+                  debeziumSchemas,
+                  tombstones,
+                  decimalStrings,
+                  compact,
+                  keepOnDrop),
           generation,
           seq,
           earlySeq,

@@ -1,5 +1,8 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -7,15 +10,31 @@ import java.util.List;
  * two lanes share a shard.
  *
  * @param shared whether {@code topic} holds many tables, in one partition per shard
+ * @param parents the tables that it was a partition of when it was placed, the nearest first
  */
-public record Placement(TableName table, String topic, boolean shared, List<Integer> shards) {
+public record Placement(
+    TableName table,
+    String topic,
+    boolean shared,
+    List<Integer> shards,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<TableName> parents) {
+  /** For a table that is no partition. */
+  public Placement(TableName table, String topic, boolean shared, List<Integer> shards) {
+    this(table, topic, shared, shards, List.of());
+  }
+
+  public Placement withTopic(String other) {
+    return new Placement(table, other, shared, shards, parents);
+  }
+
   public int lanes() {
     return shards.size();
   }
 
   /** As if the table had only the lane in this shard. */
   public Placement only(int shard) {
-    return new Placement(table, topic, shared, List.of(shard));
+    return new Placement(table, topic, shared, List.of(shard), parents);
   }
 
   public int partition(int lane) {

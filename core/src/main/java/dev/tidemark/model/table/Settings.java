@@ -12,14 +12,15 @@ public record Settings(
     boolean debeziumSchemas,
     boolean tombstones,
     boolean decimalStrings,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact) {
-  /** For a topic that keeps every record. */
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop) {
+  /** For a topic that keeps every record, and is emptied when its table is dropped. */
   public Settings(
       Format format,
       boolean stopOnSchemaChange,
       boolean debeziumSchemas,
       boolean tombstones,
       boolean decimalStrings) {
-    this(format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, false);
+    this(format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, false, false);
   }
 }

@@ -1,31 +1,41 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * All that is kept of a table that was dropped and whose output adds up to nothing. A later table
- * of the same name goes on from here, so that no id is used twice.
+ * All that is kept of a table that was dropped. A later table of the same name goes on from here,
+ * so that no id is used twice.
  *
  * @param relations those that had the name, none of which exists any more
  * @param seqs by lane, the last that was used, as are {@code earlySeqs}
+ * @param leavesRows whether consumers may still hold rows of it
  */
 public record Tombstone(
-    Placement placement, List<Long> relations, List<Long> seqs, List<Long> earlySeqs) {
+    Placement placement,
+    List<Long> relations,
+    List<Long> seqs,
+    List<Long> earlySeqs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows) {
 
   /** One that has used no seq. */
   public static Tombstone of(Placement placement, List<Long> relations) {
     List<Long> zeros = placement.shards().stream().map(_ -> 0L).toList();
-    return new Tombstone(placement, relations, zeros, zeros);
+    return new Tombstone(placement, relations, zeros, zeros, false);
   }
 
-  /** As this, with one lane's seqs raised to these. */
-  public Tombstone raised(int lane, long seq, long earlySeq) {
+  /** As this, with one lane's seqs raised to these, and its rows counted if it leaves any. */
+  public Tombstone raised(int lane, long seq, long earlySeq, boolean rows) {
     return lane >= seqs.size()
         ? this
         : new Tombstone(
-            placement, relations, raised(seqs, lane, seq), raised(earlySeqs, lane, earlySeq));
+            placement,
+            relations,
+            raised(seqs, lane, seq),
+            raised(earlySeqs, lane, earlySeq),
+            leavesRows || rows);
   }
 
   /** What this and another for the same name say together, in whichever order they were written. */
@@ -35,9 +45,10 @@ public record Tombstone(
             placement,
             Stream.concat(relations.stream(), other.relations.stream()).distinct().toList(),
             seqs,
-            earlySeqs);
+            earlySeqs,
+            leavesRows);
     for (int lane = 0; lane < other.seqs.size(); lane++) {
-      both = both.raised(lane, other.seqs.get(lane), other.earlySeqs.get(lane));
+      both = both.raised(lane, other.seqs.get(lane), other.earlySeqs.get(lane), other.leavesRows);
     }
     return both;
   }

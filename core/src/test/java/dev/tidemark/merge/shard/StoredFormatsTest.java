@@ -190,7 +190,7 @@ class StoredFormatsTest {
 
   @Test
   void savedMarksKeepTheirTombstone() throws IOException {
-    Tombstone tombstone = new Tombstone(PLACEMENT, List.of(7L), List.of(3L), List.of(2L));
+    Tombstone tombstone = new Tombstone(PLACEMENT, List.of(7L), List.of(3L), List.of(2L), false);
 
     assertThat(sample("tombstone-marks-2.hex").text().lines())
         .map(line -> Mark.decode(Slice.of(HexFormat.of().parseHex(line))))

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ public final class KafkaOutputReader implements OutputReader {
   /** Lets a read that goes on where the last one stopped skip what came before. */
   private final Map<LaneId, Bookmark> bookmarks = new ConcurrentHashMap<>();
 
-  private final Map<Integer, SharedReads> shared = new ConcurrentHashMap<>();
+  private final Map<TopicPartition, SharedReads> shared = new ConcurrentHashMap<>();
   private final Supplier<SharedReads> newShared;
 
   public KafkaOutputReader(KafkaTopicReader topics, Supplier<SharedReads> newShared) {
@@ -73,7 +74,9 @@ public final class KafkaOutputReader implements OutputReader {
     int lane = pass.lane.index();
     if (!placement.shared()
         || !shared
-            .computeIfAbsent(placement.partition(lane), _ -> newShared.get())
+            .computeIfAbsent(
+                new TopicPartition(placement.topic(), placement.partition(lane)),
+                _ -> newShared.get())
             .read(placement, lane, start.offset(), pass::visit)) {
       boolean far = pass.firstSeq - start.seq() > NEAR_RECORDS;
       topics.read(

@@ -79,7 +79,7 @@ public final class CatalogRecovery {
     for (LaneProgress lane : last.lanes()) {
       tombstones.add(
           Tombstone.of(lane.placement(), List.of(0L))
-              .raised(lane.lane(), lane.seq(), lane.earlySeq()));
+              .raised(lane.lane(), lane.seq(), lane.earlySeq(), lane.leavesRows()));
     }
   }
 

@@ -6,13 +6,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
-import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
@@ -21,7 +21,6 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * what came first. A writer appends, then reads on past its own record to learn what stands.
  */
 public final class KafkaCatalog implements Catalog {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int FETCH_BYTES = 1 << 20;
   private static final int ROUTES_PER_RECORD = 2_000;
 
@@ -61,7 +60,10 @@ public final class KafkaCatalog implements Catalog {
   private final TopicPartition partition;
   private final Topics topics;
   private final Map<TableName, Placement> placements = new HashMap<>();
-  private final Set<String> takenTopics = new HashSet<>();
+
+  /** The first placement in each topic, by the name that Kafka sees. */
+  private final Map<String, Placement> takenTopics = new HashMap<>();
+
   private final Set<Route> routes = new LinkedHashSet<>();
   private final Map<String, Uuid> ownedTopics = new HashMap<>();
   private final Map<TableName, Tombstone> tombstones = new HashMap<>();
@@ -262,22 +264,30 @@ public final class KafkaCatalog implements Catalog {
       tombstones.merge(
           placement.table(), Tombstone.of(placement, List.of()).and(dead), Tombstone::and);
       tombstonesCopy = null;
-      ownedTopics.putIfAbsent(placement.topic(), Uuid.ZERO_UUID);
+      if (addition.ownedTopics() == null) {
+        ownedTopics.putIfAbsent(placement.topic(), Uuid.ZERO_UUID);
+      }
     }
     if (addition.ownedTopics() != null) {
       addition.ownedTopics().forEach((topic, id) -> ownedTopics.put(topic, Uuid.fromString(id)));
     }
   }
 
-  /** Of two tables whose topics Kafka would confuse, the later one gets a suffix. */
+  /**
+   * Of two tables whose topics Kafka would confuse, the later one gets a suffix. Tables that mean
+   * to share a topic get the same suffix.
+   */
   private Placement reserveTopic(Placement wanted) {
-    String topic = wanted.topic();
-    for (int attempt = 0;
-        !takenTopics.add(TopicNames.asKafkaSees(topic)) && !wanted.shared();
-        attempt++) {
-      topic = TopicNames.withSuffix(wanted.topic(), wanted.table(), attempt);
+    String owner = wanted.shared() ? wanted.topic() : wanted.table().toString();
+    Placement placed = wanted;
+    for (int attempt = 0; ; attempt++) {
+      Placement first = takenTopics.putIfAbsent(TopicTemplate.asKafkaSees(placed.topic()), placed);
+      if (first == null
+          || (first.shared() && placed.shared() && first.topic().equals(placed.topic()))) {
+        return placed;
+      }
+      placed = wanted.withTopic(TopicTemplate.withSuffix(wanted.topic(), owner, attempt));
     }
-    return new Placement(wanted.table(), topic, wanted.shared(), wanted.shards());
   }
 
   private void missing() {

@@ -40,6 +40,7 @@ public final class TableTopicSet {
   private final Topics topics;
   private final KafkaCatalog catalog;
   private final ForeignTopicCheck foreignTopicCheck;
+  private final OtherPipelines otherPipelines;
   private final TopicAdopter adopter;
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
 
@@ -48,6 +49,7 @@ public final class TableTopicSet {
     this.topics = topics;
     this.catalog = catalog;
     foreignTopicCheck = new ForeignTopicCheck(clients);
+    otherPipelines = new OtherPipelines(clients, topics);
     adopter = new TopicAdopter(clients, topics);
   }
 
@@ -222,6 +224,7 @@ public final class TableTopicSet {
             .toList();
     plausible.forEach(topic -> foreign.remove(topic.name()));
     foreign.addAll(foreignTopicCheck.begunByOthers(plausible));
+    foreign.addAll(otherPipelines.claimed(unknown, ownedTopics.keySet()));
     return foreign;
   }
 
@@ -230,6 +233,8 @@ public final class TableTopicSet {
   }
 
   static String foreignness(String topic) {
-    return "the topic " + topic + " has records that this pipeline did not write";
+    return "the topic "
+        + topic
+        + " has records that this pipeline did not write, or belongs to another pipeline";
   }
 }

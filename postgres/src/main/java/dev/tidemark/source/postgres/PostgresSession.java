@@ -14,6 +14,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
 import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.PartitionedTables;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
@@ -91,10 +92,12 @@ final class PostgresSession implements Session {
           c.relpages::bigint + coalesce((SELECT relpages FROM pg_class WHERE oid = c.reltoastrelid), 0),
           c.reltuples::bigint, pg_stat_get_live_tuples(c.oid),
           pg_stat_get_tuples_inserted(c.oid) + pg_stat_get_tuples_updated(c.oid)
-            + pg_stat_get_tuples_deleted(c.oid), c.relhassubclass
+            + pg_stat_get_tuples_deleted(c.oid), c.relhassubclass,
+          (SELECT inhparent FROM pg_inherits WHERE c.relispartition AND inhrelid = c.oid)
         %s AND c.relkind = 'r'
         """
             .formatted(Inventory.TABLES);
+    PartitionedTables partitioned = new PartitionedTables(database);
     List<Listing> tables =
         database.query(
             sql,
@@ -106,7 +109,13 @@ final class PostgresSession implements Session {
               TableName name = new TableName(row.getString(1), row.getString(2));
               long bytes = Math.max(measuredBytes, rows * rowBytes);
               return new Listing(
-                  name, row.getLong(3), bytes, rows, row.getLong(7), row.getBoolean(8));
+                  name,
+                  row.getLong(3),
+                  bytes,
+                  rows,
+                  row.getLong(7),
+                  row.getBoolean(8),
+                  partitioned.line(row.getLong(9)));
             });
     tables.sort(Comparator.comparing(Listing::name));
     return tables;

@@ -5,7 +5,6 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -96,15 +95,13 @@ final class DroppedTableCleaner {
 
   private static boolean isRetired(Placement table, List<LaneProgress> lanes) {
     return lanes.size() == table.lanes()
-        && lanes.stream()
-            .allMatch(
-                lane -> lane.state() == TableState.RETIRED && lane.digest().equals(Digest.EMPTY));
+        && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED);
   }
 
   private static Tombstone withSeqs(Tombstone table, List<LaneProgress> lanes) {
     Tombstone raised = table;
     for (LaneProgress lane : lanes) {
-      raised = raised.raised(lane.lane(), lane.seq(), lane.earlySeq());
+      raised = raised.raised(lane.lane(), lane.seq(), lane.earlySeq(), lane.leavesRows());
     }
     return raised;
   }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,10 @@ final class MarkChooser {
           "%s was created with partitions = %d, which cannot change; the config says %d"
               .formatted(table.name(), table.placement().lanes(), partitions));
     }
+    Optional<String> conflict = config.topics().conflict(table.placement());
+    if (conflict.isPresent()) {
+      return refuse(table, conflict.get());
+    }
     return switch (description) {
       case Description.Usable(Shape shape) ->
           exclusions
@@ -89,7 +94,11 @@ final class MarkChooser {
       return refuse(table, String.valueOf(e.getMessage()));
     }
     Capture capture =
-        new Capture(shape, table.placement(), config.settings(table.name()), chunkColumns);
+        new Capture(
+            shape,
+            table.placement(),
+            config.settings(table.name(), table.listing().parents(), table.lanes()),
+            chunkColumns);
     Mark start =
         new Mark.Start(
             capture,

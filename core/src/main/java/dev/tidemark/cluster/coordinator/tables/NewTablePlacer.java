@@ -6,59 +6,54 @@ import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.relay.NewTableFilter;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
  * Places new tables for the relay, by the rules that the coordinator will apply when it starts
  * them. Either may come first, as the catalog's first word on a table stands.
- *
- * @param topicFor the topic for a table that has no placement yet
  */
-public record NewTablePlacer(
-    Config config, Catalog catalog, int shards, Function<TableName, String> topicFor)
-    implements NewTableFilter {
+public record NewTablePlacer(Config config, Catalog catalog, int shards) implements NewTableFilter {
 
   @Override
-  public Map<Long, Admitted> admit(List<Shape> tables) {
+  public Map<Long, Admitted> admit(List<Created> tables) {
     // With no list of tables, each exclusion counts as a stray, and so errs towards holding back.
     ExclusionGuard exclusions = ExclusionGuard.among(config, List.of());
-    List<Shape> admitted =
+    List<Created> admitted =
         tables.stream()
-            .filter(table -> config.includes(table.name()) && exclusions.admits(table))
-            .filter(table -> config.table(table.name()).partitions() <= shards)
+            .filter(
+                table -> config.includes(table.shape().name()) && exclusions.admits(table.shape()))
+            .filter(table -> config.table(table.shape().name()).partitions() <= shards)
             .toList();
     List<Route> routes = catalog.add(admitted.stream().map(this::route).toList());
     Map<TableName, Tombstone> tombstones = catalog.tombstones();
     Map<Long, Admitted> captures = new HashMap<>();
     for (int index = 0; index < admitted.size(); index++) {
-      Shape table = admitted.get(index);
+      Shape table = admitted.get(index).shape();
+      Settings settings = config.settings(table.name(), admitted.get(index).parents(), List.of());
       Placement placement = routes.get(index).placement();
       captures.put(
           table.relation(),
           new Admitted(
-              new Capture(table, placement, config.settings(table.name()), List.of()),
-              tombstones.get(table.name())));
+              new Capture(table, placement, settings, List.of()), tombstones.get(table.name())));
     }
     return captures;
   }
 
   /** A new table has no size to go by, so its name picks the shards. */
-  private Route route(Shape table) {
-    TableName name = table.name();
+  private Route route(Created table) {
+    TableName name = table.shape().name();
     int first = Math.floorMod(name.toString().hashCode(), shards);
     List<Integer> lanes =
         IntStream.range(0, config.table(name).partitions())
             .mapToObj(lane -> (first + lane) % shards)
             .toList();
-    return new Route(
-        table.relation(),
-        new Placement(name, topicFor.apply(name), config.output().sharedTopics(), lanes));
+    return new Route(table.shape().relation(), config.topics().place(name, table.parents(), lanes));
   }
 }

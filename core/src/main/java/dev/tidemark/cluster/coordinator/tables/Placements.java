@@ -22,15 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** The catalog's placements, and new ones for tables that have none. */
 final class Placements {
   private final Catalog catalog;
-  private final TableTopics topics;
   private final int shards;
   private final Map<TableName, Placement> placed = new TreeMap<>();
 
   private final Set<Long> relations = new HashSet<>();
 
-  Placements(Catalog catalog, TableTopics topics, int shards) {
+  Placements(Catalog catalog, int shards) {
     this.catalog = catalog;
-    this.topics = topics;
     this.shards = shards;
     refresh();
   }
@@ -87,11 +85,10 @@ final class Placements {
     List<Route> added = new ArrayList<>();
     for (Listing table : homeless) {
       List<Integer> lanes = placer.place(table, config.table(table.name()).partitions());
-      String topic = topics.topicFor(table.name());
       added.add(
           new Route(
               routed ? table.relation() : 0,
-              new Placement(table.name(), topic, topics.shared(), lanes)));
+              config.topics().place(table.name(), table.parents(), lanes)));
     }
     route(added);
   }

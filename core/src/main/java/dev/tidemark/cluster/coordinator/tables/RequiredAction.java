@@ -5,7 +5,6 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a table needs from the coordinator, going by the source, the config and its lanes. */
 enum RequiredAction {
@@ -16,26 +15,27 @@ enum RequiredAction {
   /** A start, if the source now accepts it. */
   RETRY,
   /** A start, unless the lanes only seem to disagree because one shard is behind. */
-  REALIGN,
-  RETIRE;
+  REALIGN;
+
+  /** For a table that is gone or not included. */
+  static boolean mustRetire(List<LaneProgress> lanes) {
+    // A table that went before its first mark has no lane, and would stay pending for ever.
+    return !isBusy(lanes)
+        && (lanes.isEmpty() || lanes.stream().anyMatch(lane -> lane.state() != TableState.RETIRED));
+  }
 
   /**
-   * @param listing null if the table is gone or not included
+   * Only an operator's resnapshot ends such a failure, and a retraction turns pending by itself.
    */
-  static RequiredAction of(@Nullable Listing listing, List<LaneProgress> lanes, Settings settings) {
-    if (lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED && !lane.retry())) {
-      // Only an operator's resnapshot ends such a failure.
+  private static boolean isBusy(List<LaneProgress> lanes) {
+    return lanes.stream()
+        .anyMatch(
+            lane -> (lane.state() == TableState.FAILED && !lane.retry()) || lane.retracting());
+  }
+
+  static RequiredAction of(Listing listing, List<LaneProgress> lanes, Settings settings) {
+    if (isBusy(lanes)) {
       return NOTHING;
-    }
-    if (lanes.stream().anyMatch(LaneProgress::retracting)) {
-      // Such a lane turns pending once it is empty.
-      return NOTHING;
-    }
-    if (listing == null) {
-      // A table that went before its first mark has no lane, and would stay pending for ever.
-      return !lanes.isEmpty() && lanes.stream().allMatch(lane -> lane.state() == TableState.RETIRED)
-          ? NOTHING
-          : RETIRE;
     }
     if (lanes.isEmpty()) {
       return START;

@@ -59,7 +59,7 @@ public final class TableReconciler implements AutoCloseable {
     this.progress = progress;
     this.catalog = catalog;
     this.topics = topics;
-    placements = new Placements(catalog, topics, shards);
+    placements = new Placements(catalog, shards);
     cooldowns = new Cooldowns(progress);
     markChooser = new MarkChooser(config, placements::isRouted);
     fingerprintScanner = new FingerprintScanner(session);
@@ -92,7 +92,7 @@ public final class TableReconciler implements AutoCloseable {
     boolean firstTables = placements.isNew();
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
     placements.place(included.values(), config, exclusions.trusts(firstTables));
-    retire(nowMillis);
+    retire(listed, nowMillis);
     hear(inOrder(cases()), nowMillis);
     fingerprintScanner.step(included.values(), nowMillis);
     if (forgetsDroppedTables) {
@@ -106,7 +106,8 @@ public final class TableReconciler implements AutoCloseable {
       Placement placement = placements.of(table.name());
       if (placement != null && !cooldowns.held(table.name())) {
         List<LaneProgress> lanes = progress.lanes(placement);
-        RequiredAction need = RequiredAction.of(table, lanes, config.settings(table.name()));
+        RequiredAction need =
+            RequiredAction.of(table, lanes, config.settings(table.name(), table.parents(), lanes));
         if (need == RequiredAction.AUDIT && topics.refusal(placement).isPresent()) {
           need = RequiredAction.RETRY;
         }
@@ -126,7 +127,7 @@ public final class TableReconciler implements AutoCloseable {
     return cases;
   }
 
-  private void retire(long nowMillis) {
+  private void retire(List<Listing> listed, long nowMillis) {
     List<Decision> decisions = new ArrayList<>();
     List<TableName> released = new ArrayList<>();
     for (Placement placement : placements.all()) {
@@ -134,11 +135,14 @@ public final class TableReconciler implements AutoCloseable {
       if (!included.containsKey(name) && !cooldowns.held(name)) {
         List<LaneProgress> lanes = progress.lanes(placement);
         boolean dropped = config.includes(name);
-        if (RequiredAction.of(null, lanes, config.settings(name)) == RequiredAction.RETIRE
+        if (RequiredAction.mustRetire(lanes)
             || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED))) {
           Mark mark =
               new Mark.Retire(
-                  placement, PendingTable.basis(lanes), PendingTable.written(lanes), dropped);
+                  placement,
+                  PendingTable.basis(lanes),
+                  PendingTable.written(lanes),
+                  dropped && !keepsRows(lanes, listed));
           decisions.add(new Decision(placement, mark, LIST_MILLIS));
           if (!dropped) {
             released.add(name);
@@ -151,6 +155,13 @@ public final class TableReconciler implements AutoCloseable {
       session.release(released);
     }
     decisionWriter.publish(decisions, nowMillis);
+  }
+
+  /** A table that was only renamed emits its rows again under the new name, so it keeps none. */
+  private static boolean keepsRows(List<LaneProgress> lanes, List<Listing> listed) {
+    return lanes.stream()
+        .filter(LaneProgress::keepsOnDrop)
+        .anyMatch(lane -> listed.stream().noneMatch(table -> table.relation() == lane.relation()));
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */

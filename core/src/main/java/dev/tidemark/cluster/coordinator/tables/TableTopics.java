@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
 import java.util.Optional;
@@ -10,12 +9,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** The topics that tables are written to. */
 public interface TableTopics {
-  /** The topic for a table that has no placement yet. */
-  String topicFor(TableName table);
-
-  /** Whether that is one topic for all tables. */
-  boolean shared();
-
   /** Tells how large the tables are whose topics may be asked for next. */
   default void expect(List<Listing> tables) {}
 

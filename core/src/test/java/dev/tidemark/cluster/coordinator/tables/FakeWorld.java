@@ -205,16 +205,6 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   }
 
   @Override
-  public String topicFor(TableName table) {
-    return table.toString();
-  }
-
-  @Override
-  public boolean shared() {
-    return false;
-  }
-
-  @Override
   public Optional<String> refusal(Placement table) {
     return forbiddenTopics.contains(table.topic()) ? Optional.of("not allowed") : Optional.empty();
   }

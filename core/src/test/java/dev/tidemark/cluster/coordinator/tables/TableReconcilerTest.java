@@ -190,7 +190,7 @@ class TableReconcilerTest {
   @Test
   void aTopicThatKafkaRefusesFailsOnlyItsTable() {
     world.create("good", 3);
-    world.forbiddenTopics.add(world.topicFor(world.create("bad", 2)));
+    world.forbiddenTopics.add("n." + world.create("bad", 2));
     step();
     assertThat(world.merge()).hasExactlyElementsOfTypes(Mark.Start.class, Mark.Refuse.class);
     world.forbiddenTopics.clear();

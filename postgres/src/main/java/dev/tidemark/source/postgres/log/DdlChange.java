@@ -6,6 +6,7 @@ import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Attribute;
 import dev.tidemark.source.postgres.catalog.Definition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definition null if the table was dropped, or the cause is unknown
  */
-record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
+record DdlChange(
+    long relation, Cause cause, @Nullable Definition definition, List<TableName> parents) {
 
   enum Cause {
     /** Nothing is known to have touched stored values, though a new column may have a default. */
@@ -36,7 +38,7 @@ record DdlChange(long relation, Cause cause, @Nullable Definition definition) {
       Description now = definition.describe(options);
       if ((cause == Cause.CREATED || cause == Cause.ATTACHED)
           && now instanceof Description.Usable usable) {
-        listener.created(usable.shape(), cause == Cause.ATTACHED);
+        listener.created(usable.shape(), parents, cause == Cause.ATTACHED);
       } else {
         listener.altered(relation, now, imagesChanged(definition, options));
       }

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.postgres.catalog.Definition;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param relation the only table, in messages up to 0.3.0, which have no {@code relations}
  * @param definition the first table's; null if the tables were dropped, or the cause is unknown
  * @param names by relation, without the schema
+ * @param parents of a new partition, the nearest first; otherwise null
  */
 record TriggerMessage(
     long subtransaction,
@@ -21,7 +23,8 @@ record TriggerMessage(
     @Nullable List<Long> relations,
     DdlChange.Cause cause,
     @Nullable Definition definition,
-    @Nullable Map<Long, String> names) {
+    @Nullable Map<Long, String> names,
+    @Nullable List<TableName> parents) {
 
   static TriggerMessage parse(Slice json) {
     return Definition.JSON.readValue(
@@ -29,10 +32,13 @@ record TriggerMessage(
   }
 
   List<DdlChange> alterations() {
+    List<TableName> above = parents == null ? List.of() : parents;
     if (relations == null) {
-      return List.of(new DdlChange(relation, cause, definition));
+      return List.of(new DdlChange(relation, cause, definition, above));
     }
-    return relations.stream().map(each -> new DdlChange(each, cause, definitionOf(each))).toList();
+    return relations.stream()
+        .map(each -> new DdlChange(each, cause, definitionOf(each), above))
+        .toList();
   }
 
   private @Nullable Definition definitionOf(long table) {

@@ -74,6 +74,11 @@ BEGIN
     'subtransaction', @name@.subtransaction(), 'cause', cause,
     'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe(relations[1]) END,
     'relations', relations::bigint[],
+    'parents', CASE WHEN cause IN ('CREATED', 'ATTACHED') THEN ARRAY(
+      SELECT json_build_object('schema', nspname, 'table', relname)
+      FROM pg_partition_ancestors(relations[1]) WITH ORDINALITY above
+      JOIN pg_class c ON c.oid = relid JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE ordinality > 1 ORDER BY ordinality) END,
     'names', (SELECT json_object_agg(oid, relname) FROM pg_class
               WHERE cause <> 'UNKNOWN' AND oid = ANY (relations)))::text, 'UTF8'));
   -- Decoding orders a message by where its record ends, and a row by where its record begins. So

@@ -1,0 +1,43 @@
+package dev.tidemark.config;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.model.table.TableName;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A key of the {@code [tables]} sections that a partition also takes from the tables above it. */
+public final class InheritedKey<T> {
+  private final Map<String, T> bySection;
+  private final TablePatterns sections;
+
+  InheritedKey(Map<String, T> bySection) {
+    this.bySection = new TreeMap<>(bySection);
+    sections = new TablePatterns(List.copyOf(this.bySection.keySet()));
+  }
+
+  /** {@code parents} begins with the nearest. */
+  Optional<T> of(TableName table, List<TableName> parents) {
+    return section(table, parents).map(section -> requireNonNull(bySection.get(section)));
+  }
+
+  /**
+   * A pattern that also matches the parent is no closer to the table than the parent's own name.
+   */
+  Optional<String> section(TableName table, List<TableName> parents) {
+    Optional<String> own = sections.closest(table);
+    if (parents.isEmpty()) {
+      return own;
+    }
+    TableName parent = parents.getFirst();
+    return own.filter(section -> !new TablePatterns(List.of(section)).matches(parent))
+        .or(() -> section(parent, parents.subList(1, parents.size())));
+  }
+
+  Collection<T> values() {
+    return bySection.values();
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tidemark.config;
+
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Chooses each table's topic. A topic's partitions are laid out in one way for a single table and
+ * in another for several, so whether it is shared must follow from the config, before a second
+ * table exists.
+ */
+public record TopicNaming(
+    String pipeline, TopicTemplate fallback, InheritedKey<TopicTemplate> templates) {
+
+  /** The placement to ask the catalog for, which adds a suffix if the topic is taken. */
+  public Placement place(TableName table, List<TableName> parents, List<Integer> shards) {
+    TableName root = parents.isEmpty() ? table : parents.getLast();
+    TopicTemplate template = templates.of(table, parents).orElse(fallback);
+    String topic = template.render(pipeline, table, root);
+    boolean shared = !template.singlesOut(table, root) && !isAlone(table, parents, root, topic);
+    if (!TopicTemplate.isUsable(pipeline, topic) || (!shared && topic.equals(sharedTopic()))) {
+      topic = TopicTemplate.withSuffix(topic, shared ? topic : table.toString(), 0);
+    }
+    return new Placement(table, topic, shared, shards, parents);
+  }
+
+  /**
+   * Why the config does not fit the topic that a table has, with the remedy. A table cannot move,
+   * as its consumers would go on reading the old topic and see no error.
+   */
+  public Optional<String> conflict(Placement placed) {
+    Placement wanted = place(placed.table(), placed.parents(), placed.shards());
+    boolean same = TopicTemplate.standsFor(placed.topic(), wanted.topic());
+    if (same && wanted.shared() && !placed.shared()) {
+      return Optional.of(
+          "the topic %s was made for %s alone, and the config gives it to other tables too; name another topic for those"
+              .formatted(placed.topic(), placed.table()));
+    }
+    return same || (hasBuiltInName(placed) && !hasTemplate(placed))
+        ? Optional.empty()
+        : Optional.of(
+            "%s was created in the topic %s, which cannot change, and the config means %s; set topic = \"%2$s\" for it, or start a pipeline with a new name"
+                .formatted(placed.table(), placed.topic(), wanted.topic()));
+  }
+
+  /** Whether a {@code topic} key applies to the table. */
+  public boolean hasTemplate(Placement placement) {
+    TopicTemplate template = templates.of(placement.table(), placement.parents()).orElse(fallback);
+    return !template.equals(TopicTemplate.PER_TABLE) && !template.equals(TopicTemplate.SHARED);
+  }
+
+  /** Whether its topic is one of the two that {@code output.topics} chooses between. */
+  private boolean hasBuiltInName(Placement placement) {
+    TableName table = placement.table();
+    return placement.topic().equals(sharedTopic())
+        || TopicTemplate.standsFor(
+            placement.topic(), TopicTemplate.PER_TABLE.render(pipeline, table, table));
+  }
+
+  private String sharedTopic() {
+    return TopicTemplate.SHARED.text().replace("{name}", pipeline);
+  }
+
+  /** Whether the table's very own section names the topic, and nothing else does. */
+  private boolean isAlone(TableName table, List<TableName> parents, TableName root, String topic) {
+    return templates.section(table, parents).equals(Optional.of(table.toString()))
+        && Stream.concat(Stream.of(fallback), templates.values().stream())
+                .filter(template -> !template.singlesOut(table, root))
+                .filter(template -> template.render(pipeline, table, root).equals(topic))
+                .count()
+            == 1;
+  }
+}
