@@ -62,21 +62,17 @@ public interface Protection {
    * The application's writes over some time, from counting the writers that are in a transaction.
    *
    * @param writerSeconds the time that all of them together spent in one
+   * @param syncing whether a checkpoint was forcing its files to disk, where the source shows that
    */
-  record Writing(double seconds, double samples, double writerSeconds, double transactions) {
-    public static final Writing NONE = new Writing(0, 0, 0, 0);
+  record Writing(double seconds, double writerSeconds, double transactions, boolean syncing) {
+    public static final Writing NONE = new Writing(0, 0, 0, false);
 
     public Writing plus(Writing more) {
       return new Writing(
           seconds + more.seconds,
-          samples + more.samples,
           writerSeconds + more.writerSeconds,
-          transactions + more.transactions);
-    }
-
-    public Writing times(double weight) {
-      return new Writing(
-          seconds * weight, samples * weight, writerSeconds * weight, transactions * weight);
+          transactions + more.transactions,
+          syncing || more.syncing);
     }
 
     public double secondsEach() {

@@ -27,19 +27,17 @@ public final class Brake {
   private static final long FIRST_RATE = 40 << 20;
 
   private static final long CONTROL_EVERY_MILLIS = 60_000;
-  private static final long LONGEST_CONTROL_MILLIS = 7_000;
+  private static final int LONGEST_CONTROL_ROUNDS = 28;
+  private static final long SYNC_GAP_MILLIS = 250;
   private static final long WRITERS_GONE_MILLIS = 5_000;
 
   /** Gross strain is proved within a second, so one that takes longer to return is a new one. */
   private static final long AT_ONCE_MILLIS = 3_000;
 
-  private static final double CUT = 0.75;
+  private static final double CUT = 0.72;
   private static final double DEEP_CUT = 0.5;
   private static final double FASTEST_GROWTH = 0.09;
   private static final double PEAK_MEMORY = 0.985;
-
-  /** Reads come in bursts, so one round says little about the rate that did harm. */
-  private static final double RATE_WEIGHT = 0.25;
 
   /**
    * Growth in a round is the square of the rounds since the cut over this. It undoes one in 30 s.
@@ -56,12 +54,14 @@ public final class Brake {
   private long writersMillis = NEVER;
   private long controlMillis = NEVER;
   private long relievedMillis = NEVER;
+  private long syncMillis = NEVER;
+  private long syncBeganMillis = NEVER;
   private boolean inControl;
+  private int controlRounds;
   private boolean wasGross;
   private long roundsSinceCut = Integer.MAX_VALUE;
   private int quickReturns;
   private double allowedRate = FIRST_RATE;
-  private double recentRate;
   private double peakRate;
   private double suspectRate;
 
@@ -76,20 +76,26 @@ public final class Brake {
     rates.accept((double) bytesPerSecond);
     writersMillis = strain.hasWriters() ? nowMillis : writersMillis;
     boolean writers = nowMillis - writersMillis < WRITERS_GONE_MILLIS;
+    boolean aside = writers && isSyncing(nowMillis);
     if (nowMillis - roundMillis >= ROUND_MILLIS) {
       roundMillis = nowMillis;
-      endRound(rates.getAverage(), nowMillis);
+      endRound(rates.getAverage(), aside, nowMillis);
       rates = new DoubleSummaryStatistics();
     }
     boolean stale = nowMillis - controlMillis > CONTROL_EVERY_MILLIS;
     if (!inControl && (strain.changed() || (stale && (writers || strain.lenient())))) {
       inControl = true;
+      controlRounds = 0;
       controlMillis = nowMillis;
     }
-    if (inControl) {
+    if (inControl || aside) {
       return CONTROL_RATE;
     }
-    return writers || roundsSinceCut < FORGET_CUT_ROUNDS ? (long) allowedRate : 0;
+    if (writers || roundsSinceCut < FORGET_CUT_ROUNDS) {
+      return (long) allowedRate;
+    }
+    allowedRate = Math.max(allowedRate, peakRate);
+    return 0;
   }
 
   /**
@@ -102,25 +108,41 @@ public final class Brake {
     }
   }
 
-  private void endRound(double rate, long nowMillis) {
-    boolean copying = rate > 2 * CONTROL_RATE;
-    strain.endRound(copying);
-    if (!inControl) {
-      recentRate += (rate - recentRate) * RATE_WEIGHT;
-      peakRate = Math.max(rate, PEAK_MEMORY * peakRate);
-      grow();
+  /**
+   * Commits wait behind a checkpoint's syncs, and reads add to that wait, as the first read of a
+   * changed page logs it whole. A slow disk may sync for minutes, which counts as the usual.
+   */
+  private boolean isSyncing(long nowMillis) {
+    if (strain.syncing()) {
+      syncBeganMillis = nowMillis - syncMillis > SYNC_GAP_MILLIS ? nowMillis : syncBeganMillis;
+      syncMillis = nowMillis;
     }
-    boolean overdue = inControl && nowMillis - controlMillis > LONGEST_CONTROL_MILLIS;
-    if (overdue || strain.controlSuffices()) {
-      endControl(overdue, nowMillis);
-    }
+    return nowMillis - syncMillis <= SYNC_GAP_MILLIS
+        && nowMillis - syncBeganMillis < LONGEST_CONTROL_ROUNDS * ROUND_MILLIS;
+  }
+
+  private void endRound(double rate, boolean aside, long nowMillis) {
     LOG.debug(
         "{}: read {} MiB/s of {}, control {}, {}",
         server,
         (long) rate >> 20,
         (long) allowedRate >> 20,
-        inControl,
+        inControl || aside,
         strain);
+    boolean copying = rate > 2 * CONTROL_RATE;
+    if (aside) {
+      strain.skipRound(copying);
+      return;
+    }
+    strain.endRound(copying);
+    if (!inControl) {
+      peakRate = Math.max(rate, PEAK_MEMORY * peakRate);
+      grow();
+    }
+    boolean overdue = inControl && ++controlRounds > LONGEST_CONTROL_ROUNDS;
+    if (overdue || strain.controlSuffices()) {
+      endControl(overdue, nowMillis);
+    }
   }
 
   private void endControl(boolean overdue, long nowMillis) {
@@ -130,7 +152,7 @@ public final class Brake {
     }
     if (overdue) {
       // The strain passes for the source's own, but what room it leaves is not known.
-      allowedRate = Math.max(LEAST_RATE, Math.min(allowedRate, recentRate * DEEP_CUT));
+      allow(DEEP_CUT);
     }
     inControl = false;
     controlMillis = nowMillis;
@@ -146,24 +168,27 @@ public final class Brake {
 
   /** Takes strain that ended when the copy stopped. */
   private void suspect(boolean gross, long nowMillis) {
+    // Whether the strain comes back must be tried at the rate that was being read.
+    allow(1);
     long afterMillis = controlMillis - relievedMillis;
-    boolean again =
-        gross == wasGross
-            && afterMillis < (gross ? AT_ONCE_MILLIS : CONTROL_EVERY_MILLIS)
-            && (afterMillis < AT_ONCE_MILLIS || recentRate > 0.9 * suspectRate);
-    quickReturns = again && afterMillis < AT_ONCE_MILLIS ? quickReturns + 1 : 0;
+    boolean atOnce = afterMillis < AT_ONCE_MILLIS;
+    boolean slowly = !gross && afterMillis < CONTROL_EVERY_MILLIS && allowedRate > 0.9 * suspectRate;
+    boolean again = gross == wasGross && (atOnce || slowly);
+    quickReturns = again && atOnce ? quickReturns + 1 : 0;
+    relievedMillis = nowMillis;
+    suspectRate = allowedRate;
+    wasGross = gross;
     if (again) {
       if (roundsSinceCut >= FORGET_CUT_ROUNDS) {
         LOG.info("copying from {} slows down, as it strains that server", server);
       }
-      allowedRate = Math.max(LEAST_RATE, recentRate * (quickReturns > 1 ? DEEP_CUT : CUT));
+      allow(quickReturns > 1 ? DEEP_CUT : CUT);
       roundsSinceCut = 0;
-    } else {
-      // Whether the strain comes back must be tried at the same rate.
-      allowedRate = Math.max(LEAST_RATE, Math.min(allowedRate, peakRate));
     }
-    relievedMillis = nowMillis;
-    suspectRate = recentRate;
-    wasGross = gross;
+  }
+
+  /** Sets the cap to a share of what was being read, which may have been less than the cap. */
+  private void allow(double share) {
+    allowedRate = Math.max(LEAST_RATE, share * Math.min(allowedRate, peakRate));
   }
 }

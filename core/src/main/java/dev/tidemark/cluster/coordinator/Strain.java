@@ -73,11 +73,22 @@ public final class Strain {
     return writing.writerSeconds() > 0;
   }
 
-  void endRound(boolean copying) {
-    quietRounds = copying ? 0 : quietRounds + 1;
+  /** Whether this round has met a checkpoint that is forcing its files to disk. */
+  boolean syncing() {
+    return writing.syncing();
+  }
+
+  /** Ends a round that says nothing of the copy or of the usual, but only of the source's tail. */
+  void skipRound(boolean copying) {
     if (!copying) {
       learnTail();
     }
+    writing = Writing.NONE;
+    commitMicros.clear();
+  }
+
+  void endRound(boolean copying) {
+    quietRounds = copying ? 0 : quietRounds + 1;
     if (writing.transactions() > 0) {
       writes.read(writing.secondsEach(), copying);
     }
@@ -89,8 +100,7 @@ public final class Strain {
       // Commits in groups make writers come in bursts. They pile up only if they never drain.
       working.read(Collections.min(workingCounts), copying);
     }
-    writing = Writing.NONE;
-    commitMicros.clear();
+    skipRound(copying);
   }
 
   boolean rising() {

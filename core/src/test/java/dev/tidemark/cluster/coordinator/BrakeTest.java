@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.BooleanSupplier;
 import dev.tidemark.source.Protection.Writing;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -32,6 +33,7 @@ class BrakeTest {
   private DoubleUnaryOperator writeMillis = _ -> 0;
   private DoubleUnaryOperator commitMillis = _ -> 1;
   private DoubleUnaryOperator working = _ -> 4;
+  private BooleanSupplier syncing = () -> false;
 
   @BeforeEach
   void seed(RepetitionInfo repetition) {
@@ -144,6 +146,20 @@ class BrakeTest {
       assertThat(mean(copy(27))).isGreaterThan(0.7 * FULL);
       assertThat(copy(3).skip(30).max()).hasValue(4);
     }
+  }
+
+  @RepeatedTest(SEEDS)
+  void aCheckpointThatShowsItsSyncsIsLeftAloneAtOnceButNotForMinutes() {
+    syncing = () -> nowMillis % 30_000 >= 27_000;
+    writeMillis = rate -> syncing.getAsBoolean() ? 3 + rate / 50 : 2;
+    copy(60);
+    for (int checkpoint = 0; checkpoint < 10; checkpoint++) {
+      assertThat(mean(copy(27))).isGreaterThan(0.7 * FULL);
+      assertThat(copy(3).skip(7).max()).hasValue(4);
+    }
+    syncing = () -> true;
+    writeMillis = _ -> 2;
+    assertThat(mean(copy(120))).isGreaterThan(0.8 * FULL);
   }
 
   @RepeatedTest(SEEDS)
@@ -271,7 +287,7 @@ class BrakeTest {
       double rate = cap == 0 ? demand : Math.min(demand, (double) cap);
       double writers = 2 * writeMillis.applyAsDouble(rate);
       double sampled = Math.max(0, writers + random.nextGaussian() * Math.sqrt(writers));
-      strain.addWriting(new Writing(0.05, 1, 0.05 * sampled, 100));
+      strain.addWriting(new Writing(0.05, 0.05 * sampled, 100, syncing.getAsBoolean()));
       if (nowMillis % 100 == 0) {
         strain.addCommit((long) (1000 * commitMillis.applyAsDouble(rate)));
       }

@@ -9,7 +9,7 @@ public final class LoadSampler {
   private final Names names;
   private @Nullable Sample last;
 
-  private record Sample(double seconds, int writers, long nextTxid) {}
+  private record Sample(double seconds, int writers, long nextTxid, boolean syncing) {}
 
   public LoadSampler(Database database, Names names) {
     this.database = database;
@@ -28,19 +28,22 @@ public final class LoadSampler {
     return (int) database.number(Backends.expand(sql, names));
   }
 
-  /** One sample, which stands for the time since the last. */
+  /**
+   * One sample, which stands for the time since the last. Only a member of {@code
+   * pg_read_all_stats} sees what the checkpointer waits for.
+   */
   public Writing writing() {
     String sql =
         """
-        SELECT extract(epoch FROM clock_timestamp()), count(*),
-          pg_snapshot_xmax(pg_current_snapshot())::text::bigint
-        FROM pg_stat_get_activity(NULL)
-        WHERE backend_xid IS NOT NULL AND NOT starts_with(application_name, '@name@ ')
+        SELECT extract(epoch FROM clock_timestamp()), count(backend_xid),
+          pg_snapshot_xmax(pg_current_snapshot())::text::bigint,
+          bool_or(backend_type = 'checkpointer' AND wait_event = 'DataFileSync')
+        FROM pg_stat_get_activity(NULL) WHERE NOT starts_with(application_name, '@name@ ')
         """;
     Sample now =
         database
             .query(
-                names.sql(sql), row -> new Sample(row.getDouble(1), row.getInt(2), row.getLong(3)))
+                names.sql(sql), row -> new Sample(row.getDouble(1), row.getInt(2), row.getLong(3), row.getBoolean(4)))
             .getFirst();
     Sample before = last;
     last = now;
@@ -48,6 +51,6 @@ public final class LoadSampler {
       return Writing.NONE;
     }
     double seconds = now.seconds() - before.seconds();
-    return new Writing(seconds, 1, seconds * now.writers(), now.nextTxid() - before.nextTxid());
+    return new Writing(seconds, seconds * now.writers(), now.nextTxid() - before.nextTxid(), now.syncing());
   }
 }
