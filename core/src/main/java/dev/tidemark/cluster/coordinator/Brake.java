@@ -172,7 +172,8 @@ public final class Brake {
     allow(1);
     long afterMillis = controlMillis - relievedMillis;
     boolean atOnce = afterMillis < AT_ONCE_MILLIS;
-    boolean slowly = !gross && afterMillis < CONTROL_EVERY_MILLIS && allowedRate > 0.9 * suspectRate;
+    boolean slowly =
+        !gross && afterMillis < CONTROL_EVERY_MILLIS && allowedRate > 0.9 * suspectRate;
     boolean again = gross == wasGross && (atOnce || slowly);
     quickReturns = again && atOnce ? quickReturns + 1 : 0;
     relievedMillis = nowMillis;

@@ -2,13 +2,13 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.BooleanSupplier;
 import dev.tidemark.source.Protection.Writing;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.DoubleSummaryStatistics;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoublePredicate;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.DoubleStream;

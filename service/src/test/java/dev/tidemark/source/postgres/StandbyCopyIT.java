@@ -29,7 +29,7 @@ class StandbyCopyIT {
           rig.assertExact();
 
           assertThat(standby.log())
-              .contains("statement: COPY (")
+              .contains("statement: COPY (", "pg_last_wal_receive_lsn() - '0/0', pg_last")
               .doesNotContain("TRANSACTION SNAPSHOT");
           assertThat(primary(rig).log()).doesNotContain("statement: COPY (");
         });

@@ -13,11 +13,15 @@ import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.StandbyWatch;
 import dev.tidemark.testing.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +118,21 @@ class StandbyIT {
       assertPassedOver(second, onSecond, "does not follow");
       assertThat(problems(first)).contains("no standby");
       assertThat(problems(second)).contains("does not follow");
+    }
+  }
+
+  @Test
+  void aServerThatWasEmptiedIsNotBelievedThoughItHasTheSameNames() throws SQLException {
+    try (PostgresServer emptied = PostgresServer.start()) {
+      emptied.execute(
+          "CREATE ROLE " + role + " LOGIN SUPERUSER", "CREATE DATABASE " + database.name);
+      try (Connection connection = emptied.connect(database.name)) {
+        connection.createStatement().execute("CREATE TABLE t (id int)");
+      }
+      Source source = source(emptied);
+
+      assertPassedOver(source, connect(source), "is not being read");
+      assertThat(problems(source)).contains("another database");
     }
   }
 
@@ -224,6 +243,21 @@ class StandbyIT {
         STANDBY.execute("SELECT pg_wal_replay_resume()");
       }
       TestDatabase.await(() -> watch.replayLagMicros() == 0);
+    }
+  }
+
+  @Test
+  void aStandbyAdmitsNoMoreConnectionsThanThePrimary() {
+    Supplier<StandbyWatch> connect = source(STANDBY).standbys("node").values().iterator().next();
+    int limit =
+        Integer.parseInt(
+            database.query(
+                "SELECT rolconnlimit FROM pg_roles WHERE rolname = '%s'".formatted(role)));
+    List<StandbyWatch> open = Stream.generate(connect).limit(limit).toList();
+    try {
+      assertThatThrownBy(connect::get).isInstanceOf(SourceException.class);
+    } finally {
+      open.forEach(StandbyWatch::close);
     }
   }
 

@@ -43,7 +43,9 @@ public final class LoadSampler {
     Sample now =
         database
             .query(
-                names.sql(sql), row -> new Sample(row.getDouble(1), row.getInt(2), row.getLong(3), row.getBoolean(4)))
+                names.sql(sql),
+                row ->
+                    new Sample(row.getDouble(1), row.getInt(2), row.getLong(3), row.getBoolean(4)))
             .getFirst();
     Sample before = last;
     last = now;
@@ -51,6 +53,7 @@ public final class LoadSampler {
       return Writing.NONE;
     }
     double seconds = now.seconds() - before.seconds();
-    return new Writing(seconds, seconds * now.writers(), now.nextTxid() - before.nextTxid(), now.syncing());
+    return new Writing(
+        seconds, seconds * now.writers(), now.nextTxid() - before.nextTxid(), now.syncing());
   }
 }
