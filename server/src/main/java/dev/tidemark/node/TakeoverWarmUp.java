@@ -99,7 +99,7 @@ final class TakeoverWarmUp {
         new ShardRunner(
             shard,
             pipeline.mirrorShard(shard),
-            (_, _, _) -> {},
+            (_, _, _, _) -> {},
             budgets.shardBytes(),
             spillDirectory)) {
       long emittedBefore = runner.emitted();

@@ -157,7 +157,7 @@ class NodeIT {
 
   private boolean rehearse(Pipeline pipeline) {
     try (ShardRunner mirror =
-        new ShardRunner(0, pipeline.mirrorShard(0), (_, _, _) -> {}, 1 << 20, directory)) {
+        new ShardRunner(0, pipeline.mirrorShard(0), (_, _, _, _) -> {}, 1 << 20, directory)) {
       // More than the two seconds of writes that it replays with its output muted.
       long target = mirror.emitted() + 3000;
       while (mirror.emitted() < target) {

@@ -54,7 +54,7 @@ final class TablePlan {
   private CopyView table;
   private long mergedPos;
   private int unmerged;
-  private int uncommitted;
+  private int unstored;
 
   TablePlan(
       CopyView table,
@@ -103,11 +103,11 @@ final class TablePlan {
   }
 
   /** Ends what is no longer of use. */
-  void review(long pos, long unwatchedMillis) {
+  void review(long pos, long storedPos, long unwatchedMillis) {
     List<Integer> shards = table.capture().placement().shards();
-    mergedPos = pos;
-    // Reports also tell how far this shard's commits trail its merger. A small table adds little.
-    List<Integer> watched = shards.subList(small() ? 1 : 0, shards.size());
+    // The planner itself follows a small table's bytes. Other lanes are seen only in their reports.
+    mergedPos = small() || table.retracting() ? pos : storedPos;
+    List<Integer> watched = shards.subList(1, shards.size());
     for (int shard : table.retracting() ? List.<Integer>of() : watched) {
       mergedPos = Math.min(mergedPos, progress.pos(shard));
     }
@@ -119,7 +119,7 @@ final class TablePlan {
     issuedTasks.dropIf(issued -> issued.raced() && overtaken(issued));
     closeOrphans(windows);
     unmerged = issuedTasks.inFlight(pos);
-    uncommitted = issuedTasks.inFlight(mergedPos);
+    unstored = issuedTasks.inFlight(mergedPos);
   }
 
   /** How many tasks weighed on this shard at the last review. */
@@ -127,9 +127,9 @@ final class TablePlan {
     return unmerged;
   }
 
-  /** Those, and the ones that waited for a commit or for another lane. */
-  int uncommitted() {
-    return uncommitted;
+  /** Those, and the ones that waited to be stored or for another lane. */
+  int unstored() {
+    return unstored;
   }
 
   boolean tiny() {
@@ -145,7 +145,7 @@ final class TablePlan {
     return small() ? most : pace.chunks(most);
   }
 
-  /** A small table's chunks are not followed to their commit, so their waits do not compare. */
+  /** A small table's chunks are not followed until they are stored, so their waits do not compare. */
   private void merged(long waitedMillis) {
     if (!small()) {
       pace.merged(waitedMillis);

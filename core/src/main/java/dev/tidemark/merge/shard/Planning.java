@@ -10,6 +10,7 @@ public interface Planning {
    *
    * @param copies the tables under copy whose first lane is in this shard, valid during the call
    * @param pos the position that the merger has reached
+   * @param storedPos the position up to which Kafka has stored the chunks that it emitted
    */
-  void plan(List<CopyView> copies, long pos, long nowMillis);
+  void plan(List<CopyView> copies, long pos, long storedPos, long nowMillis);
 }

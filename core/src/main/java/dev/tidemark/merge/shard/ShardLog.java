@@ -78,6 +78,14 @@ public interface ShardLog extends AutoCloseable {
    */
   void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress);
 
+  /**
+   * The position of the last chunk that is stored with all before it, committed or not. It is the
+   * maximum if none is on its way.
+   */
+  default long storedPos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Runs the action, on any thread, once the next commit is complete. A mirror never does. */
   default void afterNextCommit(Runnable action) {}
 

@@ -79,7 +79,7 @@ final class Crew implements RunStore {
     for (long deadline = nowMillis + 600_000; !done.getAsBoolean(); nowMillis += TICK_MILLIS) {
       assertThat(nowMillis).as("the copy makes progress").isLessThan(deadline);
       eachTick.run();
-      planner.plan(copy.complete() ? List.of() : List.of(copy), copy.pos, nowMillis);
+      planner.plan(copy.complete() ? List.of() : List.of(copy), copy.pos, copy.pos(0), nowMillis);
       while (!mail.isEmpty()) {
         mail.remove().run();
       }

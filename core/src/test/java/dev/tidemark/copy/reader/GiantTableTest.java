@@ -57,7 +57,7 @@ class GiantTableTest implements Mailbox {
     int largestState = 0;
     for (long now = 0; !copy.complete(); now += 20) {
       long start = System.nanoTime();
-      planner.plan(List.of(copy), copy.pos, now);
+      planner.plan(List.of(copy), copy.pos, copy.pos(0), now);
       planNanos += System.nanoTime() - start;
       assertThat(tasks).isNotEmpty().hasSizeLessThanOrEqualTo(32);
       planner.deliver(

@@ -125,7 +125,7 @@ final class ScriptedShard implements ShardLog, Output {
   void takeOver() {
     open.clear();
     nowMillis += 1000;
-    owner = new ShardRunner(0, this, (_, _, _) -> {}, 1 << 20, spills, () -> nowMillis);
+    owner = new ShardRunner(0, this, (_, _, _, _) -> {}, 1 << 20, spills, () -> nowMillis);
   }
 
   /** Merges what waits. The commit comes with the next step. */

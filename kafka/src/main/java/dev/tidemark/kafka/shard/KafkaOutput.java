@@ -3,6 +3,7 @@ package dev.tidemark.kafka.shard;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Tails;
@@ -45,6 +46,11 @@ final class KafkaOutput implements Output {
 
   private final Set<TopicPartition> described = ConcurrentHashMap.newKeySet();
 
+  private final UnstoredChunks unstored = new UnstoredChunks();
+
+  /** While a chunk's rows are being added, its position. Zero otherwise. */
+  private long chunkPos;
+
   private Tails tails = Tails.none();
   private boolean muted;
 
@@ -59,6 +65,10 @@ final class KafkaOutput implements Output {
 
   void leaveOut(Tails earlier) {
     tails = earlier;
+  }
+
+  long storedPos() {
+    return unstored.storedPos();
   }
 
   @Override
@@ -77,7 +87,9 @@ final class KafkaOutput implements Output {
   public void rows(
       Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending) {
     OutputSplitter splitter = writer(lane).splitter();
+    chunkPos = pos;
     splitter.rows(firstSeq, pos, rows, repair, ending);
+    chunkPos = 0;
     note(splitter);
   }
 
@@ -143,7 +155,11 @@ final class KafkaOutput implements Output {
   private void add(
       TopicPartition partition, long bytes, boolean compressible, Consumer<BatchBuilder> part) {
     if (!muted) {
-      pendingBatches.add(partition, bytes, compressible, part);
+      PendingBatch batch = pendingBatches.add(partition, bytes, compressible, part);
+      if (chunkPos != 0) {
+        Runnable stored = unstored.add(chunkPos);
+        batch.whenStored(_ -> stored.run());
+      }
       if (LargeRowLock.isLarge(bytes)) {
         LargeRowLock.acquire();
         pendingBatches.flush();

@@ -292,6 +292,11 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
+  public long storedPos() {
+    return output.storedPos();
+  }
+
+  @Override
   public void afterNextCommit(Runnable action) {
     commits.afterNext(action);
   }

@@ -4,11 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The bytes of small tables that a merger has emitted and Kafka has yet to commit. Such a table is
+ * The bytes of small tables that a merger has emitted and Kafka has yet to store. Such a table is
  * out of its planner's sight once it is merged, but live changes still wait behind its rows.
  */
-final class UncommittedBytes {
-  /** Positions start anew with a restored source, so a report may never reach an old one. */
+final class UnstoredBytes {
+  /** Positions start anew with a restored source, so the merger may never reach an old one. */
   private static final long FORGET_MILLIS = 10_000;
 
   private record Merged(long bytes, long pos, long millis) {}
@@ -18,7 +18,7 @@ final class UncommittedBytes {
   private long bytes;
   private long untoldBytes;
 
-  UncommittedBytes(long chunkBytes) {
+  UnstoredBytes(long chunkBytes) {
     this.chunkBytes = chunkBytes;
   }
 
@@ -32,9 +32,9 @@ final class UncommittedBytes {
   }
 
   /** Tells the pace how long each chunk's worth has waited. */
-  void review(long committedPos, long nowMillis, InFlightLimit pace) {
+  void review(long storedPos, long nowMillis, InFlightLimit pace) {
     while (!tables.isEmpty()
-        && (tables.getFirst().pos() <= committedPos
+        && (tables.getFirst().pos() <= storedPos
             || nowMillis - tables.getFirst().millis() > FORGET_MILLIS)) {
       Merged table = tables.removeFirst();
       bytes -= table.bytes();
