@@ -27,6 +27,7 @@ class TrialIT {
             List.of(
                 "trial --tables 12 --rows 30000 --shape prose --skew 0.5 --hard-cases 0 --rate 500 --control-seconds 2 --nodes 1"
                     .split(" ")));
+    arguments.add("--repair");
     arguments.add("--launcher=" + launcher());
     arguments.add("--postgres-bin=" + PostgresBinaries.directory());
     StringWriter out = new StringWriter();
@@ -46,6 +47,7 @@ class TrialIT {
     assertThat(figures.at("/writers/during/seconds").asDouble())
         .isPositive()
         .isLessThanOrEqualTo(figures.get("seconds").asDouble() + 0.02);
+    assertThat(figures.get("repair_seconds").asDouble()).isPositive();
     for (String period : List.of("before", "during", "after")) {
       assertThat(figures.at("/writers/" + period + "/latency/samples").asLong()).isPositive();
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows in the output at that moment
  * @param bytesPerRow received by the nodes' and the brokers' machines
  * @param writers absent if the source was idle
+ * @param repairSeconds from a request to read all tables again until they were live, if asked for
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Figures(
@@ -18,11 +19,16 @@ public record Figures(
     long rowsPerSecond,
     long bytesPerRow,
     CpuSeconds cpuSecondsPerMillionRows,
-    @Nullable Writers writers) {
+    @Nullable Writers writers,
+    @Nullable Double repairSeconds) {
 
   Figures beside(Writers measured) {
     return new Figures(
-        seconds, rows, rowsPerSecond, bytesPerRow, cpuSecondsPerMillionRows, measured);
+        seconds, rows, rowsPerSecond, bytesPerRow, cpuSecondsPerMillionRows, measured, repairSeconds);
+  }
+
+  Figures repairedIn(double measured) {
+    return new Figures(seconds, rows, rowsPerSecond, bytesPerRow, cpuSecondsPerMillionRows, writers, measured);
   }
 
   /** User and system time. */

@@ -33,7 +33,7 @@ public final class Trial {
   }
 
   /** With a rate above zero, writers run throughout, and for {@code control} on each side. */
-  public Figures measure(long writesPerSecond, Duration control) throws InterruptedException {
+  public Figures measure(long writesPerSecond, Duration control, boolean repair) throws InterruptedException {
     try (ProgressWatch progress = new ProgressWatch(machines.config())) {
       if (progress.exists()) {
         throw new IllegalStateException(
@@ -45,10 +45,12 @@ public final class Trial {
         client.checkpoint();
         if (writesPerSecond == 0) {
           machines.startNodes(log);
-          return timeCopy(new Timeline(progress, null, log));
+          Figures figures = timeCopy(new Timeline(progress, null, log));
+ return repair ? timeRepair(figures) : figures;
         }
         try (Traffic traffic = load.start((double) writesPerSecond)) {
-          return timeCopyBeside(new WriterWatch(traffic, client), progress, control);
+          Figures figures = timeCopyBeside(new WriterWatch(traffic, client), progress, control);
+ return repair ? timeRepair(figures) : figures;
         }
       }
     }
@@ -111,7 +113,12 @@ public final class Trial {
             rounded(nodes.cpuSeconds() / millions),
             rounded(brokers.cpuSeconds() / millions),
             rounded(source.cpuSeconds() / millions)),
-        null);
+ null, null);
+  }
+
+  private Figures timeRepair(Figures copy) throws InterruptedException {
+    log.accept("repairing all tables");
+    return copy.repairedIn(rounded(TimedRepair.seconds(machines.config(), PATIENCE)));
   }
 
   /** Returns the rows that the output then holds. */

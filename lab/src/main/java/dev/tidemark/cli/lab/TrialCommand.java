@@ -47,6 +47,9 @@ final class TrialCommand implements Callable<Integer> {
       description = "How long writers are also timed before and after the copy.")
   private int controlSeconds = 120;
 
+  @Option(names = "--repair", description = "Also times a repair of all tables, before the check.")
+  private boolean repair;
+
   @Option(names = "--seed", description = "Repeats a run's data. Default: new data each time.")
   private @Nullable Long seed;
 
@@ -91,7 +94,7 @@ final class TrialCommand implements Callable<Integer> {
     PrintWriter err = spec.commandLine().getErr();
     try (Machines machines = machines()) {
       Trial trial = new Trial(machines, tables, chosenSeed, err::println);
-      Figures figures = trial.measure(rate, Duration.ofSeconds(controlSeconds));
+      Figures figures = trial.measure(rate, Duration.ofSeconds(controlSeconds), repair);
       err.println("not checked yet: " + Result.json(figures));
       Verdict verdict = trial.check();
       spec.commandLine().getOut().println(Result.json(new Outcome(chosenSeed, figures, verdict)));
