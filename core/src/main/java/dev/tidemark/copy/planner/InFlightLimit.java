@@ -2,7 +2,7 @@ package dev.tidemark.copy.planner;
 
 /**
  * How many chunks of one shard's table may be on their way at once. A high mark takes the same path
- * as a live change, so the time until every lane has committed it is the lag of the table's
+ * as a live change, so the time until every lane has stored it is the lag of the table's
  * neighbours. As in delay-based congestion control, the allowance is steered to keep that time a
  * little above what it is with nothing queued. A slow source makes no chunk wait, and so is not
  * held back.
@@ -11,24 +11,28 @@ package dev.tidemark.copy.planner;
  * their queue for the length of the way, and add its own to it.
  */
 final class InFlightLimit {
-  private static final int FEWEST = 3;
-  private static final int AT_FIRST = 8;
+  /**
+   * Every shard has this many on their way whatever they wait for, and all shards share Kafka. More
+   * would be a queue of seconds in front of a broker that leads several busy tables.
+   */
+  private static final int FEWEST = 1;
+
+  private static final int AT_FIRST = 3;
+  private static final int AVERAGED = 8;
 
   /**
-   * All shards begin at once, so a longer wait is taken for their queue until it is shown not to
-   * be.
+   * A shard cannot tell a long way from the other shards' queue. If each added its allowance to
+   * that queue, it would grow without end, so no more than this is put down to the way. The worst
+   * wait is two to three times the usual one, which keeps the default under the promised 5 s.
    */
-  private static final double LONGEST_PRESUMED_MILLIS = 1000;
-
-  /** With the default on top, the wait still leaves room under the promised five seconds. */
-  private static final double LONGEST_EXCUSED_MILLIS = 3000;
+  private static final double LONGEST_WAY_MILLIS = 1000;
 
   private final int addedLagMillis;
   private double chunks = AT_FIRST;
   private int ceiling = AT_FIRST;
   private long merged;
   private double recentMillis;
-  private double unqueuedMillis = LONGEST_PRESUMED_MILLIS;
+  private double unqueuedMillis = LONGEST_WAY_MILLIS;
   private double share = 1;
   private int used = Integer.MAX_VALUE;
   private boolean met;
@@ -52,13 +56,16 @@ final class InFlightLimit {
     return Math.min((int) chunks, most);
   }
 
-  /** A chunk was committed in every lane this long after its read had finished. */
+  /** A chunk was stored in every lane this long after its read had finished. */
   void merged(long waitedMillis) {
     merged++;
-    recentMillis += (waitedMillis - recentMillis) / Math.min(merged, AT_FIRST);
-    // The fewest chunks make no queue. What they wait for is not the copy, which must not starve.
-    unqueuedMillis =
-        Math.min(recentMillis, chunks <= FEWEST ? LONGEST_EXCUSED_MILLIS : unqueuedMillis);
+    recentMillis += (waitedMillis - recentMillis) / Math.min(merged, AVERAGED);
+    // A table's first read is often empty, and alone it would pass for a way that takes no time.
+    if (merged >= AVERAGED) {
+      // The fewest chunks make no queue of their own, so the way is measured afresh.
+      unqueuedMillis =
+          Math.min(recentMillis, chunks <= FEWEST ? LONGEST_WAY_MILLIS : unqueuedMillis);
+    }
     double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / (share * addedLagMillis), -1, 1);
     met |= room < 0;
     if (room > 0 && chunks > 2.0 * used) {

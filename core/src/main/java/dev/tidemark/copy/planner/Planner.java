@@ -46,7 +46,7 @@ public final class Planner implements Planning {
   private final int addedLagMillis;
   private final TaskDispatcher dispatcher;
   private final NavigableMap<String, Message.Report> inbox = new ConcurrentSkipListMap<>();
-  private final UncommittedBytes mergedSmall;
+  private final UnstoredBytes mergedSmall;
   private final Map<String, Long> sequences = new HashMap<>();
   private Map<TableName, TablePlan> tables = new LinkedHashMap<>();
   private OptionalLong startedMillis = OptionalLong.empty();
@@ -69,7 +69,7 @@ public final class Planner implements Planning {
     this.runs = runs;
     this.chunkBytes = chunkBytes;
     pace = new InFlightLimit(addedLagMillis);
-    mergedSmall = new UncommittedBytes(chunkBytes);
+    mergedSmall = new UnstoredBytes(chunkBytes);
     dispatcher = new TaskDispatcher(shard, mailbox, random);
   }
 
@@ -79,7 +79,7 @@ public final class Planner implements Planning {
   }
 
   @Override
-  public void plan(List<CopyView> copies, long pos, long nowMillis) {
+  public void plan(List<CopyView> copies, long pos, long storedPos, long nowMillis) {
     long gapMillis = startedMillis.isPresent() ? nowMillis - passMillis : PASS_MILLIS;
     boolean quiet =
         inbox.isEmpty()
@@ -94,7 +94,8 @@ public final class Planner implements Planning {
     dispatcher.begin(nowMillis);
     see(copies, pos);
     readInbox(caughtUp);
-    tables.values().forEach(table -> table.review(pos, unwatchedMillis));
+    tables.values().forEach(table -> table.review(pos, storedPos, unwatchedMillis));
+    mergedSmall.review(storedPos, nowMillis, pace);
     if (!tables.isEmpty() && nowMillis >= nextShareMillis) {
       nextShareMillis = nowMillis + SHARE_MILLIS;
       pace.setShare(LagShare.share(progress, shard, dispatcher.shards()));
@@ -175,30 +176,32 @@ public final class Planner implements Planning {
     List<TablePlan> others = new ArrayList<>(tables.values());
     others.removeIf(table -> !table.table().readable());
     others.sort(Comparator.comparingLong(Planner::size).reversed());
+    int ofLargest = 0;
     if (!others.isEmpty() && !others.getFirst().small()) {
       TablePlan largest = others.removeFirst();
       // Another table's scan leaves its readers only for such a read.
       int first = largest.idle() ? largest.issue(Urgency.EARLY, 1, limit(largest), false) : 0;
       issue(List.of(largest), first, scanner);
+      ofLargest = Math.min(1, largest.unstored());
     }
     List<TablePlan> small = others.stream().filter(TablePlan::small).toList();
     others.removeIf(TablePlan::small);
     long smallBytes = issueSmall(small, scanner);
     int smallChunks = (int) (smallBytes / chunkBytes);
-    issue(others, smallChunks, scanner);
-    int uncommitted =
+    // So a shard that is down to the least allowance has one chunk on its way, and not two.
+    issue(others, smallChunks + ofLargest, scanner);
+    int unstored =
         tables.values().stream()
             .filter(table -> !table.small())
-            .mapToInt(TablePlan::uncommitted)
+            .mapToInt(TablePlan::unstored)
             .sum();
-    pace.setUsed(smallChunks + uncommitted);
+    pace.setUsed(smallChunks + unstored);
   }
 
   /**
    * Begins small tables while their bytes fit the allowance, and returns the bytes on their way.
    */
   private long issueSmall(List<TablePlan> small, Optional<TablePlan> scanner) {
-    mergedSmall.review(progress.pos(shard), dispatcher.nowMillis(), pace);
     long bytes = mergedSmall.bytes();
     bytes += small.stream().filter(table -> table.unmerged() > 0).mapToLong(Planner::size).sum();
     long mostBytes = pace.chunks(MAX_TASKS_PER_LANE) * chunkBytes;
@@ -219,10 +222,10 @@ public final class Planner implements Planning {
   /** These tables share one allowance, which the earlier ones use first. */
   private void issue(List<TablePlan> group, int begun, Optional<TablePlan> scanner) {
     int unmerged = group.stream().mapToInt(TablePlan::unmerged).sum();
-    int uncommitted = group.stream().mapToInt(TablePlan::uncommitted).sum();
+    int unstored = group.stream().mapToInt(TablePlan::unstored).sum();
     int issued = begun;
     for (TablePlan table : group) {
-      int room = Math.min(unmergedLimit(table) - unmerged, limit(table) - uncommitted) - issued;
+      int room = Math.min(unmergedLimit(table) - unmerged, limit(table) - unstored) - issued;
       boolean mayScan = scanner.equals(Optional.of(table));
       if (room > 0 || mayScan) {
         issued += table.issue(Urgency.BULK, room, limit(table), mayScan);
@@ -236,7 +239,7 @@ public final class Planner implements Planning {
     return Math.clamp(3L * dispatcher.readerCount(), 4, MAX_TASKS_PER_LANE * lanes);
   }
 
-  /** As many again may be merged here, and wait for a commit or for another lane. */
+  /** As many again may be merged here, and wait to be stored or for another lane. */
   private int limit(TablePlan table) {
     return table.allowance(2 * unmergedLimit(table));
   }

@@ -145,7 +145,9 @@ final class TablePlan {
     return small() ? most : pace.chunks(most);
   }
 
-  /** A small table's chunks are not followed until they are stored, so their waits do not compare. */
+  /**
+   * A small table's chunks are not followed until they are stored, so their waits do not compare.
+   */
   private void merged(long waitedMillis) {
     if (!small()) {
       pace.merged(waitedMillis);

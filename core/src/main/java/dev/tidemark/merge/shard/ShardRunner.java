@@ -186,7 +186,8 @@ public final class ShardRunner implements AutoCloseable {
   private void planIfDue(long nowMillis) {
     boolean afterChunk = merger.isEventful() && merger.emitted() != plannedEmitted;
     if (replayer.isAtRest() && (afterChunk || nowMillis >= plannedMillis + PLAN_MILLIS)) {
-      planning.plan(merger.copies(), replayer.here().cursor().pos(), nowMillis);
+      long pos = replayer.here().cursor().pos();
+      planning.plan(merger.copies(), pos, Math.min(pos, log.storedPos()), nowMillis);
       plannedMillis = nowMillis;
       plannedEmitted = merger.emitted();
     }

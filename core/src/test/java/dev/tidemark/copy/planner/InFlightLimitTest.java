@@ -2,6 +2,8 @@ package dev.tidemark.copy.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class InFlightLimitTest {
@@ -34,7 +36,7 @@ class InFlightLimitTest {
   void recoversFromLagThatTheCopyDoesNotCause() {
     InFlightLimit pace = new InFlightLimit(300);
     settle(pace, 10_000, 50);
-    assertThat(settle(pace, 10_000, 3_000)).isGreaterThan(MOST / 2);
+    assertThat(settle(pace, 10_000, 1_000)).isGreaterThan(MOST / 2);
   }
 
   @Test
@@ -60,6 +62,13 @@ class InFlightLimitTest {
   }
 
   @Test
+  void doesNotTakeAnEmptyFirstReadForTheLengthOfTheWay() {
+    InFlightLimit pace = new InFlightLimit(1_000);
+    pace.merged(10);
+    assertThat(settle(pace, 10, 600)).isGreaterThan(12);
+  }
+
+  @Test
   void anAllowanceThatIsNotUsedDoesNotGrow() {
     InFlightLimit pace = new InFlightLimit(300);
     pace.setUsed(5);
@@ -68,7 +77,18 @@ class InFlightLimitTest {
 
   @Test
   void addsNothingToALagThatIsNearThePromise() {
-    assertThat(settle(new InFlightLimit(1_000), 10_000, 4_500)).isEqualTo(3);
+    assertThat(settle(new InFlightLimit(1_000), 10_000, 4_500)).isEqualTo(1);
+  }
+
+  @Test
+  void shardsThatShareASlowBrokerDoNotBuildOnEachOthersQueue() {
+    List<InFlightLimit> shards = Stream.generate(() -> new InFlightLimit(1_000)).limit(8).toList();
+    long waitMillis = 0;
+    for (int chunk = 0; chunk < 20_000; chunk++) {
+      waitMillis = 500 + 125L * shards.stream().mapToInt(shard -> shard.chunks(MOST)).sum();
+      shards.get(chunk % shards.size()).merged(waitMillis);
+    }
+    assertThat(waitMillis).isBetween(1_500L, 2_500L);
   }
 
   /** Each chunk waits for all the others that are allowed. */

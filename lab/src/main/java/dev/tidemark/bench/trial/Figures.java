@@ -24,11 +24,18 @@ public record Figures(
 
   Figures beside(Writers measured) {
     return new Figures(
-        seconds, rows, rowsPerSecond, bytesPerRow, cpuSecondsPerMillionRows, measured, repairSeconds);
+        seconds,
+        rows,
+        rowsPerSecond,
+        bytesPerRow,
+        cpuSecondsPerMillionRows,
+        measured,
+        repairSeconds);
   }
 
   Figures repairedIn(double measured) {
-    return new Figures(seconds, rows, rowsPerSecond, bytesPerRow, cpuSecondsPerMillionRows, writers, measured);
+    return new Figures(
+        seconds, rows, rowsPerSecond, bytesPerRow, cpuSecondsPerMillionRows, writers, measured);
   }
 
   /** User and system time. */

@@ -33,7 +33,8 @@ public final class Trial {
   }
 
   /** With a rate above zero, writers run throughout, and for {@code control} on each side. */
-  public Figures measure(long writesPerSecond, Duration control, boolean repair) throws InterruptedException {
+  public Figures measure(long writesPerSecond, Duration control, boolean repair)
+      throws InterruptedException {
     try (ProgressWatch progress = new ProgressWatch(machines.config())) {
       if (progress.exists()) {
         throw new IllegalStateException(
@@ -46,11 +47,11 @@ public final class Trial {
         if (writesPerSecond == 0) {
           machines.startNodes(log);
           Figures figures = timeCopy(new Timeline(progress, null, log));
- return repair ? timeRepair(figures) : figures;
+          return repair ? timeRepair(figures) : figures;
         }
         try (Traffic traffic = load.start((double) writesPerSecond)) {
           Figures figures = timeCopyBeside(new WriterWatch(traffic, client), progress, control);
- return repair ? timeRepair(figures) : figures;
+          return repair ? timeRepair(figures) : figures;
         }
       }
     }
@@ -113,7 +114,8 @@ public final class Trial {
             rounded(nodes.cpuSeconds() / millions),
             rounded(brokers.cpuSeconds() / millions),
             rounded(source.cpuSeconds() / millions)),
- null, null);
+        null,
+        null);
   }
 
   private Figures timeRepair(Figures copy) throws InterruptedException {

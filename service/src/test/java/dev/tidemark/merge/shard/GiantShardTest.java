@@ -99,7 +99,7 @@ class GiantShardTest implements ShardLog {
   private ShardRunner takeOver() {
     mergedPos = 0;
     Planning planning =
-        (copies, pos, _) -> {
+        (copies, pos, _, _) -> {
           mergedPos = pos;
           if (pos == lastPos(endOffset - 1)) {
             uncovered = copies.stream().mapToInt(copy -> copy.uncovered().size()).sum();
