@@ -25,3 +25,20 @@ A backend also outlives its client: the coordinator's loop did so for up to 400 
 No limit binds a superuser. For that case a new coordinator waits until the server shows room, a new
 relay waits for the coordinator, and `client_connection_check_interval` ends a backend within 50 ms of
 its client. docs/postgresql.md lists what can still coincide.
+
+## Do the gates still earn their lines?
+Once the server enforced the limit, the node's own `Gate`, with its two wrappers and `SourceHealth`, looked like 450 lines to delete. They do two jobs,
+and we switched both off in a copy of 3a01c6d.
+
+**Admission** matters where the server has no limit, as for a superuser. Three nodes copied from PostgreSQL 15 with `max_connections = 9`. Each was
+frozen twice for 4 s, and two were then killed and started again. We counted the connections every 10 ms, about 7,800 times in each run.
+
+| | most connections | samples over the limit |
+|---|---|---|
+| With the gates, two runs | 9, 9 | 0, 0 |
+| Without, two runs | 11, 11 | 87, 64 |
+
+**Noticing that the source is out of reach** is the other job. In `FailoverBenchmark /tmp store 20 500 cut-relay`, on three busy cores, the worst lag was
+3.6 s with the gates. Without them the output had not caught up when the run was ended, almost two minutes later (one run each).
+
+So they stay: without them P4 is broken for a superuser, and a relay that is cut off is not replaced.

@@ -90,6 +90,19 @@ So it stays. Without it a clean stop towards a fresh node misses 1 s, and a take
 before detection is counted. Its cost is that a newcomer gets shards about 3 s later. The JDK's ahead-of-time
 cache was not tried: it needs a training run for each build, and holds no compiled code.
 
+Plain batches changed the takeover, so we measured again before 0.4.0, hoping to delete it. The two builds were 3a01c6d, and the same with
+`TakeoverWarmUp` marked as done from the start. They ran alternately, three times each, on an idle machine with 32 cores, as
+`FailoverBenchmark /tmp store 4000 30000 stop-merger kill-merger`. All six runs were exact.
+
+| worst lag, ms | cold | rehearsed |
+|---|---|---|
+| A new node takes its share, twice in each run | 1,148, 1,072, 932, 1,071, 1,215, 922 | 537, 480, 427, 397, 344, 337 |
+| A clean stop, towards nodes that are already merging | 435, 334, 357 | 258, 261, 266 |
+| A death, towards the same | 1,015, 1,044, 983 | 1,082, 1,005, 971 |
+
+It still saves about 0.65 s at each handover to a new node. Four of the six cold handovers miss the target of 1 s for a planned move, and none of the
+rehearsed ones does, so it stays. A deployment that cared only for the 5 s of P5 would not need it.
+
 ## Many nodes
 Processes started by `up` on one machine, with 100 tables and at most 1,000 writes/s. The second run
 had 40 nodes with 256 MB and the rest with 32 MB. It aimed at 1,000, but only 308 had started in the

@@ -32,44 +32,141 @@ codec out of `Codec`, the Kafka adapter's exceptions and topic names into `kafka
 `Token`, `Staged` and a run's address into `mark`. `CopyService` joins planners and readers, so that
 readers no longer own the planners.
 
+Kafka's unpublished classes had spread over 41 classes in eight packages. Wrapping each in a type of our own would have added a layer with no
+logic. Instead the three packages that speak the protocol moved under `kafka.protocol`, with four classes from elsewhere. The rest needed only
+small changes, such as passing an `EncodedBatch` where they had passed Kafka's own. That package is still about half of the module.
+
+`Session` had 21 methods and `Source` 8. `Protection` took the seven with which the coordinator watches writers and ends connections, and
+`SourceAdmin` the four behind `check` and `destroy`. We left the catalog's calls and the reader's together in `Session`, as both need its marks.
+
+`LargeBuffers.allocate` could wait for a lock, which its name hid. It is now `LargeRowLock`, and callers acquire it and then allocate. We considered
+one lock for each node, passed down as an argument, but it guards the heap, which belongs to the process. `ByteWriter` still acquires it when it grows
+very large, and says so, since only it knows that moment.
+
 ## Names
 
 Earlier entries in this journal use the old names. The message that carries the cluster's state is
 still called `Decree` in its topic.
 
+"Slot" now means only PostgreSQL's replication slot, and what was a reader's slot is a reader. A "claim" is only a bid in an election. Kafka's epoch is
+always a "producer epoch". Three stored fields keep their old names: `ledger`, `claim` and `claims`. A test against saved bytes caught the first, which
+our script had renamed with its class.
+
 | was | is |
 |---|---|
+| `Activity` | `IdleDetector` |
+| `Admission` | `NewTableFilter` |
+| `Adoption` | `TopicAdopter` |
+| `Alteration` | `DdlChange` |
+| `Announcement` | `TriggerMessage` |
+| `Answers` | `ReplyQueue` |
+| `Attempts` | `Retries` |
+| `Authorship` | `ForeignTopicCheck` |
+| `Backlog` | `WindowBuffer` |
+| `Balance` | `TableDifference` |
+| `Batches` | `BatchSplitter` |
+| `Bookmark` | `JournalPosition` |
+| `Brand` | `BrokerProduct` |
+| `Budgets` | `MemoryBudgets` |
+| `Buffers` | `MemoryLimits` |
 | `Bulletin` | `CoordinatorState` |
+| `Burials` | `DroppedTableCleaner` |
 | `Case` | `PendingTable` |
+| `CatalogSalvage` | `CatalogRecovery` |
 | `Census` | `LivenessTracker` |
 | `Checkup` | `RoleHealth` |
 | `Claim` | `IssuedTask` |
+| `Claim` | `LaneReport` |
 | `Claims` | `HeldLocks` |
 | `Claims` | `IssuedTasks` |
+| `Clash` | `ConflictingPublication` |
 | `Clerk` | `DecisionWriter` |
+| `ClusterMap` | `MetadataCache` |
+| `Conversation` | `ClientConnection` |
+| `Copy` | `LaneCopy` |
+| `CoreUse` | `ThreadCpuUsage` |
+| `Corrections` | `KeyedRepairEmitter` |
 | `Decree` | `ClusterState` |
+| `Definer` | `CatalogEditor` |
+| `Derivations` | `GeneratedColumns` |
 | `Dismissals` | `PendingDisconnects` |
+| `Dispatcher` | `TaskDispatcher` |
+| `Doorkeeper` | `LocalUserAccess` |
 | `Doubter` | `ExclusionLookup` |
 | `Doubts` | `ExclusionCheck` |
 | `Draft` | `PendingBatch` |
 | `Duties` | `RoleSupervisor` |
 | `Echo` | `RoundTripClock` |
+| `Emission` | `OutputRow` |
+| `Emitted` | `OutputReader` |
+| `Ending` | `RecordFlags` |
+| `Exclusions` | `ExclusionGuard` |
+| `Exposure` | `ExposedColumns` |
+| `FailoverOutlook` | `FailoverReadiness` |
+| `Fence` | `ProducerFencer` |
+| `Flat` | `FlatTable` |
+| `Follower` | `LaneMerger` |
+| `Following` | `EventContinuity` |
+| `Framer` | `OutputSplitter` |
+| `Guard` | `SourceGuard` |
+| `History` | `RestoreDetector` |
 | `Holds` | `Cooldowns` |
+| `Identity` | `NodeIdentity` |
 | `Intake` | `RowCollector` |
 | `Judge` | `MarkChooser` |
+| `KafkaEmitted` | `KafkaOutputReader` |
+| `Laggards` | `LaggingConsumers` |
+| `LargeBuffers` | `LargeRowLock` |
+| `Leaders` | `LeaderPlacement` |
+| `Ledger` | `LaneEmitter` |
+| `LeftOut` | `SkippingSink` |
+| `Leftovers` | `ExcludedColumnCheck` |
 | `Letter` | `MailboxMessage` |
+| `Lifecycle` | `LaneLifecycle` |
+| `Link` | `BrokerClient` |
+| `Links` | `BrokerClientPool` |
 | `Lookout` | `BrokerMonitor` |
+| `Markers` | `TransactionMarkers` |
+| `Members` | `EnvelopeFields` |
+| `Need` | `RequiredAction` |
+| `Newcomers` | `NewTablePlacer` |
+| `Numbering` | `SequenceNumbers` |
+| `Obstacles` | `CaptureProblems` |
 | `Offering` | `ChunkStager` |
 | `Opinions` | `TopicMetadata` |
+| `Pace` | `InFlightLimit` |
+| `Parcel` | `LaneRecord` |
 | `Patrol` | `FingerprintScanner` |
+| `Place` | `SourcePosition` |
+| `Placer` | `ShardChooser` |
+| `Plane` | `ValueAxis` |
 | `Playback` | `JournalReplayer` |
+| `Precedence` | `LagShare` |
 | `Presence` | `LiveNode` |
 | `Probation` | `StartUpCheck` |
+| `PromptProgress` | `NonBlockingProgress` |
+| `Quota` | `QuotaProbe` |
+| `Ration` | `PollLimit` |
 | `Reading` | `CopyService` |
 | `Receipts` | `FetchMemoryPool` |
+| `Refusals` | `RefusedWrites` |
+| `Restarts` | `LaneRestarter` |
 | `Ruling` | `Decision` |
+| `Runs` | `RunStore` |
+| `Shard` | `ShardContext` |
 | `Shredder` | `DiscardingSender` |
+| `Sighting` | `PinnedView` |
+| `Signal` | `ClusterMessage` |
 | `Slot` | `TaskRunner` |
 | `Slots` | `ConnectionBudget` |
+| `Spills` | `SpillManager` |
+| `Stamp` | `PrimaryStamp` |
+| `Starts` | `StartMarkGuard` |
+| `SteadyTime` | `MonotonicTime` |
+| `Streams` | `ColumnStreams` |
+| `Subtraction` | `OutputSubtractor` |
 | `TableKeeper` | `TableReconciler` |
+| `Tally` | `RowMultiset` |
+| `Uncommitted` | `UncommittedBytes` |
 | `Understudy` | `TakeoverWarmUp` |
+| `Vitals` | `NodeReport` |

@@ -39,9 +39,36 @@ Each of these had passed review, and the tests on real processes that existed th
 | 2007187, 37237, 46661, 76514 | `pos` repeated at a truncate | After a lost journal, a new table got its truncate in a batch that ended inside a transaction. Such a commit has no report, so when checkpoints and journal were lost next, nobody knew of the table. | Truncate at the start mark, which is reported. |
 | 902062 | Records with the wrong Kafka key, in the wrong partition | A primary key was dropped between a table's description and its start mark. The log's word of it came too early, and a read compared only the columns. PostgreSQL's reads had the same hole. | A read compares the key too. |
 
-A seed's course changes with the code, so the saved ones soon test something else. `RecoveryTest`,
-`HistoryTest` and `GenerationTest` therefore play each of these faults directly, but for 401254 and 902062, which
-`SetUpIT` and `SchemaChangeIT` cover.
+A seed's course changes with the code, so the 42 seeds that we had saved soon tested something else, and we removed them. Each fault is played
+directly by a scripted test instead. To see that those tests still bite, we undid each fix in today's code, 24 edits in all, and ran them.
+Four edits went unnoticed, so four tests were added, which are marked with a star. The last two rows need PostgreSQL, and were not undone.
+
+| seeds | the test that fails without the fix |
+|---|---|
+| 158, 302 | `RecoveryTest.evenATableWithNoOutputIsTruncatedWhenPositionsFall` |
+| 380 | `RecoveryTest.twoTriesAtAnsweringALossNeverShareASeq` |
+| 287 | `RecoveryTest.aLateWriteThatNoRelayComparedIsAGapAfterTheSourceRestarts` |
+| 1494 | `RecoveryTest.aWindowThatOpensRightAfterALossIsRefilledWhole` |
+| 4663, 4884 | `RecoveryTest.aWindowIsNotRefilledFromBeforeARestore` |
+| 4555 | `RestoreDetectorTest.aHeadAtWhichANewSlotBeginsIsNot` |
+| 1204 | `RecoveryTest.aStartThatARestoredLogBringsBackIsIgnored` |
+| 1006, 6430 | `RecoveryTest.aLaneWithNoRowsJoinsTheRepairOfOneThatHasSome`, `…JoinsTheRetractionOfADroppedTableThatHasSome`\*, and both of `LanesWithRowsTest`\* |
+| 9430 | `RecoveryTest.aTableWhoseStartMayHaveBeenLostBeginsWithAJump` |
+| 99389 | `RestoreDetectorTest.anotherTransactionAtTheHeadBeginsAnEpochBeforeAnythingIsSent` |
+| 72822, 101748, 110775 | `RecoveryTest.aPartThatNoReplayLeadsToIsNotContinued`, among others |
+| 253102 | `RecoveryTest.halfATransactionIsNotCommittedWhenTheRestIsLost` |
+| 60016 | `RestoreDetectorTest.aSecondRelayOfTheSameRunVouchesForNoMoreThanTheFirst` |
+| 227447 | `RecoveryTest.aWindowThatBeganAtTheOldestBatchKnowsWhenThatIsLost` |
+| 204582 | `RecoveryTest.evenARepeatIsAGapIfItsRelayFoundNoJournalAfterARestart` |
+| 4211051 | `GenerationTest.aLaneAtTheSamePositionOfAnEarlierHistoryIsWaitedFor` |
+| The six from 5101764 to 5274533 ([a commit inside a transaction](large-rows.md#a-transaction-that-takes-too-long)) | `RecoveryTest.aPartAfterALossIsNotContinuedByAReplayThatUsesAsManySeqs`\* |
+| 3115, 6054133 | `RecoveryTest.lostCheckpointsAreAnsweredAboveTheFurthestBatchOfTheHistory` |
+| 2007187, 37237, 46661, 76514 | `RecoveryTest.aTableThatStartsBetweenTwoSuchLossesIsNotTruncatedTwiceAtOnePos` |
+| 25781 | `OutboxTest.aTablesStartEndsItsBatchSoThatItsMergerCanSaveIt` |
+| 401254, 233696 | `SetUpIT`, which requires that adding a table to the publication is logged |
+| 902062 | `SchemaChangeIT.aReadRefusesAShapeWhoseKeyHasChanged` |
+
+We had not written down what 6715 and 6047892 showed. They were saved together with 4663 and 3115.
 
 Our wrong guess was that the merge rule would be where the bugs are. None was. Nearly all lay in recovery,
 and most needed two faults at once.

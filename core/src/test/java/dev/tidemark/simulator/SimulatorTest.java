@@ -2,10 +2,7 @@ package dev.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
@@ -56,14 +53,6 @@ class SimulatorTest {
             "stray read",
             "TRUNCATE",
             "window spilled");
-  }
-
-  @Test
-  void seedsThatOnceFailedPass() throws IOException {
-    List<String> seeds = Files.readAllLines(Path.of("src/test/resources/simulator-seeds.txt"));
-
-    assertThat(seeds.parallelStream().map(seed -> Simulation.run(Long.parseLong(seed), spills)))
-        .hasSameSizeAs(seeds);
   }
 
   @Test

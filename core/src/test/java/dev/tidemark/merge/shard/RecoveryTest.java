@@ -28,7 +28,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A shard's rare ways through lost history. Most of them once gave a wrong output. */
+/**
+ * A shard's rare ways through lost history. The simulator once found a wrong output on most of
+ * them. They are scripted here because a seed takes another course whenever the code changes.
+ */
 class RecoveryTest {
   private static final Placement PLACEMENT = Samples.placement("p", "t", 0);
   private static final Placement TWO_LANES = Samples.placement("p", "t", 0, 1);
@@ -192,6 +195,30 @@ class RecoveryTest {
     assertThat(shard.lane().seq()).isGreaterThan(JUMPED);
   }
 
+  /**
+   * The first owner used one seq for a truncate. A successor that still finds the journal uses one
+   * for the row, so its count of seqs agrees, and only the commit itself can warn it.
+   */
+  @Test
+  void aPartAfterALossIsNotContinuedByAReplayThatUsesAsManySeqs() {
+    shard.patienceMillis = 5000;
+    goLive();
+    heartbeat();
+    shard.settle();
+    heartbeat();
+    shard.loseOldestBatches(6);
+    shard.insertWithoutCommit("a");
+    shard.settle();
+    shard.loseOldestBatches(-6);
+    shard.takeOver();
+    shard.commitTransaction();
+    heartbeat();
+    shard.settle();
+
+    assertThat(values()).containsExactly("truncate");
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+  }
+
   @Test
   void aReplayThatGoesAstrayInsideATransactionSendsNothingOfIt() {
     shard.patienceMillis = 5000;
@@ -343,6 +370,15 @@ class RecoveryTest {
     shard.settle();
 
     assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  @Test
+  void aLaneWithNoRowsJoinsTheRetractionOfADroppedTableThatHasSome() {
+    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
+    shard.mark(new Mark.Retire(TWO_LANES, generation, true, true));
+    shard.settle();
+
+    assertThat(shard.lane().retracting()).isTrue();
   }
 
   @Test
