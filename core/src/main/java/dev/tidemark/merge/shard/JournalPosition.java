@@ -15,6 +15,14 @@ record JournalPosition(
     this(offset, epoch, boot, cursor, null);
   }
 
+  /** Leaves {@code last} out, as earlier releases did not save it, and so a replay may lack it. */
+  boolean isSameAs(JournalPosition other) {
+    return offset == other.offset
+        && epoch == other.epoch
+        && boot == other.boot
+        && cursor.equals(other.cursor);
+  }
+
   Sequencer sequencer() {
     return new Sequencer(epoch, boot, cursor, last);
   }

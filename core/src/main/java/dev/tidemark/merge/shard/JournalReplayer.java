@@ -208,12 +208,12 @@ final class JournalReplayer implements AutoCloseable {
     if (phase == Phase.REFILL && offset >= checkpoint.offset()) {
       phase = Phase.REPLAY;
       merger.setOutput(log.output().muted(), true);
-      if (!here().equals(checkpoint)) {
+      if (!here().isSameAs(checkpoint)) {
         diverged();
       }
     }
     if (phase == Phase.REPLAY && offset >= committed.at().offset()) {
-      if (new Checkpoint.Place(here(), merger.emitted()).equals(committed)) {
+      if (here().isSameAs(committed.at()) && merger.emitted() == committed.emitted()) {
         phase = Phase.CATCH_UP;
         merger.setOutput(log.output(), false);
       } else {
