@@ -20,6 +20,8 @@ class EarlierReleaseTest {
     shard.mark(new Mark.Start(capture, 1, Long.MAX_VALUE, false, 0, 0));
     shard.settle();
     shard.mark(new Mark.PauseAll(false));
+    shard.step();
+    shard.mark(new Mark.PauseAll(false));
     shard.hurry();
 
     ShardLog.Saved saved = shard.recover().orElseThrow();
