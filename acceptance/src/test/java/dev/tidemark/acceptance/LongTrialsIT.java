@@ -118,7 +118,8 @@ class LongTrialsIT {
     "store, debezium, shared, 4, THREE_BROKERS",
     "store, arrow, per-table, 4, THREE_BROKERS BULKY",
     "postgres, mixed, per-table, 8, BULKY DEFAULTS",
-    "store, json, per-table, 8, BULKY DEFAULTS"
+    "store, json, per-table, 8, BULKY DEFAULTS",
+    "postgres, debezium, named, 4, COMPACTED WHOLE_TABLES"
   })
   void withStorms(String source, String format, String topics, int shards, String traits)
       throws Exception {

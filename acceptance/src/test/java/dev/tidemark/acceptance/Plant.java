@@ -7,6 +7,7 @@ import dev.tidemark.acceptance.history.Outcome;
 import dev.tidemark.acceptance.history.Purge;
 import dev.tidemark.acceptance.history.Sent;
 import dev.tidemark.acceptance.history.Setup;
+import dev.tidemark.acceptance.history.Table;
 import dev.tidemark.acceptance.promises.Conduct;
 import dev.tidemark.acceptance.promises.Promise;
 import dev.tidemark.checker.evidence.Report;
@@ -29,6 +30,7 @@ enum Plant {
   WRONG_EXIT_CODE(Promise.COMMANDS),
   PASSWORD_IN_LOG(Promise.DISCREET),
   EXCLUDED_VALUE_IN_JOURNAL(Promise.DISCREET),
+  COMPACTION_LOSES_A_TABLE(Promise.COMPACTED),
   PURGE_MISSES_EARLY(Promise.PURGED),
   PURGE_MISSES_THE_TABLE(Promise.PURGED),
   PURGE_TAKES_A_ROW(Promise.PURGED),
@@ -60,6 +62,7 @@ enum Plant {
       case PASSWORD_IN_LOG -> history.diagnostics.add("cannot log in as capture:" + Conduct.SECRET);
       case EXCLUDED_VALUE_IN_JOURNAL ->
           history.topicsWithExcludedNotes.add(history.setup.topic("_journal"));
+      case COMPACTION_LOSES_A_TABLE -> history.lastByKey.put(Table.ORDERS, List.of());
       case PURGE_MISSES_EARLY ->
           history.purges.replaceAll(p ->
               new Purge(

@@ -65,6 +65,7 @@ public final class Checker implements AutoCloseable {
         new Consumers(
             pipeline.name(),
             pipeline.kafka(),
+            pipeline::shares,
             progress,
             () -> columns,
             evidence,

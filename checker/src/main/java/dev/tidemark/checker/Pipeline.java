@@ -18,4 +18,11 @@ public record Pipeline(
     Map<String, Object> kafka,
     Deadline.Attempt<SourceLog> source,
     Causes causes,
-    Map<String, Evidence.Output> outputs) {}
+    Map<String, Evidence.Output> outputs) {
+
+  /** Whether several tables have been asked to go to this topic. */
+  boolean shares(String topic) {
+    return topic.equals(name + ".tables")
+        || outputs.values().stream().filter(output -> output.topic().equals(topic)).count() > 1;
+  }
+}

@@ -120,6 +120,7 @@ class PlantedFaultsTest {
           a keyless row has a key | insert 1 - a last | insert 1 - a last keyed | Kafka key of seq 2
           a record strays | insert 1 - a last | insert 1 - a last astray | another partition
           an op lies | record 2 25 insert | record 2 25 delete | op does not fit
+          a compacted topic says exact | source 0 - x | source 0 - x;compacted | exact in a compacted topic
           an event is in both topics | record 2 25 insert 1 - a last | record 2 25 insert 1 - a last;early 2 25 insert 1 - a | at pos 25 are invented
           a rolled-back change comes out | source 95 - d | '' | at pos 95 are invented
           an event has another txid | insert 1 - a last | insert 1 - a last txid=9 | at pos 25 are invented

@@ -35,6 +35,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * silent  pos                    a report that is not full, and leaves the table out
  * skip                           Kafka says that reports were deleted unread
  * schema  seq                    a later schema; one from seq 1 is always there
+ * compacted                      the topic was asked to be
  * disturb pos                    these two are declared causes
  * excuse  kind from to
  * </pre>
@@ -54,6 +55,7 @@ final class Story {
   private final Deliveries committed;
   private final Deliveries uncommitted;
   private final boolean laned;
+  private boolean compacted;
   private final Digest[] digests = {Digest.ZERO, Digest.ZERO};
   private final long[] earlySeqs = {0, 0};
 
@@ -107,7 +109,7 @@ final class Story {
           .map(Line::of)
           .forEach(story::tell);
       Map<String, Evidence.Output> outputs =
-          Map.of(TABLE, new Evidence.Output("p.public.t", "json"));
+          Map.of(TABLE, new Evidence.Output("p.public.t", "json", story.compacted));
       evidence.judge(
           story.progress.tables(COLUMNS),
           new Evidence.Context(List.of(), causes, outputs, row -> row),
@@ -124,6 +126,7 @@ final class Story {
           progress.add(
               json("{'shard':0,'epoch':0,'pos':" + line.word(1) + ",'full':false,'lanes':[]}"));
       case "skip" -> progress.skipped(line.lane());
+      case "compacted" -> compacted = true;
       case "schema" -> schema(line);
       case "disturb" -> causes.disturb(TABLE, line.number(1));
       case "excuse" ->

@@ -25,7 +25,7 @@ public final class Eavesdropper implements AutoCloseable {
         new Subscription(
             Map.of("bootstrap.servers", bootstrap),
             false,
-            topic -> topic.startsWith(history.setup.topic("")),
+            history.setup::owns,
             batch -> batch.forEach(this::search));
     subscription.start();
   }

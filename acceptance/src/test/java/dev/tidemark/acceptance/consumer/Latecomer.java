@@ -1,5 +1,7 @@
 package dev.tidemark.acceptance.consumer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidemark.acceptance.history.Purge;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.history.Table;
@@ -15,6 +17,8 @@ import dev.tidemark.checker.evidence.Report;
 import dev.tidemark.checker.evidence.Timeline;
 import dev.tidemark.checker.rules.DigestEvidence;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,9 +31,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** New consumers, which get only what Kafka still has. */
 public record Latecomer(String bootstrap, Setup setup) {
-  /** The table must have a topic of its own. */
+  /**
+   * The table must have a topic of its own. Of a compacted one, this gives each key's last record.
+   */
   public List<Purge.Found> records(Table table) throws Exception {
     List<Purge.Found> found = new ArrayList<>();
+    Map<String, Purge.Found> byKey = new LinkedHashMap<>();
     read(
         true,
         setup.topicOf(table)::equals,
@@ -39,8 +46,28 @@ public record Latecomer(String bootstrap, Setup setup) {
           boolean hasNote =
               decoded.values().stream().anyMatch(value -> value.column().equals("note"));
           decoded.records().forEach(one -> found.add(new Purge.Found(lane, one, hasNote)));
+          if (setup.isCompacted(table) && record.value() != null) {
+            String key = new String(record.key(), UTF_8);
+            byKey.remove(key);
+            byKey.put(key, found.getLast());
+          }
         });
-    return found;
+    return setup.isCompacted(table) ? List.copyOf(byKey.values()) : found;
+  }
+
+  /** Whether Kafka has removed any record from the middle or the start of the table's topic. */
+  public boolean seesHoles(Table table) throws Exception {
+    Map<Integer, Long> seqs = new HashMap<>();
+    boolean[] holes = {false};
+    read(
+        true,
+        setup.topicOf(table)::equals,
+        record -> {
+          Delivery delivery = Delivery.of(record);
+          holes[0] |= delivery.seq() > seqs.getOrDefault(delivery.lane().lane(), 0L) + 1;
+          seqs.put(delivery.lane().lane(), delivery.seq());
+        });
+    return holes[0];
   }
 
   /**
@@ -66,7 +93,7 @@ public record Latecomer(String bootstrap, Setup setup) {
     Set<String> topics = new TreeSet<>();
     read(
         false,
-        topic -> topic.startsWith(setup.topic("")),
+        setup::owns,
         record -> {
           if (Eavesdropper.text(record).contains(text)) {
             topics.add(record.topic());

@@ -4,6 +4,7 @@ import dev.tidemark.checker.Verdict;
 import dev.tidemark.checker.evidence.Causes;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,13 @@ public final class History {
   /** The source's position at each fault that was aimed at a table's copy. */
   public final Map<Long, Table> strikes = new HashMap<>();
 
-  /** How many of those met it. */
+  /** Of each compacted table, what a new consumer kept at the end: each key's last record. */
+  public final Map<Table, List<Purge.Found>> lastByKey = new EnumMap<>(Table.class);
+
+  /** Those of them from which Kafka had really removed records. */
+  public final Set<Table> thinned = EnumSet.noneOf(Table.class);
+
+  /** How many of the strikes met their copy. */
   public long strikesThatMet;
 
   /** Empty if the table is in a shared topic, or the nodes run elsewhere. */
@@ -86,6 +93,8 @@ public final class History {
     copy.topicsWithExcludedNotes.addAll(topicsWithExcludedNotes);
     copy.strikes.putAll(strikes);
     copy.strikesThatMet = strikesThatMet;
+    copy.lastByKey.putAll(lastByKey);
+    copy.thinned.addAll(thinned);
     copy.purges.addAll(purges);
     copy.calms.addAll(calms);
     copy.burdens.addAll(burdens);

@@ -11,6 +11,8 @@ public enum Trait {
   /** PostgreSQL has a synchronous standby, which serves reads and can take over. */
   STANDBY,
   THREE_BROKERS,
+  /** Kafka really compacts the topics of the keyed tables in Debezium's format. */
+  COMPACTED,
   /**
    * The config has no setting that tunes or limits the copy, so the brake alone holds reads back.
    */

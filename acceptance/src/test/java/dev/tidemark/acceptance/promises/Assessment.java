@@ -23,6 +23,7 @@ public final class Assessment {
     history.output.findings().forEach(finding -> assessment.broken(Promise.OUTPUT, "%s", finding));
     Conduct.check(history, assessment);
     Erasure.check(history, assessment);
+    Compaction.check(history, assessment);
     Soundness.check(history, assessment);
     return assessment;
   }

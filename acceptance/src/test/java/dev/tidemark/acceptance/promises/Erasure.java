@@ -23,7 +23,7 @@ final class Erasure {
           .forEach(topic -> assessment.broken(Promise.PURGED, "a note is left in %s", topic));
       checkRows(history, purge.records(), assessment);
       for (int lane = 0; lane < Purge.TABLE.lanes; lane++) {
-        checkEnds(lane, purge, assessment);
+        checkEnds(lane, purge, history.setup.isCompacted(Purge.TABLE), assessment);
       }
       assessment.count("records after a purge", purge.records().size());
     }
@@ -35,7 +35,9 @@ final class Erasure {
       if (found.hasNote()) {
         assessment.broken(Promise.PURGED, "left behind: %s", found);
       }
-      surplus.add(found.record().before(), -found.record().count());
+      if (!history.setup.isCompacted(Purge.TABLE)) {
+        surplus.add(found.record().before(), -found.record().count());
+      }
       surplus.add(found.record().after(), found.record().count());
     }
     history
@@ -49,7 +51,7 @@ final class Erasure {
   }
 
   /** The two tests by which a late consumer is told to know that it has a whole lane. */
-  private static void checkEnds(int lane, Purge purge, Assessment assessment) {
+  private static void checkEnds(int lane, Purge purge, boolean compacted, Assessment assessment) {
     Report report = purge.progress().get(lane);
     List<Received> own =
         purge.records().stream()
@@ -57,7 +59,7 @@ final class Erasure {
             .map(Purge.Found::record)
             .toList();
     if (own.isEmpty()
-        || (own.getFirst().seq() > report.firstSeq() && !own.getFirst().truncates())
+        || (!compacted && own.getFirst().seq() > report.firstSeq() && !own.getFirst().truncates())
         || own.getLast().seq() != report.seq()) {
       assessment.broken(
           Promise.PURGED, "a new consumer would refuse lane %d with %s", lane, report);

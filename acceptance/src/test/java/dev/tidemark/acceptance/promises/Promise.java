@@ -8,6 +8,7 @@ public enum Promise {
   COMMANDS,
   DISCREET,
   PURGED,
+  COMPACTED,
   /**
    * Not Tidemark's promise: the history must agree with the source, and must have tested something.
    */

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * PostgreSQL, which Tidemark reads as an ordinary role. A slot of the trial's own gives positions.
  */
 public final class Postgres implements Database {
-  static final String CREATE_WITNESS =
+  private static final String CREATE_WITNESS =
       "SELECT pg_create_logical_replication_slot('witness', 'pgoutput')";
 
   /** Not captured, so Tidemark never locks it. */
@@ -80,6 +80,27 @@ public final class Postgres implements Database {
 
   static String captureUrl(String place) {
     return "postgresql://capture:" + Conduct.SECRET + "@" + place;
+  }
+
+  public static String captureUrlOf(String administratorsUrl) {
+    return captureUrl(new Superuser(URI.create(administratorsUrl)).place());
+  }
+
+  /** Gives a standby the trial's slot too, so that later commits have stamps if it is promoted. */
+  public void witnessOn(String standbyUrl) throws Exception {
+    Superuser standby = new Superuser(URI.create(standbyUrl));
+    Time.await(
+        "the standby's slot",
+        () -> {
+          var slot = CompletableFuture.runAsync(() -> standby.execute(CREATE_WITNESS));
+          // On a standby, a new slot waits until the primary logs its running transactions.
+          while (!slot.isDone()) {
+            server.execute("SELECT pg_log_standby_snapshot()");
+            Time.sleepMillis(200);
+          }
+          // A conflict with replay can cancel it.
+          return !slot.isCompletedExceptionally();
+        });
   }
 
   @Override

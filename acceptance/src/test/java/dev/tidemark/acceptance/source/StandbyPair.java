@@ -3,7 +3,6 @@ package dev.tidemark.acceptance.source;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * A primary and a synchronous standby, set up as the docs ask for a failover that loses no event.
@@ -71,21 +70,10 @@ public final class StandbyPair implements Server {
             standby.query(
                     "SELECT 1 FROM pg_replication_slots WHERE synced AND NOT temporary AND invalidation_reason IS NULL")
                 != null);
-    Time.await("the standby's slot", this::createWitness);
+    database.witnessOn(new OfPostgres(standby).url());
     database.stamps();
     // This commit is answered once the standby has it, and so all that has just been stamped.
     primary.execute("COMMENT ON SCHEMA witness IS 'stamped'");
-  }
-
-  /** Returns false if a conflict with replay has cancelled it. */
-  private boolean createWitness() {
-    var slot = CompletableFuture.runAsync(() -> standby.execute(Postgres.CREATE_WITNESS));
-    // On a standby, a new slot waits until the primary logs its running transactions.
-    while (!slot.isDone()) {
-      primary.execute("SELECT pg_log_standby_snapshot()");
-      Time.sleepMillis(200);
-    }
-    return !slot.isCompletedExceptionally();
   }
 
   /** The primary crashes, the standby is promoted, and the former is rebuilt as its standby. */

@@ -55,10 +55,13 @@ final class Brokers implements AutoCloseable {
    */
   void loseDisk(Daemon broker) throws IOException {
     Path folder = operator.installation().folder().resolve("kafka-" + all.indexOf(broker));
-    String partition = "/" + operator.history().setup.topic("");
+    Setup setup = operator.history().setup;
     try (Stream<Path> files = Files.walk(folder)) {
       List<Path> lost =
-          files.filter(file -> ("/" + folder.relativize(file)).contains(partition)).toList();
+          files
+              .filter(file ->
+                  Stream.of(folder.relativize(file).toString().split("/")).anyMatch(setup::owns))
+              .toList();
       assertThat(lost).isNotEmpty();
       for (Path file : lost.reversed()) {
         Files.delete(file);

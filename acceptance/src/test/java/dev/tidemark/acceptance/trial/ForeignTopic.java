@@ -19,7 +19,7 @@ final class ForeignTopic {
   private ForeignTopic() {}
 
   static String name(Operator operator) {
-    return operator.history().setup.topic(TABLE);
+    return operator.history().setup.ownTopic("lodger");
   }
 
   static void create(Operator operator) throws Exception {

@@ -6,6 +6,7 @@ import dev.tidemark.acceptance.consumer.Latecomer;
 import dev.tidemark.acceptance.history.Purge;
 import dev.tidemark.acceptance.history.Setup;
 import dev.tidemark.acceptance.process.Time;
+import dev.tidemark.checker.evidence.RowIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +50,7 @@ final class LateExclusion {
   private void purge() throws Exception {
     String topic = setup.topicOf(Purge.TABLE);
     Set<String> holdersBefore = latecomer.topicsWith(Purge.MARKER);
-    List<Purge.Found> whole = latecomer.records(Purge.TABLE);
+    long whole = countKept();
     operator.expect(0, "purge", "check");
     operator.expect(0, topic, "purge");
     try (Admin admin = operator.kafka()) {
@@ -61,9 +62,7 @@ final class LateExclusion {
       operator.expect(1, GROUP, "purge", "--yes");
       admin.deleteConsumerGroups(List.of(GROUP)).all().get();
     }
-    assertThat(latecomer.records(Purge.TABLE).size())
-        .as("records after a listing and a refused purge")
-        .isEqualTo(whole.size());
+    assertThat(countKept()).as("records after a listing and a refused purge").isEqualTo(whole);
 
     operator.expect(0, topic, "purge", "--yes");
     assertThat(operator.run("check").output()).doesNotContain("purge");
@@ -76,6 +75,14 @@ final class LateExclusion {
                 holdersOnceTrimmed(),
                 latecomer.records(Purge.TABLE),
                 latecomer.progress(Purge.TABLE)));
+  }
+
+  /** Compaction may take a deleted key's records away at any time. */
+  private long countKept() throws Exception {
+    return latecomer.records(Purge.TABLE).stream()
+        .filter(
+            found -> !setup.isCompacted(Purge.TABLE) || found.record().after() != RowIdentity.NONE)
+        .count();
   }
 
   private Set<String> holdersOnceTrimmed() throws Exception {

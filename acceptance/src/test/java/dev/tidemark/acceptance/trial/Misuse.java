@@ -93,7 +93,7 @@ final class Misuse {
           () ->
               admin.listTopics().names().get().stream()
                   .filter(name -> !name.equals(ForeignTopic.name(operator)))
-                  .noneMatch(name -> name.startsWith(setup.topic(""))));
+                  .noneMatch(setup::owns));
     }
     ForeignTopic.noteHarm(operator);
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.acceptance.trial;
 
 import dev.tidemark.acceptance.consumer.Eavesdropper;
+import dev.tidemark.acceptance.consumer.Latecomer;
 import dev.tidemark.acceptance.consumer.StockArrow;
 import dev.tidemark.acceptance.history.Arrival;
 import dev.tidemark.acceptance.history.History;
@@ -49,7 +50,9 @@ final class Observation implements AutoCloseable {
     Map<String, Evidence.Output> outputs = new HashMap<>();
     for (Table table : Table.values()) {
       outputs.put(
-          table.toString(), new Evidence.Output(setup.topicOf(table), setup.formatOf(table)));
+          table.toString(),
+          new Evidence.Output(
+              setup.topicOf(table), setup.formatOf(table), setup.isCompacted(table)));
     }
     return new Pipeline(
         setup.pipeline(),
@@ -84,6 +87,7 @@ final class Observation implements AutoCloseable {
     writers.finish(history, sourceCrashes);
     operator.awaitLive();
     judgeOutput();
+    readCompactedTopics();
     history.burdens.addAll(database.burdens());
     history.writeErrors.addAll(database.harmToOthers());
   }
@@ -101,6 +105,18 @@ final class Observation implements AutoCloseable {
     history.causes.withdraw();
     history.outputWithoutCauses = checker.check(Time.PATIENCE);
     checker.close();
+  }
+
+  private void readCompactedTopics() throws Exception {
+    Latecomer latecomer = new Latecomer(operator.bootstrap(), history.setup);
+    for (Table table : Table.values()) {
+      if (history.setup.isCompacted(table)) {
+        history.lastByKey.put(table, latecomer.records(table));
+        if (latecomer.seesHoles(table)) {
+          history.thinned.add(table);
+        }
+      }
+    }
   }
 
   /** Leaves the pipeline damaged, so it comes last. */

@@ -50,7 +50,7 @@ record Operator(
             source.include = ["public.*"]
             source.exclude = ["public.Vault", "public.safe", "public.card%%", "public.secerts"]
             kafka.bootstrap = "%s"
-            output.topics = "%s"
+            %s
             output.tombstones = true
             node.spill_directory = "."
             """
@@ -63,7 +63,7 @@ record Operator(
                         : "source.replicas = "
                             + JsonMapper.shared().writeValueAsString(replicaUrls),
                     bootstrap,
-                    setup.topics()));
+                    topics(setup)));
     for (Table table : Table.values()) {
       config.append(
           "[tables.\"%s\"]\nformat = \"%s\"\npartitions = %d\n"
@@ -72,8 +72,28 @@ record Operator(
           table == Table.PEOPLE || List.of(withoutNotes).contains(table)
               ? "exclude_columns = [\"note\"]\n"
               : "");
+      if (setup.topics().equals("named") && Setup.IN_THE_YARD.contains(table)) {
+        config.append("topic = \"" + setup.topicOf(table) + "\"\n");
+      }
     }
     return config.toString();
+  }
+
+  private static String topics(Setup setup) {
+    String layout =
+        setup.topics().equals("named")
+            ? "output.topic = \"" + setup.namedTopic("{table}") + "\"\n"
+            : "output.topics = \"" + setup.topics() + "\"\n";
+    // The checker needs every record, so compaction stays further behind than it can fall.
+    // Only with "delete" in its policy can a topic be purged.
+    String compaction =
+        """
+        kafka.properties."topic.cleanup.policy" = "compact,delete"
+        kafka.properties."topic.segment.ms" = "10000"
+        kafka.properties."topic.min.cleanable.dirty.ratio" = "0"
+        kafka.properties."topic.min.compaction.lag.ms" = "90000"
+        """;
+    return layout + (setup.has(Trait.COMPACTED) ? compaction : "");
   }
 
   /** Small chunks and a steady cap make a copy of small tables last through its faults. */

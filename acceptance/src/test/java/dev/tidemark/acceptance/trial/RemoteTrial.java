@@ -9,9 +9,10 @@ import dev.tidemark.acceptance.process.Installation;
 import dev.tidemark.acceptance.process.Time;
 import dev.tidemark.acceptance.promises.Assessment;
 import dev.tidemark.acceptance.source.Database;
+import dev.tidemark.acceptance.source.Postgres;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,7 +54,7 @@ public final class RemoteTrial implements Callable<Integer> {
   @Option(names = "--format", description = "json, debezium, arrow or mixed.")
   String format = "mixed";
 
-  @Option(names = "--topics", description = "per-table or shared.")
+  @Option(names = "--topics", description = "per-table, shared or named.")
   String topics = "per-table";
 
   @Option(names = "--seconds", description = "From the first node's start to the last fault's end.")
@@ -66,12 +67,16 @@ public final class RemoteTrial implements Callable<Integer> {
   double readCapMbS = 0.04;
 
   @Option(
-      names = "--bulky",
-      description = "Two tables of 40 MB or more. Raise --read-cap to match.")
-  boolean bulky;
+      names = "--with",
+      split = ",",
+      description = "BULKY, WHOLE_TABLES, DEFAULTS or COMPACTED.")
+  Set<Trait> traits = new HashSet<>();
 
-  @Option(names = "--defaults", description = "No cap or other tuning; the brake is on.")
-  boolean defaults;
+  @Option(
+      names = "--standby",
+      description =
+          "An administrator's URL of a standby of PostgreSQL, which serves the reads and may be promoted.")
+  String standbyUrl;
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new RemoteTrial()).execute(arguments));
@@ -86,12 +91,13 @@ public final class RemoteTrial implements Callable<Integer> {
             format,
             topics,
             4,
-            traits());
+            traits);
     History history = new History(setup);
     Installation installation = Installation.in(Files.createDirectories(folder.toAbsolutePath()));
-    try (Database database = Database.at(sourceUrl, setup);
+    try (Database database = open(setup);
         Writers writers = new Writers(database, setup)) {
-      Operator operator = new Operator(installation, history, database.url(), List.of(), bootstrap);
+      Operator operator =
+          new Operator(installation, history, database.url(), replicaUrls(), bootstrap);
       operator.configure(readCapMbS);
       database.prepare(installation, Operator.COMMAND_CONFIG);
       Time.await("the brokers", () -> operator.run("check").exit() == 0);
@@ -113,15 +119,16 @@ public final class RemoteTrial implements Callable<Integer> {
     return verdict.brokenPromises().isEmpty() ? 0 : 1;
   }
 
-  private Set<Trait> traits() {
-    Set<Trait> traits = EnumSet.noneOf(Trait.class);
-    if (bulky) {
-      traits.add(Trait.BULKY);
+  private Database open(Setup setup) throws Exception {
+    Database database = Database.at(sourceUrl, setup);
+    if (standbyUrl != null) {
+      ((Postgres) database).witnessOn(standbyUrl);
     }
-    if (defaults) {
-      traits.add(Trait.DEFAULTS);
-    }
-    return traits;
+    return database;
+  }
+
+  private List<String> replicaUrls() {
+    return standbyUrl == null ? List.of() : List.of(Postgres.captureUrlOf(standbyUrl));
   }
 
   /** A command or DDL may meet a fault here, so its failure means nothing. */

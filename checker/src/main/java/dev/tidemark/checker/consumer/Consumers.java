@@ -31,6 +31,7 @@ public final class Consumers implements AutoCloseable {
   public Consumers(
       String name,
       Map<String, Object> connection,
+      Predicate<String> shared,
       Progress reports,
       Supplier<Map<String, Columns>> columns,
       Evidence evidence,
@@ -38,7 +39,7 @@ public final class Consumers implements AutoCloseable {
     boolean bothLevels = evidence.detailed();
     Predicate<String> isOutput = outputOf(name).or(reports::names);
     progress = Subscription.toReports(connection, name, reports);
-    decoded = new Deliveries(name, true, columns, evidence, findings);
+    decoded = new Deliveries(name, true, columns, evidence, findings).sharing(shared);
     int shares = bothLevels ? 1 : BULK_CONSUMERS;
     for (int index = 0; index < shares; index++) {
       int share = index;
@@ -47,7 +48,7 @@ public final class Consumers implements AutoCloseable {
               .only(partition -> Math.floorMod(partition.hashCode(), shares) == share));
     }
     if (bothLevels) {
-      Deliveries raw = new Deliveries(name, false, columns, evidence, findings);
+      Deliveries raw = new Deliveries(name, false, columns, evidence, findings).sharing(shared);
       outputs.add(new Subscription(connection, false, isOutput, raw::add));
       outputs.add(
           new Subscription(

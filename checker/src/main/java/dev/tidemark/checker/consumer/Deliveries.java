@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns what one consumer gets into evidence, and checks each record's headers, key and place. */
 public final class Deliveries {
   private final String earlyTopic;
-  private final String sharedTopic;
+
   private final boolean committed;
   private final Supplier<Map<String, Columns>> columns;
   private final Evidence evidence;
@@ -30,6 +31,7 @@ public final class Deliveries {
   private final Map<Run, Part> latestParts = new HashMap<>();
   private final Map<Evidence.LaneName, Received> firstHalves = new HashMap<>();
   private volatile BiConsumer<Delivery, Decoded> observer = (_, _) -> {};
+  private Predicate<String> shared;
   private long records;
   private long earlyRecords;
 
@@ -47,11 +49,17 @@ public final class Deliveries {
       Evidence evidence,
       Findings findings) {
     earlyTopic = pipeline + ".early";
-    sharedTopic = pipeline + ".tables";
+    shared = (pipeline + ".tables")::equals;
     this.committed = committed;
     this.columns = columns;
     this.evidence = evidence;
     this.findings = findings;
+  }
+
+  /** Says which topics may hold several tables. Call it before {@link #add}. */
+  Deliveries sharing(Predicate<String> topics) {
+    shared = topics;
+    return this;
   }
 
   /** It is shown each record of a table's topic. If it throws, the record is a finding. */
@@ -145,8 +153,8 @@ public final class Deliveries {
     if (!homes.computeIfAbsent(lane, _ -> partition).equals(partition)) {
       findings.add(lane.table(), "seq " + delivery.seq() + " is in another partition");
     }
-    if (!partition.topic().equals(sharedTopic)
-        && !owners.computeIfAbsent(partition.topic(), _ -> lane.table()).equals(lane.table())) {
+    if (!owners.computeIfAbsent(partition.topic(), _ -> lane.table()).equals(lane.table())
+        && !shared.test(partition.topic())) {
       findings.add(lane.table(), "seq " + delivery.seq() + " is in another table's topic");
     }
   }

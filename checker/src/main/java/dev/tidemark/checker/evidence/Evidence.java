@@ -44,7 +44,8 @@ public interface Evidence extends AutoCloseable {
       Map<String, Output> outputs,
       LongUnaryOperator keys) {}
 
-  record Output(String topic, String format) {}
+  /** In a {@code compacted} topic no record may say exact, as those before it can be gone. */
+  record Output(String topic, String format, boolean compacted) {}
 
   /**
    * A table to judge.

@@ -29,6 +29,7 @@ final class Replay {
   private final Set<Stretch> gaps = new LinkedHashSet<>();
   private final RowRules rows;
   private final BusinessEvents events;
+  private final boolean compacted;
   private final BitSet live = new BitSet();
 
   /** Above it even a table that waits or has failed owes an event or a gap for each change. */
@@ -59,6 +60,8 @@ final class Replay {
         causes.complete()
             ? lanes.stream().mapToLong(LaneCursor::startPos).max().orElseThrow()
             : Long.MAX_VALUE;
+    Evidence.Output asked = context.outputs().get(table.name());
+    compacted = asked != null && asked.compacted();
     nextChange = SourceChange.next(history);
   }
 
@@ -134,13 +137,16 @@ final class Replay {
     if (lane.enterPhaseOf(pos)) {
       rows.endCopy();
     }
-    boolean mustSayExact = !hidden && lane.phase().promise() == Timeline.Promise.LIVE;
+    boolean mustSayExact = !hidden && !compacted && lane.phase().promise() == Timeline.Promise.LIVE;
     lane.takeRecords(
         record -> record.pos() <= pos,
         record -> {
           rows.apply(record, index, hidden);
           if (record.commit() != 0) {
             events.told(record);
+          }
+          if (record.exact() && compacted) {
+            broken.accept("seq " + record.seq() + " is marked exact in a compacted topic");
           }
           if (record.last() && !record.exact() && mustSayExact) {
             broken.accept(

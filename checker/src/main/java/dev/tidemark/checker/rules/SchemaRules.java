@@ -136,7 +136,8 @@ final class SchemaRules {
           }
         });
     for (Schema schema : bySeq.values()) {
-      if (asked != null && !asked.equals(new Evidence.Output(schema.topic(), schema.format()))) {
+      if (asked != null
+          && !(asked.topic().equals(schema.topic()) && asked.format().equals(schema.format()))) {
         broken.accept("it is " + schema.format() + " in " + schema.topic() + ", and not " + asked);
       }
     }
