@@ -31,12 +31,17 @@ final class SchemaRules {
           "numeric",
           "text");
 
+  private final List<Schema> schemas;
+
+  /** Of several with one seq, the earlier ones have had no record in the table's topic. */
   private final NavigableMap<Long, Schema> bySeq = new TreeMap<>();
+
   private final Causes causes;
   private final Consumer<String> broken;
 
   SchemaRules(List<Schema> schemas, Causes causes, Consumer<String> broken) {
     schemas.forEach(schema -> bySeq.put(schema.seq(), schema));
+    this.schemas = schemas;
     this.causes = causes;
     this.broken = broken;
   }
@@ -99,7 +104,7 @@ final class SchemaRules {
   }
 
   private List<String> kindsOf(String name) {
-    return bySeq.values().stream()
+    return schemas.stream()
         .flatMap(schema -> Stream.ofNullable(schema.columns().get(name)))
         .map(Schema.Column::kind)
         .toList();
