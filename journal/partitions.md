@@ -94,5 +94,21 @@ back and must not reuse a `seq`, and a consumer that is behind needs to hear how
 - **A tombstone in the catalog, and the last report in `schemas` (chosen).** Both are written once. The
   catalog must know the topic anyway, for `destroy`. A lost catalog gets its tombstones back from `schemas`.
 
-So what is saved, reported, routed or walked each second is flat. The catalog's log and each node's copy of
-it still grow by a tombstone for each name, as Kafka grows by a topic.
+So what is saved, reported, routed or walked each second is flat. A lane whose rows still stand goes the same way. Its tombstone says so, and
+a later table of that name begins with a truncate, or in `debezium` with `fresh_seq`.
+
+## A catalog that stays flat
+The catalog's log, and every node's copy of it, still grew by a route, a tombstone and a topic's id for each name. Something must remember each
+name, as a returning one must not reuse a `seq`. But `schemas` already does, for consumers.
+
+- **Let old tombstones expire.** A name that came back would start at 1, and consumers would skip its records as resends.
+- **Read `schemas` for every new table.** That is in the relay's path each day, and grows with the years.
+- **Keep a hash of each name.** It is far smaller, and still grows.
+- **A Bloom filter of 128 KiB, and `schemas` on a hit (chosen).** A false hit costs only a read. With 36,500 names, `NameFilterTest` finds fewer than 25 in 500,000.
+
+The coordinator writes a snapshot once 200 tombstones have no lane, keeps the latest 100, and trims the log. The catalog has no fencing, so a snapshot
+counts only at the offset that its writer expected, and a route only if its writer had read the latest snapshot. In `CatalogArchiveIT`, 3,600 dropped names
+leave under 20 records and at most 200 tombstones, while a second writer loses none of its routes.
+
+What still grows is output: `schemas`, by a few records for each partition, and Kafka's topics unless the partitions share one. `check`, `destroy`, `tail` and `purge`
+read `schemas` to find archived tables, and the Java client holds every table that it has met.

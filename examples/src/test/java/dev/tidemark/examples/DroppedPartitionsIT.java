@@ -1,5 +1,6 @@
 package dev.tidemark.examples;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.Batch;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Dropped tables leave the pipeline's state, and consumers lose nothing by that. */
 class DroppedPartitionsIT {
@@ -69,6 +71,56 @@ class DroppedPartitionsIT {
       rig.killNodes();
       assertThat(rig.run("destroy").out()).contains(Rig.NAME + ".public.day7");
     }
+  }
+
+  @Test
+  void theCatalogLetsGoOfThemAndStillKnowsTheirNames() {
+    try (Rig rig =
+            Rig.on(TestSource.Kind.POSTGRES)
+                .nodes(1)
+                .set("tables.\"public.day1*\".topic", "days")
+                .set("tables.\"public.day2\".on_drop", "keep")
+                .build();
+        Pipeline pipeline = Pipeline.open(rig.config())) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute(
+          "CREATE TABLE scans (day int) PARTITION BY LIST (day)",
+          "CREATE TABLE rest PARTITION OF scans DEFAULT; ALTER TABLE rest REPLICA IDENTITY FULL");
+      rig.startNodes();
+      rig.run("status", "--wait-live", "150").succeeded();
+
+      // Tombstones are archived by age, and those of one moment by name.
+      createAndDrop(rig, List.of(2, 3, 4));
+      createAndDrop(rig, IntStream.range(1000, 1210).boxed().toList());
+      Programs.await("most are archived", () -> pipeline.catalog().tombstones().size() <= 101);
+      assertThat(pipeline.catalog().tombstones().keySet().toString())
+          .doesNotContain("day2", "day3", "day4", "day1005");
+      rig.killNodes();
+      server.execute(create(2), create(3), create(1005), create(1500));
+      rig.startNodes();
+      rig.run("status", "--wait-live", "150").succeeded();
+
+      for (String table : List.of("day2", "day3", "day1005")) {
+        assertThat(
+                rig.run("tail", table).succeeded().out().lines().map(JsonMapper.shared()::readTree))
+            .extracting(record -> record.get("seq") + " " + record.get("op").asString())
+            .containsExactly("1 read", "2 truncate", "3 read");
+      }
+      assertThat(inserted(rig, 217)).filteredOn("public.day3"::equals).hasSize(2);
+      assertThat(rig.run("tail", "day4").succeeded().out()).hasLineCount(2);
+      rig.run("check").succeeded();
+      rig.run("verify").succeeded();
+      rig.killNodes();
+      assertThat(rig.run("destroy").out()).contains(Rig.NAME + ".public.day4");
+    }
+  }
+
+  private static void createAndDrop(Rig rig, List<Integer> days) {
+    PostgresServer server = ((TestPostgres) rig.source()).server();
+    server.execute(days.stream().map(DroppedPartitionsIT::create).collect(joining()));
+    rig.run("status", "--wait-live", "150").succeeded();
+    server.execute(days.stream().map(day -> "DROP TABLE day" + day).collect(joining(";")));
+    rig.watch().await("only one lane is left", () -> lanes(rig) == 1);
   }
 
   private static long lanes(Rig rig) {

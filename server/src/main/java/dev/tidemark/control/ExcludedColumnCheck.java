@@ -10,6 +10,7 @@ import dev.tidemark.kafka.Purge;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,12 +23,14 @@ import java.util.stream.Collectors;
 /** What Kafka holds of columns that were excluded only after their table had been captured. */
 public final class ExcludedColumnCheck {
   private final Pipeline pipeline;
+  private final Map<TableName, Tombstone> tombstones;
   private final Map<String, Placement> tables = new HashMap<>();
   private final Map<String, Set<String>> excluded = new HashMap<>();
 
   /** What a table emitted under a name that it no longer has counts as its own. */
   public ExcludedColumnCheck(Config config, Pipeline pipeline, Collection<Placement> chosen) {
     this.pipeline = pipeline;
+    tombstones = pipeline.catalog().allTombstones();
     Map<Placement, Long> relations = new HashMap<>();
     for (Route route : pipeline.catalog().history()) {
       relations.put(route.placement(), route.relation());
@@ -110,7 +113,7 @@ public final class ExcludedColumnCheck {
         .mapToLong(LaneProgress::firstSeq)
         .findFirst()
         .orElseGet(() -> {
-          Tombstone dead = pipeline.catalog().tombstones().get(table.table());
+          Tombstone dead = tombstones.get(table.table());
           return dead == null ? 0 : dead.seqs().get(lane) + 1;
         });
   }

@@ -51,7 +51,7 @@ public final class StatusReader implements AutoCloseable {
     Map<String, Placement> all = placements();
     pipeline
         .catalog()
-        .tombstones()
+        .allTombstones()
         .forEach((name, dead) -> all.put(name.toString(), dead.placement()));
     return all;
   }

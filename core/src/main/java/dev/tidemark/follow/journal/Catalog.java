@@ -6,6 +6,7 @@ import dev.tidemark.model.table.Tombstone;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -35,8 +36,18 @@ public interface Catalog {
   /** Takes back the routes of these tables' relations. Their placements stay in force. */
   void bury(List<Tombstone> tombstones);
 
-  /** Of every name that has been buried, whether or not a table has it now. */
+  /** Of the names that were buried lately, and of those that have been given a route again. */
   Map<TableName, Tombstone> tombstones();
+
+  /** Of every name that has been buried. This may take seconds, so it is for commands. */
+  default Map<TableName, Tombstone> allTombstones() {
+    return tombstones();
+  }
+
+  /**
+   * No merger has a lane of these, so they need not be held until {@link #add} meets their names.
+   */
+  default void archive(Set<Tombstone> forgotten) {}
 
   /** Whether a release before 0.4.0 began it. */
   default boolean predatesTombstones() {
@@ -46,7 +57,7 @@ public interface Catalog {
   /** Every route ever added, those that were taken back first. */
   default List<Route> history() {
     List<Route> live = routes();
-    Stream<Route> buried = tombstones().values().stream().flatMap(Route::of);
+    Stream<Route> buried = allTombstones().values().stream().flatMap(Route::of);
     return Stream.concat(buried, live.stream()).toList();
   }
 

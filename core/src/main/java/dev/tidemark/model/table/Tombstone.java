@@ -38,6 +38,15 @@ public record Tombstone(
             leavesRows || rows);
   }
 
+  public Tombstone withRelations(List<Long> others) {
+    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows);
+  }
+
+  /** Whether the table has written to its topic. */
+  public boolean hasOutput() {
+    return seqs.stream().anyMatch(seq -> seq > 0);
+  }
+
   /** What this and another for the same name say together, in whichever order they were written. */
   public Tombstone and(Tombstone other) {
     Tombstone both =

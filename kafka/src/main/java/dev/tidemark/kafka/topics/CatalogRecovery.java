@@ -12,8 +12,6 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Tombstone;
-import dev.tidemark.output.SchemaJson;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +31,6 @@ public final class CatalogRecovery {
   private final Topics topics;
   private final Set<Route> routes = new LinkedHashSet<>();
   private final Set<Integer> fullyReported = new HashSet<>();
-  private final List<Tombstone> tombstones = new ArrayList<>();
   private int epoch;
 
   public CatalogRecovery(Topics topics) {
@@ -43,7 +40,11 @@ public final class CatalogRecovery {
   public void restore(KafkaCatalog catalog) {
     readAll(Topic.JOURNAL, value -> BatchParser.parseIfIntact(value).ifPresent(this::batch));
     readAll(Topic.PROGRESS, value -> report(ProgressJson.decode(value.toArray())));
-    readAll(Topic.SCHEMAS, value -> SchemaJson.lastReport(value).ifPresent(this::forgotten));
+    // With relation zero, it takes back no route that a table with the name may need now.
+    List<Tombstone> tombstones =
+        DroppedTables.read(topics, _ -> true).values().stream()
+            .map(dead -> dead.withRelations(List.of(0L)))
+            .toList();
     if (IntStream.range(0, topics.shards()).anyMatch(this::hasUnknownTables)) {
       // A table that was placed anew could end up with two shards writing to its topic.
       throw new PipelineException(
@@ -71,15 +72,6 @@ public final class CatalogRecovery {
       if (entry instanceof Entry.Marked(long _, Mark.Start start)) {
         routes.add(new Route(start.capture().shape().relation(), start.placement()));
       }
-    }
-  }
-
-  /** With relation zero, it takes back no route that a table with the name may need now. */
-  private void forgotten(ShardProgress last) {
-    for (LaneProgress lane : last.lanes()) {
-      tombstones.add(
-          Tombstone.of(lane.placement(), List.of(0L))
-              .raised(lane.lane(), lane.seq(), lane.earlySeq(), lane.leavesRows()));
     }
   }
 

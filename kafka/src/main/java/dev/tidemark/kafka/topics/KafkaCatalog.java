@@ -1,12 +1,8 @@
 package dev.tidemark.kafka.topics;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.bytes.Envelope;
-import dev.tidemark.bytes.Slice;
-import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Epochs;
@@ -17,16 +13,15 @@ import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -35,43 +30,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The catalog, as a log in one partition. Every node folds it in the same order, so all agree on
  * what came first. A writer appends, then reads on past its own record to learn what stands.
+ *
+ * <p>Dropped tables would make the log and its fold grow for ever. So a snapshot now and then
+ * leaves the older ones to {@link DroppedTables}, and the log is trimmed up to it. A snapshot
+ * counts only if it directly follows what its writer had read, so it loses nothing. A route or a
+ * tombstone counts only if its writer had read the latest snapshot, and so has looked in the
+ * archive if it had to.
  */
 public final class KafkaCatalog implements Catalog {
-  private static final int VERSION = 3;
   private static final int FETCH_BYTES = 1 << 20;
   private static final int ROUTES_PER_RECORD = 2_000;
-
-  /**
-   * @param ownedTopics the ids of topics that the pipeline has taken, by name. Null in version 1
-   *     and after a loss, where the routes' topics may have been written to without one.
-   */
-  private record Addition(
-      @Nullable Binding binding,
-      List<Route> routes,
-      @JsonProperty("claims") @Nullable Map<String, String> ownedTopics,
-      @Nullable List<Tombstone> tombstones) {
-    Addition(
-        @Nullable Binding binding, List<Route> routes, @Nullable Map<String, String> ownedTopics) {
-      this(binding, routes, ownedTopics, null);
-    }
-  }
 
   private final BrokerClientPool brokerClients;
   private final TopicPartition partition;
   private final Topics topics;
-  private final Map<TableName, Placement> placements = new HashMap<>();
-
-  /** The first placement in each topic, by the name that Kafka sees. */
-  private final Map<String, Placement> takenTopics = new HashMap<>();
-
-  private final Set<Route> routes = new LinkedHashSet<>();
-  private final Map<String, Uuid> ownedTopics = new HashMap<>();
-  private final Map<TableName, Tombstone> tombstones = new HashMap<>();
-
-  /** Made when it is asked for, and kept until they change. */
-  private @Nullable Map<TableName, Tombstone> tombstonesCopy;
-
-  private @Nullable Binding binding;
+  private CatalogState state = new CatalogState(new byte[0]);
+  private long snapshotOffset = -1;
   private Fetches.@Nullable Fetched last;
   private boolean lost;
   private boolean predatesTombstones;
@@ -84,54 +58,74 @@ public final class KafkaCatalog implements Catalog {
 
   @Override
   public synchronized Optional<Binding> binding() {
-    catchUp();
-    return Optional.ofNullable(binding);
+    return catchUp().binding();
   }
 
   @Override
   public synchronized Binding bind(Binding wanted) {
     catchUp();
     // Also if it changes nothing: a deposed leader still answers reads, but can take no write.
-    append(new Addition(wanted, List.of(), Map.of()));
-    return requireNonNull(binding);
+    append(new CatalogRecord(wanted, List.of(), Map.of(), List.of(), null, null));
+    return state.binding().orElseThrow();
   }
 
   @Override
   public synchronized List<Route> routes() {
-    catchUp();
-    return List.copyOf(routes);
+    return catchUp().routes();
   }
 
   @Override
   public synchronized List<Route> add(List<Route> wanted) {
     catchUp();
-    List<Route> fresh = wanted.stream().filter(route -> !routes.contains(inForce(route))).toList();
-    for (int from = 0; from < fresh.size(); from += ROUTES_PER_RECORD) {
+    while (true) {
+      List<Route> fresh =
+          wanted.stream().filter(route -> !state.has(route)).limit(ROUTES_PER_RECORD).toList();
+      if (fresh.isEmpty()) {
+        return wanted.stream().map(state::inForce).toList();
+      }
       append(
-          new Addition(
-              null,
-              fresh.subList(from, Math.min(fresh.size(), from + ROUTES_PER_RECORD)),
-              Map.of()));
+          namesakes(fresh)
+              .orElseGet(() -> new CatalogRecord(null, fresh, Map.of(), List.of(), basis(), null)));
     }
-    return wanted.stream().map(this::inForce).toList();
   }
 
   @Override
   public synchronized void bury(List<Tombstone> dead) {
     catchUp();
-    dead.stream()
-        .gather(Gatherers.windowFixed(ROUTES_PER_RECORD))
-        .toList()
-        .forEach(some -> append(new Addition(null, List.of(), Map.of(), some)));
+    for (List<Tombstone> some :
+        dead.stream().gather(Gatherers.windowFixed(ROUTES_PER_RECORD)).toList()) {
+      long basis;
+      do {
+        basis = basis();
+        // One that is not placed is in the archive, perhaps with higher seqs.
+        List<Tombstone> placed =
+            some.stream().filter(one -> state.isPlaced(one.placement().table())).toList();
+        append(new CatalogRecord(null, List.of(), Map.of(), placed, basis, null));
+      } while (basis < snapshotOffset);
+    }
+  }
+
+  @Override
+  public synchronized void archive(Set<Tombstone> forgotten) {
+    catchUp().snapshot(forgotten, basis(), predatesTombstones).ifPresent(this::append);
+    topics.trim(Map.of(partition, snapshotOffset));
   }
 
   @Override
   public synchronized Map<TableName, Tombstone> tombstones() {
-    catchUp();
-    if (tombstonesCopy == null) {
-      tombstonesCopy = Map.copyOf(tombstones);
-    }
-    return tombstonesCopy;
+    return catchUp().tombstones();
+  }
+
+  @Override
+  public synchronized Map<TableName, Tombstone> allTombstones() {
+    Map<TableName, Tombstone> all = new HashMap<>(tombstones());
+    all.putAll(archived());
+    return all;
+  }
+
+  /** Those that it holds no longer. */
+  synchronized Map<TableName, Tombstone> archived() {
+    return catchUp().hasArchive() ? DroppedTables.read(topics, state::mayBeArchived) : Map.of();
   }
 
   @Override
@@ -142,26 +136,49 @@ public final class KafkaCatalog implements Catalog {
 
   /** The ids of the topics that the pipeline may have written to; zero where it is not known. */
   synchronized Map<String, Uuid> ownedTopics() {
-    catchUp();
-    return Map.copyOf(ownedTopics);
+    return catchUp().ownedTopics();
   }
 
   synchronized void recordOwned(Map<String, Uuid> ids) {
+    Map<String, Uuid> known = state.ownedTopics();
     ids.entrySet().stream()
-        .filter(id -> !id.getValue().equals(ownedTopics.get(id.getKey())))
+        .filter(id -> !id.getValue().equals(known.get(id.getKey())))
         .gather(Gatherers.windowFixed(ROUTES_PER_RECORD))
         .toList()
         .forEach(some -> {
           Map<String, String> texts = new TreeMap<>();
           some.forEach(id -> texts.put(id.getKey(), id.getValue().toString()));
           catchUp();
-          append(new Addition(null, List.of(), texts));
+          append(new CatalogRecord(null, List.of(), texts, List.of(), null, null));
         });
   }
 
-  private Route inForce(Route route) {
-    return new Route(
-        route.relation(), placements.getOrDefault(route.placement().table(), route.placement()));
+  /** The record that brings back the archived tables of these names, if there are any. */
+  private Optional<CatalogRecord> namesakes(List<Route> fresh) {
+    Set<TableName> names =
+        fresh.stream()
+            .map(route -> route.placement().table())
+            .filter(state::mayBeArchived)
+            .collect(Collectors.toSet());
+    if (names.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Tombstone> found =
+        DroppedTables.read(topics, names::contains).values().stream()
+            .map(dead -> dead.withRelations(List.of()))
+            .toList();
+    Map<String, String> written = new TreeMap<>();
+    found.stream()
+        .filter(dead -> dead.hasOutput() && !dead.placement().shared())
+        .forEach(dead -> written.put(dead.placement().topic(), Uuid.ZERO_UUID.toString()));
+    written.keySet().removeAll(state.ownedTopics().keySet());
+    return found.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new CatalogRecord(null, List.of(), written, found, basis(), null));
+  }
+
+  private long basis() {
+    return last == null ? -1 : last.offset();
   }
 
   /** Whether records have been deleted, and {@link #restore} has yet to make up for them. */
@@ -180,28 +197,33 @@ public final class KafkaCatalog implements Catalog {
 
   /** Routes may be missing, so every table has to start again, in a new epoch. */
   synchronized void restore(int highestEpoch, List<Route> salvaged, List<Tombstone> dead) {
-    int epoch = Math.max(highestEpoch, binding == null ? 0 : binding.epoch());
-    append(new Addition(Binding.unknown(Epochs.renewed(epoch)), salvaged, null, dead));
+    int epoch = Math.max(highestEpoch, state.binding().map(Binding::epoch).orElse(0));
+    append(
+        new CatalogRecord(
+            Binding.unknown(Epochs.renewed(epoch)), salvaged, null, dead, null, null));
   }
 
-  private void append(Addition addition) {
-    EncodedBatch batch = EncodedBatch.of(Slice.of(Envelope.sealJson(VERSION, addition)));
+  private void append(CatalogRecord record) {
+    EncodedBatch batch = EncodedBatch.of(record.encode());
     brokerClients.use(brokerClient ->
         new Appends(brokerClient, null, this::missing).appendUnnumbered(Map.of(partition, batch)));
     catchUp();
   }
 
   /** Tables placed anew, perhaps in other shards, would give old ids to new rows. */
-  private void catchUp() {
+  private CatalogState catchUp() {
     if (isLost()) {
       throw new PipelineException(loss().sentence());
     }
+    return state;
   }
 
   private void readOn() {
     // A topic that was made anew can have the same offsets.
     if (last != null && !fetch(last.offset(), 1).stream().findFirst().equals(Optional.of(last))) {
-      forget();
+      state = new CatalogState(new byte[0]);
+      snapshotOffset = -1;
+      last = null;
     }
     long end = end();
     if (last == null) {
@@ -213,25 +235,16 @@ public final class KafkaCatalog implements Catalog {
       if (records.isEmpty()) {
         lost = true;
         offset = Math.max(offset + 1, topics.extent(partition).start());
+        // The snapshot that makes up for the trim may be newer than the end that was known.
+        end = end();
       }
       for (Fetches.Fetched record : records) {
-        apply(Envelope.openJson("the catalog", VERSION, record.value(), Addition.class));
+        apply(CatalogRecord.decode(record.value()), record.offset());
         predatesTombstones |= Envelope.version(record.value()) == 1;
         last = record;
         offset = record.offset() + 1;
       }
     }
-  }
-
-  private void forget() {
-    placements.clear();
-    takenTopics.clear();
-    routes.clear();
-    ownedTopics.clear();
-    tombstones.clear();
-    tombstonesCopy = null;
-    binding = null;
-    last = null;
   }
 
   private List<Fetches.Fetched> fetch(long offset, int maxBytes) {
@@ -244,50 +257,21 @@ public final class KafkaCatalog implements Catalog {
         brokerClient -> new Fetches(brokerClient, this::missing).end(partition));
   }
 
-  private void apply(Addition addition) {
-    Binding offered = addition.binding();
-    if (offered != null && (binding == null || offered.epoch() > binding.epoch())) {
-      binding = offered;
-      lost &= !offered.isUnknown();
+  private void apply(CatalogRecord record, long offset) {
+    CatalogRecord.Snapshot snapshot = record.snapshot();
+    long basis = requireNonNullElse(record.basis(), Long.MAX_VALUE);
+    if (snapshot == null ? basis < snapshotOffset : basis != offset - 1) {
+      return;
     }
-    for (Route route : addition.routes()) {
-      placements.computeIfAbsent(route.placement().table(), _ -> reserveTopic(route.placement()));
-      routes.add(inForce(route));
-      if (addition.ownedTopics() == null) {
-        ownedTopics.putIfAbsent(inForce(route).placement().topic(), Uuid.ZERO_UUID);
-      }
+    if (snapshot != null) {
+      state = new CatalogState(snapshot.archived());
+      snapshotOffset = offset;
+      predatesTombstones = snapshot.predatesTombstones();
+      lost = false;
     }
-    for (Tombstone dead : requireNonNullElse(addition.tombstones(), List.<Tombstone>of())) {
-      Placement placement =
-          placements.computeIfAbsent(dead.placement().table(), _ -> reserveTopic(dead.placement()));
-      Route.of(dead).map(this::inForce).forEach(routes::remove);
-      tombstones.merge(
-          placement.table(), Tombstone.of(placement, List.of()).and(dead), Tombstone::and);
-      tombstonesCopy = null;
-      if (addition.ownedTopics() == null) {
-        ownedTopics.putIfAbsent(placement.topic(), Uuid.ZERO_UUID);
-      }
-    }
-    if (addition.ownedTopics() != null) {
-      addition.ownedTopics().forEach((topic, id) -> ownedTopics.put(topic, Uuid.fromString(id)));
-    }
-  }
-
-  /**
-   * Of two tables whose topics Kafka would confuse, the later one gets a suffix. Tables that mean
-   * to share a topic get the same suffix.
-   */
-  private Placement reserveTopic(Placement wanted) {
-    String owner = wanted.shared() ? wanted.topic() : wanted.table().toString();
-    Placement placed = wanted;
-    for (int attempt = 0; ; attempt++) {
-      Placement first = takenTopics.putIfAbsent(TopicTemplate.asKafkaSees(placed.topic()), placed);
-      if (first == null
-          || (first.shared() && placed.shared() && first.topic().equals(placed.topic()))) {
-        return placed;
-      }
-      placed = wanted.withTopic(TopicTemplate.withSuffix(wanted.topic(), owner, attempt));
-    }
+    Optional<Binding> before = state.binding();
+    state.apply(record);
+    lost &= state.binding().equals(before) || !state.binding().orElseThrow().isUnknown();
   }
 
   private void missing() {

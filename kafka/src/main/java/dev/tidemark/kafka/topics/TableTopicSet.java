@@ -11,6 +11,7 @@ import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -139,7 +140,8 @@ public final class TableTopicSet {
     Map<Boolean, List<TopicDescription>> byFixed =
         topics.maker().describe(names).values().stream()
             .collect(Collectors.partitioningBy(topic -> topics.names().isFixed(topic.name())));
-    Set<String> foreign = new TreeSet<>(foreign(requireNonNull(byFixed.get(false))));
+    Set<String> foreign =
+        new TreeSet<>(foreign(requireNonNull(byFixed.get(false)), archivedTopics()));
     foreign.addAll(foreignTopicCheck.begunByOthers(requireNonNull(byFixed.get(true))));
     return foreign.isEmpty()
         ? List.of()
@@ -158,7 +160,8 @@ public final class TableTopicSet {
             foreign(
                 found.values().stream()
                     .filter(topic -> !topics.names().isFixed(topic.name()))
-                    .toList()));
+                    .toList(),
+                archivedTopics()));
     found.keySet().removeAll(foreignTopicCheck.begunByOthers(found.values()));
     found.keySet().removeAll(foreignTopicCheck.continuedByOthers(found.values()));
     return found.keySet();
@@ -176,7 +179,7 @@ public final class TableTopicSet {
 
   /** Returns why, for each that is the pipeline's own and could not be mended. */
   private Map<String, String> vet(List<NewTopic> existing, Map<String, TopicDescription> found) {
-    Set<String> foreign = foreign(found.values());
+    Set<String> foreign = foreign(found.values(), Set.of());
     Map<String, Uuid> ownedTopics = catalog.ownedTopics();
     List<NewTopic> unfit =
         existing.stream()
@@ -207,7 +210,8 @@ public final class TableTopicSet {
         && found.partitions().size() >= wanted.numPartitions();
   }
 
-  private Set<String> foreign(Collection<TopicDescription> found) {
+  /** The pipeline has written to the {@code archived} topics, and no longer knows their ids. */
+  private Set<String> foreign(Collection<TopicDescription> found, Set<String> archived) {
     if (found.isEmpty()) {
       return Set.of();
     }
@@ -219,13 +223,23 @@ public final class TableTopicSet {
     Map<String, Uuid> ownedTopics = foreign.isEmpty() ? before : ownedTopics();
     List<TopicDescription> plausible =
         unknown.stream()
+            .filter(topic -> foreign.contains(topic.name()))
             .filter(
-                topic -> foreign.contains(topic.name()) && ownedTopics.containsKey(topic.name()))
+                topic -> ownedTopics.containsKey(topic.name()) || archived.contains(topic.name()))
             .toList();
     plausible.forEach(topic -> foreign.remove(topic.name()));
     foreign.addAll(foreignTopicCheck.begunByOthers(plausible));
     foreign.addAll(otherPipelines.claimed(unknown, ownedTopics.keySet()));
     return foreign;
+  }
+
+  private Set<String> archivedTopics() {
+    return !topics.exists(topics.names().of(Topic.CATALOG)) || catalog.isLost()
+        ? Set.of()
+        : catalog.archived().values().stream()
+            .filter(Tombstone::hasOutput)
+            .map(dead -> dead.placement().topic())
+            .collect(Collectors.toSet());
   }
 
   private Map<String, Uuid> ownedTopics() {

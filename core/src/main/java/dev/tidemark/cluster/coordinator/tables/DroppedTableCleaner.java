@@ -53,6 +53,7 @@ final class DroppedTableCleaner {
       return List.of();
     }
     nextMillis = nowMillis + INTERVAL_MILLIS;
+    archive();
     // By the second look, a relation that was made just after the first list is in a list.
     List<Tombstone> found = find(listed);
     List<Tombstone> due = found.stream().filter(dead::contains).toList();
@@ -62,6 +63,19 @@ final class DroppedTableCleaner {
       session.mark(due.stream().map(each -> new Mark.Forget(each).encode()).toList());
     }
     return due.stream().map(each -> each.placement().table()).toList();
+  }
+
+  /** The reports are read last, so a lane that they lack has left its last report in Kafka. */
+  private void archive() {
+    Map<TableName, Tombstone> forgotten = new HashMap<>(catalog.tombstones());
+    for (int shard = 0; shard < shards; shard++) {
+      progress
+          .shard(shard)
+          .ifPresentOrElse(
+              report -> report.lanes().forEach(lane -> forgotten.remove(lane.placement().table())),
+              forgotten::clear);
+    }
+    catalog.archive(Set.copyOf(forgotten.values()));
   }
 
   /** Goes by the lanes, as a predecessor may have buried a table and died before its mark. */

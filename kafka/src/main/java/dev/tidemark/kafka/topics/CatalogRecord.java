@@ -1,0 +1,49 @@
+package dev.tidemark.kafka.topics;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Catalog.Binding;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.model.table.Tombstone;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of the catalog's log. From version 3 on it is compressed.
+ *
+ * @param ownedTopics the ids of topics that the pipeline has taken, by name. Null in version 1 and
+ *     after a loss, where the placements' topics may have been written to without one.
+ * @param basis the offset up to which its writer had read; null if it holds whatever came before
+ * @param snapshot present if the record replaces all before it
+ */
+record CatalogRecord(
+    @Nullable Binding binding,
+    List<Route> routes,
+    @JsonProperty("claims") @Nullable Map<String, String> ownedTopics,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Tombstone> tombstones,
+    @Nullable Long basis,
+    @Nullable Snapshot snapshot) {
+  private static final int VERSION = 3;
+
+  /**
+   * What only a snapshot has.
+   *
+   * @param archived a {@link NameFilter} of the tombstones that it or an earlier one has left out
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Snapshot(byte[] archived, boolean predatesTombstones) {}
+
+  static CatalogRecord decode(Slice bytes) {
+    return Envelope.isIntact(bytes) && Envelope.version(bytes) == VERSION
+        ? Envelope.openCompressedJson("the catalog", VERSION, bytes, CatalogRecord.class)
+        : Envelope.openJson("the catalog", VERSION, bytes, CatalogRecord.class);
+  }
+
+  Slice encode() {
+    return Slice.of(Envelope.sealCompressedJson(VERSION, this));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.tidemark.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.testing.Programs;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+
+/** The catalog stays small however many tables have been dropped, and loses nothing by that. */
+class CatalogArchiveIT extends OnOneBroker {
+  private static final Catalog.Binding BINDING = new Catalog.Binding("db:5432/d", "id", 3);
+
+  @Test
+  void tenYearsOfDailyPartitionsLeaveItFlatWhileAnotherNodeWrites() throws Exception {
+    Catalog catalog = pipeline.catalog();
+    catalog.bind(BINDING);
+    AtomicBoolean done = new AtomicBoolean();
+    try (Pipeline other = open()) {
+      CompletableFuture<List<Route>> added =
+          CompletableFuture.supplyAsync(() -> {
+            List<Route> routes = new ArrayList<>();
+            while (!done.get() && routes.size() < 600) {
+              routes.addAll(other.catalog().add(List.of(route("kept", -1 - routes.size()))));
+            }
+            return routes;
+          });
+
+      for (int month = 0; month < 120; month++) {
+        List<Route> days =
+            IntStream.rangeClosed(30 * month + 1, 30 * month + 30)
+                .mapToObj(day -> route("day", day))
+                .toList();
+        catalog.add(days);
+        catalog.bury(
+            days.stream()
+                .map(day -> Tombstone.of(day.placement(), List.of(day.relation())))
+                .toList());
+        catalog.archive(Set.copyOf(catalog.tombstones().values()));
+      }
+      done.set(true);
+
+      List<Route> kept = added.get();
+      // A snapshot that meets another write is void, and a coordinator tries again in a few
+      // seconds.
+      catalog.archive(Set.copyOf(catalog.tombstones().values()));
+      try (Pipeline late = open()) {
+        for (Pipeline reader : List.of(pipeline, other, late)) {
+          assertThat(reader.catalogLoss()).isEmpty();
+          assertThat(reader.catalog().binding()).contains(BINDING);
+          assertThat(reader.catalog().routes()).containsExactlyElementsOf(kept);
+          assertThat(reader.catalog().tombstones()).hasSizeBetween(100, 200);
+        }
+      }
+    }
+    Programs.await(
+        "the log is trimmed",
+        () -> offset(OffsetSpec.latest()) - offset(OffsetSpec.earliest()) < 20);
+  }
+
+  /** The last of them is a route whose writer had not read the snapshot before it. */
+  @Test
+  void savedRecordsOfEachVersionAreRead() throws Exception {
+    Catalog catalog = pipeline.catalog();
+    TableName dropped = new TableName("public", "dropped");
+
+    write("catalog-2.bin");
+    assertThat(catalog.routes()).extracting(Route::relation).containsExactly(7L);
+    assertThat(catalog.tombstones().get(dropped).seqs()).containsExactly(5L);
+
+    write("catalog-3-snapshot.bin");
+    write("catalog-3-stale.bin");
+    assertThat(catalog.binding()).contains(BINDING);
+    assertThat(catalog.routes())
+        .singleElement()
+        .satisfies(route -> {
+          assertThat(route.relation()).isEqualTo(9);
+          assertThat(route.placement().parents()).containsExactly(new TableName("public", "scans"));
+        });
+    assertThat(catalog.tombstones().get(dropped).leavesRows()).isTrue();
+    assertThat(catalog.predatesTombstones()).isTrue();
+  }
+
+  private void write(String file) throws Exception {
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats", file));
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
+      producer.send(new ProducerRecord<>(name + "._catalog", saved)).get();
+    }
+  }
+
+  private long offset(OffsetSpec which) {
+    TopicPartition catalog = new TopicPartition(name + "._catalog", 0);
+    return admin
+        .listOffsets(Map.of(catalog, which))
+        .partitionResult(catalog)
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join()
+        .offset();
+  }
+
+  private Pipeline open() {
+    return Pipeline.open(new KafkaOptions(name, broker.bootstrap(), Map.of(), 2, false));
+  }
+
+  private Route route(String prefix, int relation) {
+    TableName table = new TableName("public", prefix + relation);
+    return new Route(relation, new Placement(table, name + "." + table, false, List.of(0)));
+  }
+}

@@ -1,0 +1,37 @@
+package dev.tidemark.kafka.topics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.TableName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NameFilterTest {
+  @Test
+  void holdsTenYearsOfTenDailyTablesAndSeldomErrs() {
+    NameFilter filter = new NameFilter(new byte[0]);
+    IntStream.range(0, 36_500).forEach(day -> filter.add(name(day)));
+    NameFilter read = new NameFilter(filter.save());
+
+    assertThat(IntStream.range(0, 36_500).allMatch(day -> read.mayHold(name(day)))).isTrue();
+    assertThat(IntStream.range(36_500, 536_500).filter(day -> read.mayHold(name(day))).count())
+        .isLessThan(25);
+  }
+
+  @Test
+  void aSavedFilterStillHoldsItsName() throws IOException {
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats/catalog-3-snapshot.bin"));
+    NameFilter filter = new NameFilter(CatalogRecord.decode(Slice.of(saved)).snapshot().archived());
+
+    assertThat(filter.mayHold(name(1))).isTrue();
+    assertThat(filter.mayHold(name(2))).isFalse();
+  }
+
+  private static TableName name(int day) {
+    return new TableName("public", "scans_" + day);
+  }
+}
