@@ -70,7 +70,7 @@ final class Outbox implements AutoCloseable {
         sendHeld();
       }
     }
-    if (huge && file == null && journal.hasBacklog()) {
+    if (huge && file == null) {
       file = new SpillFile(spillDirectory);
       detourFrom = appends;
       detourPos = to.pos();
@@ -79,7 +79,10 @@ final class Outbox implements AutoCloseable {
     if (file != null && (huge || heldShards.get(shard))) {
       hold(file, shard, batch);
       limitBytes = huge ? 2 * file.size() : limitBytes;
-      pump();
+      // One stays, or a journal that keeps up would have a file made and deleted for each batch.
+      while (held.size() > 1 && !journal.hasBacklog()) {
+        sendHeld();
+      }
     } else {
       send(shard, batch);
     }
