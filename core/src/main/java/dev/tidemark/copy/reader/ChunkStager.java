@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * cut into buckets at hash boundaries, and the buckets tile the chunks that were asked for.
  */
 final class ChunkStager {
+  /** The read that the marks belong to. */
+  record Terms(long read, Token token, boolean repair) {}
+
   /**
-   * The read that the marks belong to.
-   *
-   * @param ahead how many marks may wait for the mergers, which bounds what is staged
+   * How many marks may wait for the mergers. A planner counts a task as one chunk, however many it
+   * turns out to have, and live changes wait behind all of these.
    */
-  record Terms(long read, Token token, boolean repair, int ahead) {}
+  private static final int MARKS_AHEAD = 2;
 
   private final JobContext context;
   private final Terms terms;
@@ -48,7 +50,7 @@ final class ChunkStager {
       }
       unmerged.add(context.mark(staged));
       staged = null;
-    } else if (unmerged.size() >= terms.ahead()) {
+    } else if (unmerged.size() >= MARKS_AHEAD) {
       if (mergedPos() < unmerged.getFirst()) {
         return TaskRunner.Step.WAITING;
       }

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * Sums one stretch of the hash axis over all of a scan's runs, and offers it. It reads no table.
  */
 final class FoldJob implements Job {
-  /** Many folds of a scan run at once. */
-  private static final int MARKS_AHEAD = 2;
-
   private final JobContext context;
   private final Work.Fold work;
   private final RowMultiset multiset;
@@ -39,7 +36,7 @@ final class FoldJob implements Job {
     if (chunkStager == null) {
       long read = context.openWindow(id -> new Mark.Fold(context.placement(), id, scan.read()));
       ChunkStager.Terms terms =
-          new ChunkStager.Terms(read, scan.token(), scan.repair(), MARKS_AHEAD);
+          new ChunkStager.Terms(read, scan.token(), scan.repair());
       chunkStager = new ChunkStager(context, terms, multiset.sorted(), work.chunks());
       return TaskRunner.Step.BUSY;
     }

@@ -21,8 +21,6 @@ final class ReadJob implements Job {
   /** What a row costs beyond its image, in a multiset and again in the output. */
   static final long ROW_OVERHEAD_BYTES = 32;
 
-  private static final int MARKS_AHEAD = 8;
-
   /** If the next read took much longer than this, the mark that waits for it would be raced. */
   private static final long BRIEF_MILLIS = 500;
 
@@ -167,7 +165,7 @@ final class ReadJob implements Job {
             .map(part -> new Chunk(range, part.fromHash(), part.toHash()))
             .toList();
     ChunkStager.Terms terms =
-        new ChunkStager.Terms(read, requireNonNull(token), repair != null, MARKS_AHEAD);
+        new ChunkStager.Terms(read, requireNonNull(token), repair != null);
     return new ChunkStager(context, terms, multiset.sorted(), chunks);
   }
 
