@@ -2,7 +2,7 @@ package dev.tidemark.copy.planner;
 
 /**
  * How many chunks of one shard's table may be on their way at once. A high mark takes the same path
- * as a live change, so the time until every lane has stored it is the lag of the table's
+ * as a live change, so the time until every lane has committed it is the lag of the table's
  * neighbours. As in delay-based congestion control, the allowance is steered to keep that time a
  * little above what it is with nothing queued. A slow source makes no chunk wait, and so is not
  * held back.
@@ -56,7 +56,15 @@ final class InFlightLimit {
     return Math.min((int) chunks, most);
   }
 
-  /** A chunk was stored in every lane this long after its read had finished. */
+  /**
+   * A chunk was stored this long after its read had finished. Its commit takes about as long again,
+   * as each of its writes waits behind the same batches in the brokers.
+   */
+  void stored(long waitedMillis) {
+    merged(2 * waitedMillis);
+  }
+
+  /** A chunk was committed in every lane this long after its read had finished. */
   void merged(long waitedMillis) {
     merged++;
     recentMillis += (waitedMillis - recentMillis) / Math.min(merged, AVERAGED);

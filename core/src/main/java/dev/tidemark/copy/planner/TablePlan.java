@@ -149,7 +149,12 @@ final class TablePlan {
    * A small table's chunks are not followed until they are stored, so their waits do not compare.
    */
   private void merged(long waitedMillis) {
-    if (!small()) {
+    if (small()) {
+      return;
+    }
+    if (table.capture().placement().lanes() == 1) {
+      pace.stored(waitedMillis);
+    } else {
       pace.merged(waitedMillis);
     }
   }

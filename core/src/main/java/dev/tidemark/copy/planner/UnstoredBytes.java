@@ -39,7 +39,7 @@ final class UnstoredBytes {
       Merged table = tables.removeFirst();
       bytes -= table.bytes();
       for (untoldBytes += table.bytes(); untoldBytes >= chunkBytes; untoldBytes -= chunkBytes) {
-        pace.merged(nowMillis - table.millis());
+        pace.stored(nowMillis - table.millis());
       }
     }
   }

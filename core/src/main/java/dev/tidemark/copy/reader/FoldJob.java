@@ -35,8 +35,7 @@ final class FoldJob implements Job {
     }
     if (chunkStager == null) {
       long read = context.openWindow(id -> new Mark.Fold(context.placement(), id, scan.read()));
-      ChunkStager.Terms terms =
-          new ChunkStager.Terms(read, scan.token(), scan.repair());
+      ChunkStager.Terms terms = new ChunkStager.Terms(read, scan.token(), scan.repair());
       chunkStager = new ChunkStager(context, terms, multiset.sorted(), work.chunks());
       return TaskRunner.Step.BUSY;
     }

@@ -164,8 +164,7 @@ final class ReadJob implements Job {
         work.chunks().stream()
             .map(part -> new Chunk(range, part.fromHash(), part.toHash()))
             .toList();
-    ChunkStager.Terms terms =
-        new ChunkStager.Terms(read, requireNonNull(token), repair != null);
+    ChunkStager.Terms terms = new ChunkStager.Terms(read, requireNonNull(token), repair != null);
     return new ChunkStager(context, terms, multiset.sorted(), chunks);
   }
 

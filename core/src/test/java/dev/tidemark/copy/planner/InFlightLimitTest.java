@@ -91,6 +91,15 @@ class InFlightLimitTest {
     assertThat(waitMillis).isBetween(1_500L, 2_500L);
   }
 
+  @Test
+  void leavesHalfOfTheAllowedLagToTheCommitThatFollowsAStoredChunk() {
+    InFlightLimit pace = new InFlightLimit(2_000);
+    for (int chunk = 0; chunk < 20_000; chunk++) {
+      pace.stored(50 + 25L * pace.chunks(MOST));
+    }
+    assertThat(pace.chunks(MOST)).isBetween(40, 50);
+  }
+
   /** Each chunk waits for all the others that are allowed. */
   private static int settle(InFlightLimit pace, int mergedPerSecond, long unqueuedMillis) {
     for (int chunk = 0; chunk < 20_000; chunk++) {
