@@ -130,7 +130,8 @@ final class Balancer {
             && sourceIsUp
             && fit.getFirst().reach() != Reach.LOST;
     if (holder == null || cutOff) {
-      // Together they would make one death cost an election before the relay could move.
+      // If the relay shared the coordinator's node, that node's death would cost an election before
+      // the relay could move. So another node is preferred.
       relay =
           lightest(
               preferring(

@@ -25,7 +25,7 @@ final class Election {
   private static final long PING_LOST_MILLIS = 2000;
 
   private final String self;
-  private final Consumer<ClusterMessage> voice;
+  private final Consumer<ClusterMessage> publisher;
   private final RandomGenerator random;
   private long term;
   private @Nullable String leader;
@@ -36,9 +36,9 @@ final class Election {
   private long askedMillis;
   private boolean awaitingAnswer;
 
-  Election(String self, Consumer<ClusterMessage> voice, RandomGenerator random, long nowMillis) {
+  Election(String self, Consumer<ClusterMessage> publisher, RandomGenerator random, long nowMillis) {
     this.self = self;
-    this.voice = voice;
+    this.publisher = publisher;
     this.random = random;
     trustUntilSilent(nowMillis);
   }
@@ -132,7 +132,7 @@ final class Election {
   private void ask(ClusterMessage message, long nowMillis) {
     askedMillis = nowMillis;
     awaitingAnswer = true;
-    voice.accept(message);
+    publisher.accept(message);
   }
 
   private void trustUntilSilent(long nowMillis) {

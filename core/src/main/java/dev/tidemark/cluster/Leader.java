@@ -28,7 +28,7 @@ final class Leader {
   private final long term;
   private final Quotas quotas;
   private final LivenessTracker livenessTracker;
-  private final Consumer<ClusterMessage> voice;
+  private final Consumer<ClusterMessage> publisher;
   private final Balancer balancer;
   private final ConnectionBudget connections;
   private final ProbePermit permit = new ProbePermit();
@@ -47,13 +47,13 @@ final class Leader {
       Quotas quotas,
       LivenessTracker livenessTracker,
       @Nullable ClusterState inherited,
-      Consumer<ClusterMessage> voice,
+      Consumer<ClusterMessage> publisher,
       long nowMillis) {
     this.self = self;
     this.term = term;
     this.quotas = quotas;
     this.livenessTracker = livenessTracker;
-    this.voice = voice;
+    this.publisher = publisher;
     Assignment old = inherited == null ? null : inherited.assignment();
     balancer = new Balancer(self, quotas.shards(), old, nowMillis);
     connections = new ConnectionBudget(quotas.readerConnections(), inherited);
@@ -116,7 +116,8 @@ final class Leader {
     if (reach != Reach.LOST) {
       notLostMillis = nowMillis;
     }
-    // A new relay needs the spare connection, as does a new coordinator before it.
+    // A new coordinator and a new relay each need the one spare connection. So no relay may start
+    // until this coordinator has set the source up and its predecessor's connections are gone.
     boolean ready = coordinatorState.prepared() && coordinatorState.settled();
     if (nowMillis >= nextClusterStateMillis || ready != announcedReady) {
       announcedReady = ready;
@@ -142,7 +143,7 @@ final class Leader {
     if (prober != null) {
       pendingDisconnects.mayConnect(prober);
     }
-    voice.accept(
+    publisher.accept(
         new ClusterState(
             term,
             number,
@@ -160,7 +161,7 @@ final class Leader {
             coordinatorState.error()));
     if (heir != null) {
       resigned = true;
-      voice.accept(new Claim(term + 1, heir, number));
+      publisher.accept(new Claim(term + 1, heir, number));
     }
   }
 

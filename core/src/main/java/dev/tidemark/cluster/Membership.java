@@ -32,7 +32,7 @@ public final class Membership {
 
   private final NodeIdentity self;
   private final Quotas quotas;
-  private final Consumer<ClusterMessage> voice;
+  private final Consumer<ClusterMessage> publisher;
   private final Election election;
   private @Nullable LivenessTracker livenessTracker;
   private @Nullable Leader leader;
@@ -46,17 +46,17 @@ public final class Membership {
   private long wokeMillis;
   private long leaseEndsMillis;
 
-  /** {@code voice} writes a message to its log, and may lose it but must not block. */
+  /** {@code publisher} writes a message to its log, and may lose it but must not block. */
   public Membership(
       NodeIdentity self,
       Quotas quotas,
-      Consumer<ClusterMessage> voice,
+      Consumer<ClusterMessage> publisher,
       RandomGenerator random,
       long nowMillis) {
     this.self = self;
     this.quotas = quotas;
-    this.voice = voice;
-    election = new Election(self.id(), voice, random, nowMillis);
+    this.publisher = publisher;
+    election = new Election(self.id(), publisher, random, nowMillis);
     lastCallMillis = nowMillis;
     lastClusterStateMillis = nowMillis;
     wokeMillis = nowMillis - BACKLOG_MILLIS;
@@ -135,7 +135,7 @@ public final class Membership {
       lastBeatMillis = nowMillis;
       lastVitals = vitals;
       long heard = election.clusterStateNumber();
-      voice.accept(new Beat(self, nowMillis, heard, phase, vitals));
+      publisher.accept(new Beat(self, nowMillis, heard, phase, vitals));
     }
   }
 
@@ -151,7 +151,7 @@ public final class Membership {
     if (leader == null) {
       leader =
           new Leader(
-              self.id(), election.term(), quotas, known, election.clusterState(), voice, nowMillis);
+              self.id(), election.term(), quotas, known, election.clusterState(), publisher, nowMillis);
     }
     boolean deaf = nowMillis - known.lastEchoMillis() > DEAF_LEADER_MILLIS;
     if (!deaf) {

@@ -35,7 +35,8 @@ final class RoundTripClock {
     }
     long step = Math.clamp(sentMillis - lastSentMillis, 0, LONGEST_STEP_MILLIS);
     if (nowMillis >= resumeMillis) {
-      // Late echoes count a little, so that a Kafka that is always slow still lets roles move.
+      // A write that comes back late says that Kafka is slow, so others' silence proves little. It
+      // still counts for an eighth, or a Kafka that is always slow would never let roles move.
       provenMillis += nowMillis - sentMillis <= PROMPT_MILLIS ? step : step / 8;
     }
     lastSentMillis = Math.max(lastSentMillis, sentMillis);

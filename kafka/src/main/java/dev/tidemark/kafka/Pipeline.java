@@ -228,7 +228,8 @@ public final class Pipeline implements AutoCloseable {
 
   /** Whether the leader of one of these is holding back this Kafka user's writes. */
   boolean isOverQuota(List<TopicPartition> partitions) {
-    // A link that has been told so must stay silent for as long, so it is not a shared one.
+    // A client that a broker has throttled must stay silent for that time, which would stall other
+    // users of a shared one. So this question gets a client of its own.
     try (BrokerClient brokerClient = clients.brokerClient("quota")) {
       return QuotaProbe.isExceeded(brokerClient, partitions);
     }

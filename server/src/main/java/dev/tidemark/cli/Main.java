@@ -46,7 +46,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    // System.out would hide that its reader has gone.
+    // System.out swallows write errors, so a command such as tail would not notice a closed pipe.
     System.exit(
         run(
             new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8),

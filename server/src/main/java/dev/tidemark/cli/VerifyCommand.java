@@ -32,7 +32,8 @@ final class VerifyCommand implements Callable<Integer> {
     Config config = configOption.loadRunning();
     List<Finding> findings;
     try (Control control = new Control(config)) {
-      // Passing one mark first fails early if no node runs.
+      // Verifying needs running nodes. Waiting for one mark to pass finds out early if there are
+      // none.
       control.apply(List.of(), request.timeout());
       Pipeline pipeline = control.pipeline();
       LongConsumer pace = new RateCap(config.source()::maxReadBytesPerSecond).newReader();

@@ -58,7 +58,8 @@ public record BrokerSettings(
   public Path write() {
     Path file = directory.resolve("broker.properties");
     try {
-      // Kafka makes its files readable by all.
+      // Kafka makes its files readable by every user, and they hold rows, so the folder is closed
+      // to others.
       Files.setPosixFilePermissions(
           Files.createDirectories(directory.resolve("data")),
           PosixFilePermissions.fromString("rwx------"));

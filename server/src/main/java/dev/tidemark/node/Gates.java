@@ -35,7 +35,8 @@ final class Gates {
     coordinator.allow(leading ? COORDINATOR_CONNECTIONS : 0, leaseEndsMillis);
     readers.allow(readerCount, leaseEndsMillis);
     if (readerCount == 0 && health.reach(nowMillis) == Reach.LOST) {
-      // These reads would hang, and their tasks would seem to be running.
+      // This node cannot reach the source, so its open reads would hang while their tasks seemed to
+      // be running. Ending them lets the planners issue them elsewhere.
       readers.abort();
     }
     boolean permitted = self.equals(clusterState.prober()) && nowMillis < leaseEndsMillis;

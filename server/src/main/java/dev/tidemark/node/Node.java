@@ -142,7 +142,8 @@ public final class Node implements AutoCloseable {
     NodeReport vitals = roleSupervisor.vitals(nowMillis);
     error = vitals.error();
     membership.step(vitals, nowMillis);
-    // Reads outlast their readers, and still need to hear from planners.
+    // A read may go on after the node has lost its share of readers, and must still hear from its
+    // planner.
     control.listen(membership.wantsBeats(), !roles().isEmpty() || vitals.readerSessions() > 0);
     control.poll(leaving ? 5 : membership.waitMillis(nowMillis), inbox);
   }

@@ -93,7 +93,7 @@ final class TakeoverWarmUp {
 
   /** Returns whether another is worth while. A node's own shards keep the merge itself warm. */
   private boolean takeOver(int shard) {
-    // Fencing needs the routes, as does a relay.
+    // A real takeover reads the catalog's routes, and so does a new relay, so they are loaded now.
     pipeline.catalog().routes();
     try (ShardRunner runner =
         new ShardRunner(

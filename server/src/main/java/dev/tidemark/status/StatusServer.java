@@ -98,7 +98,8 @@ public final class StatusServer implements AutoCloseable {
   private static String metrics(String pipeline, Node.Health node, Supplier<Status> status) {
     Metrics metrics = new Metrics(pipeline);
     metrics.addNode(node, ailment(node).isEmpty());
-    // One that has lost Kafka still thinks that it leads, and asking would outlast the scrape.
+    // A coordinator that has lost Kafka still thinks that it leads, and asking Kafka for the
+    // pipeline's status would outlast the scrape. So it must have heard its own state lately.
     if (node.roles().contains("coordinator") && node.coordinatorSilentMillis() < LEADING_MILLIS) {
       try {
         metrics.addPipeline(status.get());

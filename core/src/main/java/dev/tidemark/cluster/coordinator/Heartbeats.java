@@ -44,7 +44,8 @@ public final class Heartbeats implements AutoCloseable {
   }
 
   public void step(long nowMillis) {
-    // Taken in any case, as the session ends if it is silent for long.
+    // The source closes this session if it is silent for a few seconds, so a token is taken even
+    // when no mark will be written.
     Token token = session.token();
     if (activity.isIdle(nowMillis) && nowMillis < nextIdleMillis) {
       return;

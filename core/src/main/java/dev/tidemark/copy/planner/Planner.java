@@ -188,7 +188,8 @@ public final class Planner implements Planning {
     others.removeIf(TablePlan::small);
     long smallBytes = issueSmall(small, scanner);
     int smallChunks = (int) (smallBytes / chunkBytes);
-    // So a shard that is down to the least allowance has one chunk on its way, and not two.
+    // The largest table's chunk counts against the others' allowance. Otherwise a shard that is
+    // down to the least allowance would have two chunks on their way instead of one.
     issue(others, smallChunks + ofLargest, scanner);
     int unstored =
         tables.values().stream()

@@ -69,12 +69,14 @@ final class RangePlan {
     if (latest != null
         && latest.is(TaskStatus.Phase.QUEUED)
         && issuedTasks.all().findAny().isEmpty()) {
-      // It was only taken back from a busy node, which says nothing about the table.
+      // The last task never ran, as it was taken back from a busy node. It says nothing about the
+      // table, so it does not count as issued.
       issued--;
       latest = null;
     }
     for (List<Chunk> free : ranges) {
-      // Above the highest value seen there is only growth, which must not be chased.
+      // Rows above the highest sampled value were added after the sample. Reading them chunk by
+      // chunk would never end on a table that grows fast, so that range is read whole.
       boolean top = !bounds.isEmpty() && free.getFirst().range().to().isEmpty();
       Work work = new Work.Read(free, whole || top, rowBytes, repair);
       latest = issuedTasks.issue(table, top ? Urgency.CHORE : urgency, work);

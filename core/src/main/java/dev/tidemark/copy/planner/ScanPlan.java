@@ -74,7 +74,8 @@ final class ScanPlan {
     List<IssuedTask> holders =
         new ArrayList<>(tasks().stream().filter(issued -> issued.status().scan() != null).toList());
     if (scan != null && holders.isEmpty()) {
-      // With the last holder went the snapshot, and pieces of another would not fit these.
+      // A shared snapshot lasts only while a reader holds it, and none is left. Pieces read under
+      // another snapshot would not fit the stored ones, so the scan starts over.
       reset();
     }
     table.showScan(scan == null ? 0 : 100 * done.size() / scan.layout().pieces());
@@ -139,7 +140,8 @@ final class ScanPlan {
             .map(issued -> requireNonNull(issued.status().scan()).shared())
             .toList();
     boolean joinable = opened.byKey() || !shared.contains(Snapshot.UNSHARED);
-    // If nobody can take its place, a holder that has stalled once must still do all the rest.
+    // A reader that has stalled normally gets no more pieces. But if no other reader can join its
+    // snapshot, it has to read all the rest itself.
     Predicate<IssuedTask> relieved = holder -> joinable && holder.raced();
     Map<IssuedTask, List<Integer>> todo = new LinkedHashMap<>();
     TreeSet<Integer> free = new TreeSet<>(IntStream.range(0, layout.pieces()).boxed().toList());

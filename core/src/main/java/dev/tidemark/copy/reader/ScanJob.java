@@ -48,7 +48,8 @@ final class ScanJob implements Job {
       return begin(work);
     }
     if (work.opened() != null && !opened.equals(work.opened())) {
-      // An order that ran twice opened two scans, whose pieces must never be mixed.
+      // A task that ran twice has opened two scans, and the planner has chosen the other. Their
+      // pieces come from different snapshots and must never be mixed, so this one stops.
       return TaskRunner.Step.IDLE;
     }
     if (reading != NONE) {

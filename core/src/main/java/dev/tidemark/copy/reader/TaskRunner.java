@@ -223,7 +223,8 @@ public final class TaskRunner implements AutoCloseable {
       if (!Retryable.isRetryable(cause)) {
         throw cause;
       }
-      // Resting leaves the tasks to nodes whose disk and connections work.
+      // The failure may lie in this node's disk or connections. Resting leaves the next tasks to
+      // other nodes.
       restMillis = Math.clamp(2 * restMillis, 100, MAX_REST_MILLIS);
       LOG.warn(
           "A read of {} failed and will be retried: {}",

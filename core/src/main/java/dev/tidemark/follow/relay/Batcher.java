@@ -74,7 +74,8 @@ final class Batcher {
   BatchBuilder builder(int shard, long number) {
     Feed feed = feeds[shard];
     Feed last = latest;
-    // Otherwise each shard could be left holding a huge row until the commit.
+    // A shard's batch is normally sent when its next entry comes. If the last shard's is already
+    // huge, it is sent now, or every shard could be left holding a huge row until the commit.
     if (last != null && last != feed && last.open && last.builder.bytes() >= 2L * splitBytes) {
       send(last, new Cursor(transaction.pos(), latestNumber), transaction.stamp());
       open(last);

@@ -125,7 +125,8 @@ final class RestoreDetector {
     }
     if (binding != null && same && expectedStamps.higherKey(tail.end()) == null) {
       expectedStamps.headMap(tail.start(), true).clear();
-      // A route that this relay missed would lose its table's changes without a trace.
+      // An unknown binding means that the catalog was lost and rebuilt, so it may lack routes, and
+      // a table's changes would be dropped without a trace. A new epoch has every table repaired.
       return bind(
           binding.isUnknown()
               ? new Catalog.Binding(address, tail.identity(), Epochs.renewed(epoch()))

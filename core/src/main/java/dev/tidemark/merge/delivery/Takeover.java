@@ -79,7 +79,8 @@ public final class Takeover {
     List<Long> producers = new ArrayList<>(saved == null ? List.of() : saved.producers());
     if (!producers.contains(own)) {
       if (!producers.isEmpty()) {
-        // The id has expired, or none of its last owners got as far as a commit.
+        // Earlier owners wrote under another producer id, which no marker of ours can fence. That
+        // happens when an id expires. So we wait until their last plain batches must have arrived.
         partitions.pause(delivery.lease().lingerMillis());
       }
       producers.add(own);

@@ -42,7 +42,8 @@ final class KeyReconciler {
   void run(List<Segment> staged) {
     long lastHash = Long.MIN_VALUE;
     for (Segment segment : staged) {
-      // The images of a touched key may go on from the segment before.
+      // Rows with one hash can span two segments. So a segment is opened not only if the window
+      // touches it, but also if the last segment ended on a hash that the window touched.
       if (touchedHash == lastHash || (more && window.hash() <= segment.lastHash())) {
         segment.forEach(this::merge);
       } else {

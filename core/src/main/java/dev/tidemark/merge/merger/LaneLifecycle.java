@@ -84,7 +84,8 @@ final class LaneLifecycle {
 
   static void truncate(LaneState lane) {
     if (lane.state() == TableState.FAILED || !lane.isKnown()) {
-      // Its topic must stand still, or may not be its own yet, and early has no truncates.
+      // A failed table's topic must stand still, and a table that has not started may not own its
+      // topic yet. Nor can early hold a truncate. With no place for the event, it becomes a gap.
       lane.announceGap(lane.shard.pos() - 1, lane.shard.pos());
       return;
     }
@@ -178,7 +179,8 @@ final class LaneLifecycle {
     }
     LaneRestarter.resume(lane);
     Capture next = start.capture();
-    // Lanes truncate together, but each deletes only rows of its own.
+    // A truncate is needed in every lane if any has rows. Without truncates, only a lane with rows
+    // of its own has any to delete. So this lane's own answer is kept.
     boolean hadRows = lane.written;
     lane.agreeOnWritten(start.written());
     if (lane.written) {

@@ -91,7 +91,8 @@ final class LaneMerger {
       before = half(lane, row.before());
       after = half(lane, row.after());
     } catch (UnorderedValueException e) {
-      // No chunk can be said to hold this value. Once frozen nothing is covered, so it is early.
+      // The value has no place in its column's order, so we cannot tell whether it is covered. A
+      // frozen lane covers nothing, so after freezing the change goes to early.
       lane.freeze();
       before = half(lane, row.before());
       after = half(lane, row.after());
@@ -138,7 +139,9 @@ final class LaneMerger {
 
   private static void emit(LaneState lane, LaneCopy copy, Mark.High high) {
     if (copy.repair() && !high.repair()) {
-      // After a gap, the lane that plans may have emitted nothing although this one has.
+      // This lane is repairing, but the chunk was read as for a first copy, with no output
+      // subtracted. A gap can leave the planning lane with no rows while this one has some. So the
+      // table must start again.
       lane.freeze();
       if (lane.emitter.save().digest().equals(Digest.EMPTY)) {
         lane.emitter.emptied();

@@ -87,7 +87,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         lane.emitter.release(RecordFlags.LAST);
         lane.interrupt(Math.max(0, Math.min(pos, shard.pos() - 1)), LaneState.Damage.LOST);
         damaged = true;
-        // A replay would take the records that were dropped for sent.
+        // A replay from the saved state would take the records that were just dropped for sent
+        // ones, so the next commit must save the state.
         replayable = false;
       }
     }
@@ -157,7 +158,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         lanes.all().size(),
         "the source was restored or replaced, and its positions have gone back",
         "truncated and copied again");
-    // Positions may fall now, and a successor goes by the highest that it finds.
+    // A successor that finds uncommitted records goes on from the highest position among them.
+    // After a restore positions fall, so these records must wait for a transaction.
     shard.output.withhold();
     refusals.clear();
     shard.committedPos = 0;
@@ -302,7 +304,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     boolean wasKnown = lane.isKnown();
     if (orphaned && !wasKnown && mark instanceof Mark.Created) {
-      // Its early records could repeat seqs that were sent before the loss. Its start has a gap.
+      // The lost journal may have held an earlier start of this table, so its early records could
+      // repeat seqs that were already sent. The mark is ignored, and its start will announce a gap.
       return;
     }
     apply(lane, same -> LaneLifecycle.mark(same, mark));

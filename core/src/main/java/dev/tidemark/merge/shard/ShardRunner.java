@@ -117,7 +117,9 @@ public final class ShardRunner implements AutoCloseable {
   public void step(long nowMillis) {
     planIfDue(nowMillis);
     int gapMillis = Math.max(log.isPlain() ? FLUSH_MILLIS : COMMIT_MILLIS, log.commitGapMillis());
-    // The gap is there to gather changes. A merger that is behind has them without waiting.
+    // The pause between sends is there to gather changes into fewer batches. A merger that is
+    // behind has them already, so the pause is also over once it has merged that much of the
+    // source's time.
     boolean sendIsDue =
         nowMillis >= sentMillis + gapMillis
             || replayer.commitMillis() >= sentCommitMillis + gapMillis;

@@ -46,7 +46,8 @@ public sealed class PipelineException extends RuntimeException implements Retrya
 
   private static String root(Throwable failure) {
     Throwable cause = failure.getCause();
-    // A key store's wrong password is named one level above the talk of padding.
+    // For a key store's wrong password, the root cause speaks only of bad padding. The exception
+    // one level above it names the password, so the search stops there.
     return cause != null && !(cause instanceof UnrecoverableKeyException)
         ? root(cause)
         : String.valueOf(failure.getMessage());

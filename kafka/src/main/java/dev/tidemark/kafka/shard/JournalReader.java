@@ -83,7 +83,8 @@ final class JournalReader implements AutoCloseable {
     try {
       return unpack(Duration.ofMillis(waitMillis));
     } catch (OffsetOutOfRangeException e) {
-      // A deposed leader, or a follower that is behind, gives the same answer.
+      // A deposed leader, or a follower that is behind, also says that an offset is out of range.
+      // So that answer alone is no proof of a lost journal.
       long offset = requireNonNull(e.offsetOutOfRangePartitions().get(partition));
       if (leaderHas.test(offset)) {
         throw new PipelineException("a broker that is behind answered for " + partition, e);

@@ -318,7 +318,7 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
-    // One more batch stays, as a relay starts from the last one.
+    // A new relay compares the source with the journal's last batch, so one more batch is kept.
     commits.trimAfterNext(journal.trimPoint(journalOffset - 1), stagingOffsets);
   }
 

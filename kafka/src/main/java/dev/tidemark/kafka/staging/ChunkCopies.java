@@ -117,7 +117,8 @@ final class ChunkCopies {
       if (offsets.size() == 2) {
         List<Staged.Copy> copies = new ArrayList<>();
         offsets.forEach((where, offset) -> copies.add(new Staged.Copy(where.partition(), offset)));
-        // A merger reads the first, so this spreads its reads over the brokers.
+        // A merger reads the first copy in the list, so shuffling spreads its reads over the
+        // brokers.
         Collections.shuffle(copies);
         return List.copyOf(copies);
       }

@@ -49,7 +49,8 @@ final class Replicas {
           admin.createTopics(
               List.of(new NewTopic(unusedName, 1, (short) replicas)),
               new CreateTopicsOptions().validateOnly(true));
-      // Kafka counts the brokers before it applies a policy.
+      // Kafka checks the number of brokers before it applies a topic policy, so any other refusal
+      // still means that there are enough.
       if (!(Futures.refusal("count the brokers", trial.all()).orElse(null)
           instanceof InvalidReplicationFactorException)) {
         return replicas;

@@ -351,7 +351,7 @@ public final class Topics {
             "5000");
     Map<String, String> chosen =
         new HashMap<>(topic == Topic.EARLY ? options.topicSettings() : Map.of());
-    // That topic has records of every table, and many of them have no key.
+    // The topic early has records of every table, and many have no key, so it cannot be compacted.
     chosen.remove(TopicConfig.CLEANUP_POLICY_CONFIG);
     return topic(
         names.of(topic),

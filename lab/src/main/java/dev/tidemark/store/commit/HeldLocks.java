@@ -16,15 +16,15 @@ final class HeldLocks {
     this.locks = locks;
   }
 
-  /** Claims so many copies of something, and returns how many others have claimed. */
-  long claim(Object key, long count) {
+  /** Reserves so many copies of something, and returns how many others have reserved. */
+  long reserve(Object key, long count) {
     long own = mine.merge(key, count, Long::sum);
     return locks.add(key, count) - own;
   }
 
-  /** Claims something of which there is only one. */
+  /** Reserves something of which there is only one. */
   void lock(Object key) {
-    if (claim(key, 1) > 0) {
+    if (reserve(key, 1) > 0) {
       throw new Conflict();
     }
   }
@@ -33,7 +33,7 @@ final class HeldLocks {
   void share(long relation) {
     Long key = relation;
     if (!mine.containsKey(key) && !owned.contains(key)) {
-      claim(key, 1);
+      reserve(key, 1);
       if (locks.owners().containsKey(key)) {
         throw new Conflict();
       }

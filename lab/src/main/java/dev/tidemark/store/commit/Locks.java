@@ -4,9 +4,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** What all transactions have claimed: copies of rows, names, and shares of tables. */
+/** What all transactions have reserved: copies of rows, names, and shares of tables. */
 public final class Locks {
-  private final Map<Object, Long> claimed = new ConcurrentHashMap<>(1 << 16);
+  private final Map<Object, Long> reserved = new ConcurrentHashMap<>(1 << 16);
   private final Map<Long, HeldLocks> owners = new ConcurrentHashMap<>();
 
   /**
@@ -19,14 +19,14 @@ public final class Locks {
     }
   }
 
-  /** Returns the total that is now claimed. */
+  /** Returns the total that is now reserved. */
   long add(Object key, long count) {
-    Long total = claimed.merge(key, count, (old, more) -> old + more == 0 ? null : old + more);
+    Long total = reserved.merge(key, count, (old, more) -> old + more == 0 ? null : old + more);
     return total == null ? 0 : total;
   }
 
   long total(Object key) {
-    return claimed.getOrDefault(key, 0L);
+    return reserved.getOrDefault(key, 0L);
   }
 
   Map<Long, HeldLocks> owners() {

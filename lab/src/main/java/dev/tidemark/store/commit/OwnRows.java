@@ -13,7 +13,7 @@ import java.util.Map;
  * One table as one transaction sees it: the latest rows, with its own changes on top.
  *
  * <p>A keyed row is locked before it is read. Keyless rows are added with no lock, and removed by
- * claiming so many copies, so writers of identical rows wait for each other only when the copies
+ * reserving so many copies, so writers of identical rows wait for each other only when the copies
  * run out.
  */
 final class OwnRows {
@@ -79,15 +79,15 @@ final class OwnRows {
     Row row = row(key);
     long own = Math.min(count, row.added.count());
     row.added = new Copies(row.added.count() - own, row.added.image());
-    // The claim comes before the read: a rival that it misses has already changed what is stored.
-    // Own copies are claimed too, as they are stored for a while if the commit is applied in parts.
-    long claimedByOthers = table.keyed() ? 0 : heldLocks.claim(key, count);
+    // The reservation comes before the read: a rival that it misses has already changed what is stored.
+    // Own copies are reserved too, as they are stored for a while if the commit is applied in parts.
+    long reservedByOthers = table.keyed() ? 0 : heldLocks.reserve(key, count);
     if (own == count) {
       return;
     }
     Copies stored = table.keyed() ? row.stored : rows.current(table, key.array());
     row.taken += count - own;
-    if (!stored.image().equals(image) || stored.count() - claimedByOthers < row.taken) {
+    if (!stored.image().equals(image) || stored.count() - reservedByOthers < row.taken) {
       throw new Conflict();
     }
   }

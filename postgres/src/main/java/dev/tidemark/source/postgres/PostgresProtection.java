@@ -56,7 +56,8 @@ final class PostgresProtection implements Protection {
     try {
       watchdog.ensure();
     } catch (SourceException e) {
-      // No read begins without it, and this connection may be needed to make room for it.
+      // If the server has no room for the watchdog, nothing is at risk, as no read begins without
+      // it. This session must go on, since it may be the one that has to end others to make room.
       if (!e.isCrowded()) {
         throw e;
       }

@@ -59,10 +59,10 @@ public final class PostgresSource implements Source {
   @Override
   public LogTail tail(String owner) {
     Database database;
-    try (Database door = connector.open(owner)) {
+    try (Database ordinary = connector.open(owner)) {
       // The last relay works on until its connection is ended here, so the checks come first.
-      admin.checks(door).enforce();
-      database = connector.openReplication(door, owner);
+      admin.checks(ordinary).enforce();
+      database = connector.openReplication(ordinary, owner);
     }
     return database.orClose(() ->
         new PostgresTail(

@@ -20,7 +20,8 @@ final class ChunkColumns {
    */
   static List<Integer> choose(Shape shape, Optional<String> configured) {
     List<List<Integer>> indexes = new ArrayList<>(shape.indexes());
-    // The key counts only among the indexes, as its own may have an order that Java lacks.
+    // The source lists only the indexes that can serve a range of values, and the primary key's may
+    // not be one. So the key is preferred only if it is in that list.
     indexes.sort(
         Comparator.<List<Integer>, Boolean>comparing(index -> !index.equals(shape.key()))
             .thenComparingInt(index -> -usablePrefix(shape, index).size()));

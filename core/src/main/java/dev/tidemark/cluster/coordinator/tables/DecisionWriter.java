@@ -17,7 +17,7 @@ import java.util.concurrent.CompletionException;
 /** Carries decisions out. A table's route and topic come first, and only then its start mark. */
 final class DecisionWriter {
   /** Each holds a batch of tables' shapes, and two are enough to keep Kafka busy. */
-  private static final int MOST_DOCKETS = 2;
+  private static final int MOST_WAITING = 2;
 
   private final Session session;
   private final Placements placements;
@@ -25,10 +25,10 @@ final class DecisionWriter {
   private final FingerprintScanner fingerprintScanner;
   private final Cooldowns cooldowns;
   private final StartMarkGuard starts;
-  private final Deque<Docket> dockets = new ArrayDeque<>();
+  private final Deque<PendingDecisions> waiting = new ArrayDeque<>();
 
   /** Decisions whose marks wait for their topics. */
-  private record Docket(List<Decision> decisions, CompletableFuture<Void> topicsCreated) {}
+  private record PendingDecisions(List<Decision> decisions, CompletableFuture<Void> topicsCreated) {}
 
   DecisionWriter(
       Session session,
@@ -50,22 +50,22 @@ final class DecisionWriter {
     List<Catalog.Route> routes = routes(decisions);
     placements.route(routes);
     topics.expectStarts(captures(decisions));
-    dockets.add(
-        new Docket(
+    waiting.add(
+        new PendingDecisions(
             decisions,
             routes.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : topics.create(routes.stream().map(Catalog.Route::placement).toList())));
-    while (dockets.size() > MOST_DOCKETS
-        || (!dockets.isEmpty() && dockets.getFirst().topicsCreated().isDone())) {
-      conclude(dockets.removeFirst(), nowMillis);
+    while (waiting.size() > MOST_WAITING
+        || (!waiting.isEmpty() && waiting.getFirst().topicsCreated().isDone())) {
+      conclude(waiting.removeFirst(), nowMillis);
     }
   }
 
   /** Returns once all that was filed has been carried out. */
   void finish(long nowMillis) {
-    while (!dockets.isEmpty()) {
-      conclude(dockets.removeFirst(), nowMillis);
+    while (!waiting.isEmpty()) {
+      conclude(waiting.removeFirst(), nowMillis);
     }
   }
 
@@ -85,19 +85,20 @@ final class DecisionWriter {
     return captures;
   }
 
-  private void conclude(Docket docket, long nowMillis) {
+  private void conclude(PendingDecisions pending, long nowMillis) {
     try {
-      docket.topicsCreated().join();
+      pending.topicsCreated().join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    // A lane that the watch makes anew would otherwise report seqs that have fallen.
-    List<byte[]> revivals = revivals(docket.decisions());
+    // A watch mark makes a new lane for a table that was forgotten, and that lane would report seqs
+    // below those of the dropped table. So its tombstone is revived first.
+    List<byte[]> revivals = revivals(pending.decisions());
     if (!revivals.isEmpty()) {
       session.mark(revivals);
     }
     publish(
-        starts.confirm(docket.decisions().stream().map(this::refuseWithoutTopic).toList()),
+        starts.confirm(pending.decisions().stream().map(this::refuseWithoutTopic).toList()),
         nowMillis);
   }
 

@@ -24,25 +24,15 @@ final class FingerprintScanner {
 
   private static final int MARK_TABLES = 20;
 
-  /**
-   * A merger of an earlier release keeps no fingerprints, so its successor must hear them again.
-   */
-  private static final long REPEAT_MILLIS = 3_600_000;
-
   private final Session session;
   private final Deque<Long> ahead = new ArrayDeque<>();
   private final Map<Long, Fingerprint> logged = new HashMap<>();
-  private long repeatMillis = Long.MIN_VALUE;
 
   FingerprintScanner(Session session) {
     this.session = session;
   }
 
-  void step(Collection<Listing> tables, long nowMillis) {
-    if (nowMillis >= repeatMillis) {
-      repeatMillis = nowMillis + REPEAT_MILLIS;
-      logged.clear();
-    }
+  void step(Collection<Listing> tables) {
     if (ahead.isEmpty()) {
       tables.forEach(table -> ahead.add(table.relation()));
     }

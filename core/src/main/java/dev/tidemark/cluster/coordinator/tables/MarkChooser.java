@@ -53,7 +53,7 @@ final class MarkChooser {
     retryMillis.remove(table);
   }
 
-  Decision rule(PendingTable table, Description description, int epoch, ExclusionGuard exclusions) {
+  Decision choose(PendingTable table, Description description, int epoch, ExclusionGuard exclusions) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {
       return refuse(

@@ -93,7 +93,8 @@ final class StartMarkGuard {
       return new Mark.Refuse(start.placement(), start.basis(), refused.reason(), true);
     }
     boolean late = onTime == null || !onTime.contains(start.placement().table());
-    // The key deals changes out to the lanes. Rows themselves show any other change of shape.
+    // The key decides each change's lane, and nothing in a row shows that the key has changed, so
+    // it is compared here. Any other change of shape shows in the rows themselves.
     return now instanceof Description.Usable(Shape shape)
             && shape.relation() == start.relation()
             && shape.key().equals(start.capture().shape().key())

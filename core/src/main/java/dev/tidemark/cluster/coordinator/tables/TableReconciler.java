@@ -75,12 +75,13 @@ public final class TableReconciler implements AutoCloseable {
 
   public void step(long nowMillis) {
     cooldowns.release(nowMillis);
-    if (nowMillis < nextListMillis && cases().isEmpty()) {
+    if (nowMillis < nextListMillis && pendingTables().isEmpty()) {
       return;
     }
     nextListMillis = nowMillis + LIST_MILLIS;
     included.clear();
-    // Before the list, so that a placed table which is not in it must be gone.
+    // A table is placed only once it exists. So if the placements are read before the source's
+    // list, a placed table that is not in the list must be gone.
     placements.refresh();
     List<Listing> listed = session.list();
     exclusions = ExclusionGuard.among(config, listed);
@@ -93,15 +94,15 @@ public final class TableReconciler implements AutoCloseable {
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
     placements.place(included.values(), config, exclusions.trusts(firstTables));
     retire(listed, nowMillis);
-    hear(inOrder(cases()), nowMillis);
-    fingerprintScanner.step(included.values(), nowMillis);
+    hear(inOrder(pendingTables()), nowMillis);
+    fingerprintScanner.step(included.values());
     if (forgetsDroppedTables) {
       droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
     }
   }
 
-  private List<PendingTable> cases() {
-    List<PendingTable> cases = new ArrayList<>();
+  private List<PendingTable> pendingTables() {
+    List<PendingTable> pendingTables = new ArrayList<>();
     for (Listing table : included.values()) {
       Placement placement = placements.of(table.name());
       if (placement != null && !cooldowns.held(table.name())) {
@@ -113,18 +114,18 @@ public final class TableReconciler implements AutoCloseable {
         }
         if (need != RequiredAction.NOTHING
             && !(need == RequiredAction.AUDIT && markChooser.audited(table.name()))) {
-          cases.add(new PendingTable(table, placement, lanes, need));
+          pendingTables.add(new PendingTable(table, placement, lanes, need));
         }
       }
     }
-    return cases;
+    return pendingTables;
   }
 
   /** Kafka makes only a few hundred topics a second, and the largest tables take the longest. */
-  private static List<PendingTable> inOrder(List<PendingTable> cases) {
-    cases.sort(Comparator.comparingLong(table -> -table.listing().bytes()));
-    cases.sort(Comparator.comparing(table -> table.need() == RequiredAction.AUDIT));
-    return cases;
+  private static List<PendingTable> inOrder(List<PendingTable> pendingTables) {
+    pendingTables.sort(Comparator.comparingLong(table -> -table.listing().bytes()));
+    pendingTables.sort(Comparator.comparing(table -> table.need() == RequiredAction.AUDIT));
+    return pendingTables;
   }
 
   private void retire(List<Listing> listed, long nowMillis) {
@@ -150,7 +151,8 @@ public final class TableReconciler implements AutoCloseable {
         }
       }
     }
-    // First, so that a successor, which goes by the lanes, cannot miss it.
+    // A successor would take a retired lane for one whose table has been released. So the tables
+    // are released before the marks that retire them are written.
     if (!released.isEmpty()) {
       session.release(released);
     }
@@ -165,26 +167,26 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */
-  private void hear(List<PendingTable> cases, long nowMillis) {
+  private void hear(List<PendingTable> pendingTables, long nowMillis) {
     // Until a relay has bound the source, nothing reads its log.
-    Optional<Catalog.Binding> binding = cases.isEmpty() ? Optional.empty() : catalog.binding();
+    Optional<Catalog.Binding> binding = pendingTables.isEmpty() ? Optional.empty() : catalog.binding();
     if (binding.isEmpty()) {
       return;
     }
-    for (int from = 0; from < cases.size(); from += BATCH_TABLES) {
-      List<PendingTable> batch = cases.subList(from, Math.min(cases.size(), from + BATCH_TABLES));
+    for (int from = 0; from < pendingTables.size(); from += BATCH_TABLES) {
+      List<PendingTable> batch = pendingTables.subList(from, Math.min(pendingTables.size(), from + BATCH_TABLES));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
-      decisionWriter.file(rule(batch, binding.get().epoch()), nowMillis);
+      decisionWriter.file(choose(batch, binding.get().epoch()), nowMillis);
     }
     decisionWriter.finish(nowMillis);
   }
 
-  private List<Decision> rule(List<PendingTable> batch, int epoch) {
+  private List<Decision> choose(List<PendingTable> batch, int epoch) {
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
     return batch.stream()
         .map(table ->
-            markChooser.rule(
+            markChooser.choose(
                 table,
                 descriptions.getOrDefault(table.name(), new Description.Dropped()),
                 epoch,

@@ -53,7 +53,7 @@ public final class ForeignRecords {
   }
 
   private static boolean isTidemarks(Record record) {
-    // An empty value is what a merger writes to staging to find its leader.
+    // A merger writes an empty value to staging to find the true leader, so that is Tidemark's too.
     return Stream.of(record.headers()).anyMatch(header -> header.key().equals(Headers.POS.text()))
         || record.valueSize() == 0
         || (record.hasValue() && Envelope.isIntact(Slice.of(Utils.toArray(record.value()))));

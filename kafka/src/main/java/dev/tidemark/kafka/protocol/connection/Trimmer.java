@@ -71,7 +71,7 @@ public final class Trimmer {
   private synchronized Map<TopicPartition, Long> take() {
     Map<TopicPartition, Long> taken = new HashMap<>(due);
     due.clear();
-    // Kafka reads -1 as everything.
+    // Kafka takes the offset -1 to mean every record, so an offset that is not positive is dropped.
     taken.entrySet().removeIf(one -> one.getValue() <= 0 || done.entrySet().contains(one));
     running = !taken.isEmpty();
     return taken;

@@ -98,7 +98,8 @@ public final class TailReader {
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
       left.remove(partition);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
-      // A deposed leader gives the same answer.
+      // A deposed leader with an old copy also says that an offset is out of range. So the leader
+      // is confirmed before the answer is believed.
       brokerClient.confirmLeaders(List.of(partition));
       Topics.Extent extent = topics.extent(partition);
       long nearest = Math.clamp(offset, Math.min(extent.start(), extent.end()), extent.end());

@@ -58,7 +58,8 @@ public record InventoriedTable(
 
   /** What only a person can settle. The set-up script leaves such a table alone. */
   List<Problem> obstacles(SourceOptions options, String role) {
-    // One that is being captured goes on, as a guess must not end its output.
+    // A doubt is only a guess that the table was meant to be excluded. It may keep a table from
+    // starting, but must not end the output of one that is already published.
     if (doubt.isPresent() && !published) {
       return List.of(doubt.get());
     }

@@ -44,11 +44,11 @@ public record Connector(PrimaryFinder primary, Names names, int maxConnections) 
         });
   }
 
-  /** {@code door} must stay open until this returns, as its lock keeps other relays out. */
-  public Database openReplication(Database door, String owner) {
-    door.expireWhenIdle();
-    new Backends(door, names, maxConnections).endWalSenders();
-    return primary.openReplication(door, names.application(owner));
+  /** {@code ordinary} must stay open until this returns, as its lock keeps other relays out. */
+  public Database openReplication(Database ordinary, String owner) {
+    ordinary.expireWhenIdle();
+    new Backends(ordinary, names, maxConnections).endWalSenders();
+    return primary.openReplication(ordinary, names.application(owner));
   }
 
   private Database connect(String owner) {
@@ -67,7 +67,8 @@ public record Connector(PrimaryFinder primary, Names names, int maxConnections) 
           throw e;
         }
       }
-      // Two that arrive together can both be turned away, so they must not come back together.
+      // PostgreSQL can turn away two connections that arrive together although one would fit. A
+      // random pause keeps them from arriving together again.
       LockSupport.parkNanos(
           ThreadLocalRandom.current().nextLong(Duration.ofMillis(restMillis).toNanos()));
     }

@@ -53,9 +53,9 @@ public final class PrimaryFinder {
         .database();
   }
 
-  /** Opens a replication connection to the same server as {@code door}. */
-  Database openReplication(Database door, String application) {
-    return ask(door.url(), application, true).database();
+  /** Opens a replication connection to the same server as {@code ordinary}. */
+  Database openReplication(Database ordinary, String application) {
+    return ask(ordinary.url(), application, true).database();
   }
 
   /** The hosts besides the one of this connection. */

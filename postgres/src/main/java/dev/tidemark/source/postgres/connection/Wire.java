@@ -237,7 +237,7 @@ public final class Wire {
       fields.put(field, readString());
     }
     String state = fields.getOrDefault((int) 'C', "");
-    // Data exceptions quote the value.
+    // PostgreSQL's data exceptions, class 22, quote the value, and no row's value may reach a log.
     String message = state.startsWith("22") ? "error " + state : fields.get((int) 'M');
     return new SQLException(message, state);
   }

@@ -168,7 +168,8 @@ public final class PostgresTail implements LogTail {
           "Tidemark's event triggers or publication were tampered with, so the log may hide a"
               + " change; passing over it and repairing every table");
     }
-    // In this order, no crash can leave the old slot with the new guard.
+    // The old slot's log was written while the triggers could not be trusted. It is dropped before
+    // the new guard is accepted, so that no crash can leave that log under the new guard.
     slot.drop();
     database.find(names.sql("SELECT @name@.accept_guard(?)"), guard);
     return slot.create();

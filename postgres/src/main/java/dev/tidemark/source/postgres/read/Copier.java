@@ -64,7 +64,8 @@ public final class Copier {
       try {
         wire.awaitReady();
       } catch (SourceException e) {
-        // A server that ends the connection has said why first.
+        // A server that ends a connection sends its reason first, and that says more than the
+        // broken socket.
         throw error == null ? e : error;
       }
       return Optional.ofNullable(error);

@@ -54,7 +54,8 @@ public final class StandbyReads implements AutoCloseable {
         server = standby.url().address();
         return Optional.of(snapshot);
       } catch (ShapeChangedException | TableException e) {
-        // These stop a table, so only the primary's word will do.
+        // These exceptions stop a table, and a standby may only be behind. So the primary is asked
+        // instead.
         return Optional.empty();
       } catch (SourceException e) {
         disconnect();
