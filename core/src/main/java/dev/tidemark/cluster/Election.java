@@ -36,7 +36,8 @@ final class Election {
   private long askedMillis;
   private boolean awaitingAnswer;
 
-  Election(String self, Consumer<ClusterMessage> publisher, RandomGenerator random, long nowMillis) {
+  Election(
+      String self, Consumer<ClusterMessage> publisher, RandomGenerator random, long nowMillis) {
     this.self = self;
     this.publisher = publisher;
     this.random = random;

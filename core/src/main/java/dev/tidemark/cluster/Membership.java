@@ -151,7 +151,13 @@ public final class Membership {
     if (leader == null) {
       leader =
           new Leader(
-              self.id(), election.term(), quotas, known, election.clusterState(), publisher, nowMillis);
+              self.id(),
+              election.term(),
+              quotas,
+              known,
+              election.clusterState(),
+              publisher,
+              nowMillis);
     }
     boolean deaf = nowMillis - known.lastEchoMillis() > DEAF_LEADER_MILLIS;
     if (!deaf) {

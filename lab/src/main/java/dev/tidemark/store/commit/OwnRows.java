@@ -79,8 +79,10 @@ final class OwnRows {
     Row row = row(key);
     long own = Math.min(count, row.added.count());
     row.added = new Copies(row.added.count() - own, row.added.image());
-    // The reservation comes before the read: a rival that it misses has already changed what is stored.
-    // Own copies are reserved too, as they are stored for a while if the commit is applied in parts.
+    // The reservation comes before the read: a rival that it misses has already changed what is
+    // stored.
+    // Own copies are reserved too, as they are stored for a while if the commit is applied in
+    // parts.
     long reservedByOthers = table.keyed() ? 0 : heldLocks.reserve(key, count);
     if (own == count) {
       return;

@@ -28,7 +28,8 @@ final class DecisionWriter {
   private final Deque<PendingDecisions> waiting = new ArrayDeque<>();
 
   /** Decisions whose marks wait for their topics. */
-  private record PendingDecisions(List<Decision> decisions, CompletableFuture<Void> topicsCreated) {}
+  private record PendingDecisions(
+      List<Decision> decisions, CompletableFuture<Void> topicsCreated) {}
 
   DecisionWriter(
       Session session,

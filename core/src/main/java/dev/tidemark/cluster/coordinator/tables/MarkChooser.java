@@ -53,7 +53,8 @@ final class MarkChooser {
     retryMillis.remove(table);
   }
 
-  Decision choose(PendingTable table, Description description, int epoch, ExclusionGuard exclusions) {
+  Decision choose(
+      PendingTable table, Description description, int epoch, ExclusionGuard exclusions) {
     int partitions = config.table(table.name()).partitions();
     if (partitions != table.placement().lanes()) {
       return refuse(

@@ -169,12 +169,14 @@ public final class TableReconciler implements AutoCloseable {
   /** Describes one batch while Kafka creates the topics of the batches before it. */
   private void hear(List<PendingTable> pendingTables, long nowMillis) {
     // Until a relay has bound the source, nothing reads its log.
-    Optional<Catalog.Binding> binding = pendingTables.isEmpty() ? Optional.empty() : catalog.binding();
+    Optional<Catalog.Binding> binding =
+        pendingTables.isEmpty() ? Optional.empty() : catalog.binding();
     if (binding.isEmpty()) {
       return;
     }
     for (int from = 0; from < pendingTables.size(); from += BATCH_TABLES) {
-      List<PendingTable> batch = pendingTables.subList(from, Math.min(pendingTables.size(), from + BATCH_TABLES));
+      List<PendingTable> batch =
+          pendingTables.subList(from, Math.min(pendingTables.size(), from + BATCH_TABLES));
       topics.expect(batch.stream().map(PendingTable::listing).toList());
       decisionWriter.file(choose(batch, binding.get().epoch()), nowMillis);
     }
