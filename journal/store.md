@@ -55,3 +55,19 @@ snapshot.
 ## Not shown
 
 Tests kill the process under load and tear or damage its files. None cuts a machine's power.
+
+## Its rates in 0.1.0
+Each figure is one run of `StoreBenchmark`. The store and its client shared a 32-core AMD EPYC virtual machine with other work.
+
+| | connections | rows or changes a second |
+|---|---|---|
+| Bulk insert of 4 million 200-byte rows into 4,000 tables | 8 | 721,000 |
+| Inserts, updates and deletes over those tables, four to a commit | 8 | 162,000 |
+| Log backlog | 1 | 911,000 |
+| Reads of those tables, a snapshot each | 8 | 3,330,000 |
+| Reads of a generated table | 1 | 2,040,000 |
+| Reads of a generated table | 8 | 10,300,000 |
+| One of 200,000 identical rows deleted, a commit each | 1 | 712 |
+
+A core generates about 660 MB of rows a second, and serves about 430 MB with the socket's cost.
+`tidemark load --rate 120000` held its rate for 15 s, with a median commit time of 4 ms.
