@@ -49,8 +49,8 @@ public record Publication(Database database, Installation installation, SourceOp
     boolean moneyIsWrong = Inventory.misprintsMoney(database, options);
     String sql =
         """
-        SELECT definition, %s, row_security_active(c.oid), %s AS owners, @name@.clash(c.oid),
-          %s AS withheld
+        SELECT definition, %s, row_security_active(c.oid), %s AS owners, %s AS withheld,
+          CASE WHEN NOT (definition ->> 'published')::boolean THEN @name@.clash(c.oid) END AS clash
         FROM unnest(?::bigint[]) WITH ORDINALITY wanted (oid, place)
         JOIN pg_class c ON c.oid = wanted.oid::oid, @name@.describe(c.oid) definition
         WHERE definition IS NOT NULL ORDER BY place

@@ -6,8 +6,10 @@ BEGIN
     SELECT collprovider::text, collcollate::text FROM pg_collation
     WHERE oid = collation_id AND collprovider <> 'd'
     UNION ALL
-    SELECT coalesce(to_jsonb(d) ->> 'datlocprovider', 'c'), datcollate::text FROM pg_database d
-    WHERE datname = current_database() AND collation_id = 100) found (provider, locale));
+    -- Version 14 has no such column, and the name then means the outer one.
+    SELECT ours.* FROM (SELECT 'c'::"char") older (datlocprovider), LATERAL (
+      SELECT datlocprovider::text, datcollate::text FROM pg_database
+      WHERE datname = current_database() AND collation_id = 100) ours) found (provider, locale));
 END $$;
 
 -- The one description of a table, for capture, for reads and for the event triggers. It takes no

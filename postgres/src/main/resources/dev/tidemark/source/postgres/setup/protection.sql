@@ -89,8 +89,9 @@ DECLARE
   publication name;
 BEGIN
   FOR publication IN
-    SELECT pubname FROM pg_publication p
-    WHERE split_part(pubname, '$', 1) = '@name@' AND to_jsonb(p) ->> 'pubgencols' <> 's'
+    SELECT pubname FROM (SELECT 's'::"char") older (pubgencols), LATERAL (
+      SELECT pubname FROM pg_publication
+      WHERE split_part(pubname, '$', 1) = '@name@' AND pubgencols <> 's') ours
   LOOP
     EXECUTE format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', publication);
   END LOOP;

@@ -108,10 +108,11 @@ BEGIN
     SELECT oid, xmin FROM pg_event_trigger
     WHERE evtfoid = to_regproc('@name@.on_ddl') AND evtenabled = 'A'
     UNION ALL
-    SELECT oid, xmin FROM pg_publication p
-    WHERE split_part(pubname, '$', 1) = '@name@'
-      AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
-      AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's') parts
+    -- Before version 18 the catalog lacks this column, and the name then means the outer one.
+    SELECT ours.* FROM (SELECT 's'::"char") older (pubgencols), LATERAL (
+      SELECT oid, xmin FROM pg_publication
+      WHERE split_part(pubname, '$', 1) = '@name@'
+        AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubgencols = 's') ours) parts
     HAVING count(*) = 4 + @spares@ AND @name@.has_secret());
 END $$;
 
