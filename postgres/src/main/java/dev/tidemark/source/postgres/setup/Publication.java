@@ -20,10 +20,10 @@ import java.util.Optional;
 /** Adds tables to the pipeline's publication and removes them, in bulk. */
 public record Publication(Database database, Installation installation, SourceOptions options) {
   /**
-   * A batch holds its locks until it commits, and DDL may queue behind them. It also stays under
-   * the 64 subtransactions that PostgreSQL tracks cheaply.
+   * When a batch commits, every other backend searches all its cached plans once for each table,
+   * before it runs its next statement. With thousands of plans that takes 0.4 ms a table.
    */
-  private static final int BATCH_TABLES = 50;
+  private static final int BATCH_TABLES = 5;
 
   /** For how long one call goes on to wait for locked tables, one after another. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
