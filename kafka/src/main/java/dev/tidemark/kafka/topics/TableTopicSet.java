@@ -12,7 +12,9 @@ import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,10 +70,11 @@ public final class TableTopicSet {
     List<NewTopic> wanted = topics.wantedFor(placements);
     Map<String, Long> topicBytes = new TreeMap<>();
     placements.forEach(one -> topicBytes.put(one.topic(), bytes.getOrDefault(one.table(), 0L)));
-    List<Integer> brokers = topics.brokers().stream().map(Node::id).sorted().toList();
-    // Some hosted Kafkas let no client choose leaders. What is refused here is asked for as usual.
+    List<Node> brokers = new ArrayList<>(topics.brokers());
+ Collections.shuffle(brokers);
+    // Some hosted Kafkas let no client choose brokers. What is refused here is asked for as usual.
     Map<String, Uuid> led =
-        topics.maker().create(LeaderPlacement.choose(wanted, topicBytes, brokers)).created();
+        topics.maker().create(ReplicaPlacement.choose(wanted, topicBytes, brokers)).created();
     TopicMaker.Outcome outcome =
         topics.maker().create(wanted.stream().filter(one -> !led.containsKey(one.name())).toList());
     outcome.created().putAll(led);

@@ -1,0 +1,102 @@
+package dev.tidemark.kafka.topics;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
+import org.junit.jupiter.api.Test;
+
+class ReplicaPlacementTest {
+  private static final Map<String, String> SETTINGS = Map.of("min.insync.replicas", "2");
+
+  private final List<NewTopic> topics = new ArrayList<>();
+  private final Map<String, Long> bytes = new HashMap<>();
+
+  @Test
+  void theLargestTableHasALeaderToItselfAndTheOthersShareTheRest() {
+    for (int rank = 40; rank > 0; rank--) {
+      add((long) (2e9 / Math.pow(rank, 1.2)), rank == 3 ? 2 : 1);
+    }
+    add(1000, 1);
+    List<NewTopic> chosen = ReplicaPlacement.choose(topics, bytes, brokers(4, 7, 0));
+
+    assertThat(chosen).hasSize(40).allMatch(topic -> topic.configs().equals(SETTINGS));
+    long[] led = new long[7];
+    for (NewTopic topic : chosen) {
+      for (List<Integer> replicas : topic.replicasAssignments().values()) {
+        assertThat(replicas).containsExactlyInAnyOrder(4, 5, 6);
+        led[replicas.getFirst()] += bytes.get(topic.name()) / topic.replicasAssignments().size();
+      }
+    }
+    assertThat(led[4]).isEqualTo(2_000_000_000L);
+    assertThat((double) led[5] / led[6]).isBetween(0.85, 1.15);
+  }
+
+  @Test
+  void equalTablesAreDealtOutEvenly() {
+    for (int table = 0; table < 6; table++) {
+      add(1L << 30, 1);
+    }
+    assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 4, 0)))
+        .map(topic -> topic.replicasAssignments().get(0).getFirst())
+        .containsExactly(1, 2, 3, 1, 2, 3);
+  }
+
+  @Test
+  void manyBrokersGetEqualSharesAndNoPairCarriesTwoPartitions() {
+    for (int table = 0; table < 9; table++) {
+      add(1L << 36, 8);
+    }
+    for (int racks : List.of(0, 3)) {
+      List<List<Integer>> partitions =
+          ReplicaPlacement.choose(topics, bytes, brokers(0, 24, racks)).stream()
+              .flatMap(topic -> topic.replicasAssignments().values().stream())
+              .toList();
+
+      assertThat(partitions.stream().collect(groupingBy(List::getFirst, counting())).values())
+          .hasSize(24)
+          .containsOnly(3L);
+      assertThat(partitions.stream().flatMap(List::stream).collect(groupingBy(id -> id, counting())))
+          .allSatisfy((_, replicas) -> assertThat(replicas).isBetween(8L, 10L));
+      assertThat(partitions)
+          .flatMap(ids -> List.of(ids.get(0) + ">" + ids.get(1), ids.get(0) + ">" + ids.get(2)))
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void replicasAreInDifferentRacksEvenIfTheRacksDifferInSize() {
+    add(1L << 36, 30);
+    for (List<Integer> ids :
+        ReplicaPlacement.choose(topics, bytes, brokers(0, 7, 3)).getFirst().replicasAssignments().values()) {
+      assertThat(ids).map(id -> id % 3).containsExactlyInAnyOrder(0, 1, 2);
+    }
+  }
+
+  @Test
+  void kafkaChoosesForOnePartitionOrTooFewBrokers() {
+add(1L << 30, 1);
+assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 5, 0))).isEmpty();
+add(1L << 30, 1);
+    assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 3, 0))).isEmpty();
+  }
+
+  private static List<Node> brokers(int from, int to, int racks) {
+    return IntStream.range(from, to)
+        .mapToObj(id -> new Node(id, "b" + id, 9092, racks == 0 ? null : "r" + id % racks))
+        .toList();
+  }
+
+  private void add(long size, int partitions) {
+    String name = "t" + topics.size();
+    topics.add(new NewTopic(name, partitions, (short) 3).configs(SETTINGS));
+    bytes.put(name, size);
+  }
+}
