@@ -28,6 +28,9 @@ final class TaskDispatcher {
   /** A report that was sent before a release must not be taken for a task to adopt. */
   private static final long REMEMBER_MILLIS = 10_000;
 
+  /** A reader works on two tasks at once: it reads one while the other is being staged. */
+  private static final double LOCAL_LOAD = 2;
+
   private final int shard;
   private final Mailbox mailbox;
   private final RandomGenerator random;
@@ -101,7 +104,9 @@ final class TaskDispatcher {
     // Starting anywhere keeps the planners of all shards from breaking ties alike.
     List<String> nodes = new ArrayList<>(readers.keySet());
     Collections.rotate(nodes, random.nextInt(nodes.size()));
-    String node = Collections.min(nodes, Comparator.comparingDouble(this::load));
+    // A chunk that is read on the merger's own node need not be fetched, and its task needs no mail.
+    boolean local = hasReaders(mailbox.self()) && load(mailbox.self()) <= LOCAL_LOAD;
+    String node = local ? mailbox.self() : Collections.min(nodes, Comparator.comparingDouble(this::load));
     long leftBytes =
         Math.max(
             0, table.estimatedBytes() / table.capture().placement().lanes() - table.copiedBytes());

@@ -15,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Gives each of a node's readers a thread, and keeps their number to the node's share. */
 public final class ReaderPool implements AutoCloseable {
   private static final long TICK_MILLIS = 50;
-  private static final long WAITING_MILLIS = 2;
+  private static final long WAITING_MILLIS = 10;
   private static final long IDLE_MILLIS = 100;
 
   /** How long a reader that is taken away may go on with its task. */
@@ -132,12 +132,18 @@ public final class ReaderPool implements AutoCloseable {
               ports,
               taskQueue,
               () -> limits.sharedBy(readerCount),
-              caps.newReader(this::readsFrom),
-              ASIDE);
+              caps.newReader(this::readsFrom), this::runAside);
     }
 
     private String readsFrom() {
       return runner.readsFrom();
+    }
+
+    private void runAside(Runnable task) {
+      ASIDE.execute(() -> {
+        task.run();
+        LockSupport.unpark(thread);
+      });
     }
 
     void retire() {

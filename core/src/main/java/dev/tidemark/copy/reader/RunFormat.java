@@ -39,7 +39,9 @@ final class RunFormat {
 
   static byte[] sealRows(ByteWriter rows) {
     ByteWriter block = new ByteWriter(0);
-    RowBlock.write(rows.slice(), block);
+    try (RowBlock blocks = new RowBlock()) {
+ blocks.write(rows.slice(), block);
+}
     return Envelope.seal(ROWS_VERSION, block.slice());
   }
 

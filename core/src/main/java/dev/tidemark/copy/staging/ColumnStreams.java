@@ -48,9 +48,8 @@ final class ColumnStreams {
     return lengths;
   }
 
-  /** The streams, one after another. */
-  static byte[] deal(Slice rows, int[] lengths) {
-    byte[] dealt = new byte[rows.length()];
+  /** Puts the streams into {@code dealt}, one after another. */
+  static void deal(Slice rows, int[] lengths, byte[] dealt) {
     int[] next = starts(lengths);
     ColumnStreams in = new ColumnStreams(rows.array(), rows.offset());
     while (in.at < rows.end()) {
@@ -63,7 +62,6 @@ final class ColumnStreams {
         in.at += text;
       }
     }
-    return dealt;
   }
 
   /** Undoes {@link #deal}. */

@@ -14,28 +14,29 @@ import dev.tidemark.bytes.Zstandard;
  * block = varint plain length | varint streams | varint length of each | Zstandard frames
  * </pre>
  *
- * With no streams, the frames hold the rows as they are.
+ * With no streams, the frames hold the rows as they are. An instance writes blocks, on one thread.
  */
-public final class RowBlock {
+public final class RowBlock implements AutoCloseable {
   /**
    * A frame has its own code for bytes, which pays for itself from about this size. Shorter streams
    * share a frame, and fewer rows than this are not dealt out.
    */
   private static final int FRAME_BYTES = 2 << 10;
 
-  private RowBlock() {}
+  private final Zstandard zstandard = new Zstandard();
+  private final ByteWriter scratch = new ByteWriter(0);
 
   /** Appends the block. A large row stays as it is, as there is no room for another copy of it. */
-  public static void write(Slice rows, ByteWriter out) {
+  public void write(Slice rows, ByteWriter out) {
     out.writeVarLong(rows.length());
-    try (Zstandard zstandard = new Zstandard()) {
       if (rows.length() < FRAME_BYTES || LargeRowLock.isLarge(rows.length())) {
         out.writeVarLong(0);
         zstandard.compress(rows, out);
         return;
       }
       int[] lengths = ColumnStreams.measure(rows);
-      byte[] dealt = ColumnStreams.deal(rows, lengths);
+      byte[] dealt = scratch.reserve(rows.length());
+    ColumnStreams.deal(rows, lengths, dealt);
       out.writeVarLong(lengths.length);
       for (int length : lengths) {
         out.writeVarLong(length);
@@ -44,12 +45,16 @@ public final class RowBlock {
       int to = 0;
       for (int length : lengths) {
         to += length;
-        if (to - from >= FRAME_BYTES || (to == dealt.length && to > from)) {
+        if (to - from >= FRAME_BYTES || (to == rows.length() && to > from)) {
           zstandard.compress(new Slice(dealt, from, to - from), out);
           from = to;
-        }
-      }
-    }
+}
+}
+}
+
+  @Override
+  public void close() {
+    zstandard.close();
   }
 
   public static Slice read(Slice block) {

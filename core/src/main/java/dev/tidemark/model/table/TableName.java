@@ -1,11 +1,10 @@
 package dev.tidemark.model.table;
 
-import java.util.Comparator;
+
 
 /** A table's name as the source spells it, with no quoting. */
 public record TableName(String schema, String table) implements Comparable<TableName> {
-  private static final Comparator<TableName> ORDER =
-      Comparator.comparing(TableName::schema).thenComparing(TableName::table);
+  
 
   /**
    * The name that users see: {@code schema.table}. A schema that holds a dot or a double quote is
@@ -19,6 +18,7 @@ public record TableName(String schema, String table) implements Comparable<Table
 
   @Override
   public int compareTo(TableName other) {
-    return ORDER.compare(this, other);
+    int bySchema = schema.compareTo(other.schema);
+    return bySchema != 0 ? bySchema : table.compareTo(other.table);
   }
 }
