@@ -31,6 +31,10 @@ public final class Planner implements Planning {
   private static final int MAX_TINY_TASKS = 32;
 
   private static final long PASS_MILLIS = 20;
+  /** A pass takes about 2 µs for each table, so this keeps planning to a hundredth of a core. */
+  private static final int TABLES_PER_MILLI = 5;
+
+  private static final long LONGEST_GAP_MILLIS = 100;
   private static final long SHARE_MILLIS = 1000;
 
   /** A longer gap between calls means that this node stood still, and not the readers. */
@@ -84,7 +88,7 @@ public final class Planner implements Planning {
     boolean quiet =
         inbox.isEmpty()
             && (gapMillis < PASS_MILLIS || (copies.isEmpty() && tables.isEmpty() && !mayHoldRuns));
-    if (quiet) {
+    if (quiet || gapMillis < Math.min(tables.size() / TABLES_PER_MILLI, LONGEST_GAP_MILLIS)) {
       return;
     }
     startedMillis = OptionalLong.of(startedMillis.orElse(nowMillis));

@@ -29,6 +29,9 @@ public final class TableReconciler implements AutoCloseable {
   private static final long LIST_MILLIS = 1000;
   private static final int BATCH_TABLES = 200;
 
+  /** A look goes through every table, so with thousands it comes less often than the steps. */
+  private static final int TABLES_PER_MILLI = 4;
+
   private final Session session;
   private final Config config;
   private final ProgressView progress;
@@ -45,6 +48,7 @@ public final class TableReconciler implements AutoCloseable {
   private final Map<TableName, Listing> included = new TreeMap<>();
   private ExclusionGuard exclusions;
   private long nextListMillis = Long.MIN_VALUE;
+  private long nextLookMillis = Long.MIN_VALUE;
 
   /** The source must have been set up. */
   public TableReconciler(
@@ -74,6 +78,10 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   public void step(long nowMillis) {
+    if (nowMillis < nextLookMillis) {
+      return;
+    }
+    nextLookMillis = nowMillis + Math.min(included.size() / TABLES_PER_MILLI, LIST_MILLIS);
     cooldowns.release(nowMillis);
     if (nowMillis < nextListMillis && pendingTables().isEmpty()) {
       return;
