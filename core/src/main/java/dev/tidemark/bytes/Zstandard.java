@@ -10,13 +10,16 @@ public final class Zstandard implements AutoCloseable {
   /** Higher levels take twice the time or more, and save under a tenth on rows. */
   private static final int LEVEL = 1;
 
-  /** Digits are full of shorter matches, which take a sixth of the time and save next to nothing. */
+  /**
+   * Digits are full of shorter matches, which take a sixth of the time and save next to nothing.
+   */
   private static final int SHORTEST_MATCH = 7;
 
   /** No frame grows more than this when it is opened, which bounds what damage can allocate. */
   private static final int MAX_RATIO = 1 << 15;
 
-  private final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL).setMinMatch(SHORTEST_MATCH);
+  private final ZstdCompressCtx context =
+      new ZstdCompressCtx().setLevel(LEVEL).setMinMatch(SHORTEST_MATCH);
 
   /** Appends a frame. */
   public void compress(Slice plain, ByteWriter out) {

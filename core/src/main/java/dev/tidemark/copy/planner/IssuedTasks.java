@@ -105,6 +105,7 @@ final class IssuedTasks {
         boolean stuck =
             issued.millisInPhase(now) > QUEUE_MILLIS && dispatcher.hasRoomBeside(issued.node);
         if (stuck || !hasReaders) {
+          dispatcher.foundBusy(issued.node);
           drop(issued);
         }
       } else if (!issued.raced() && issued.stalled(now, patience)) {

@@ -31,6 +31,7 @@ public final class Planner implements Planning {
   private static final int MAX_TINY_TASKS = 32;
 
   private static final long PASS_MILLIS = 20;
+
   /** A pass takes about 2 µs for each table, so this keeps planning to a hundredth of a core. */
   private static final int TABLES_PER_MILLI = 5;
 

@@ -45,6 +45,7 @@ final class TaskDispatcher {
   private int readerCount;
   private long nowMillis;
   private long keptAliveMillis;
+  private long busyHereUntilMillis = Long.MIN_VALUE;
 
   TaskDispatcher(int shard, Mailbox mailbox, RandomGenerator random) {
     this.shard = shard;
@@ -104,9 +105,10 @@ final class TaskDispatcher {
     // Starting anywhere keeps the planners of all shards from breaking ties alike.
     List<String> nodes = new ArrayList<>(readers.keySet());
     Collections.rotate(nodes, random.nextInt(nodes.size()));
-    // A chunk that is read on the merger's own node need not be fetched, and its task needs no mail.
-    boolean local = hasReaders(mailbox.self()) && load(mailbox.self()) <= LOCAL_LOAD;
-    String node = local ? mailbox.self() : Collections.min(nodes, Comparator.comparingDouble(this::load));
+    String node =
+        isBestDoneHere(table, work)
+            ? mailbox.self()
+            : Collections.min(nodes, Comparator.comparingDouble(this::load));
     long leftBytes =
         Math.max(
             0, table.estimatedBytes() / table.capture().placement().lanes() - table.copiedBytes());
@@ -136,8 +138,24 @@ final class TaskDispatcher {
     shunnedMillis.put(node, nowMillis);
   }
 
+  /** A task has waited in the node's queue, as other shards keep its readers busy. */
+  void foundBusy(String node) {
+    if (node.equals(mailbox.self())) {
+      busyHereUntilMillis = nowMillis + SHUN_MILLIS;
+    }
+  }
+
   void send(String node, Message message) {
     mailbox.send(node, shard, message.encode());
+  }
+
+  /** A chunk that is made on its merger's node need not be fetched, and its task needs no mail. */
+  private boolean isBestDoneHere(CopyView table, Work work) {
+    return !(work instanceof Work.Scan)
+        && table.capture().placement().lanes() == 1
+        && nowMillis >= busyHereUntilMillis
+        && hasReaders(mailbox.self())
+        && load(mailbox.self()) <= LOCAL_LOAD;
   }
 
   /** The node's tasks per reader, if it were given one more. */

@@ -132,7 +132,8 @@ public final class ReaderPool implements AutoCloseable {
               ports,
               taskQueue,
               () -> limits.sharedBy(readerCount),
-              caps.newReader(this::readsFrom), this::runAside);
+              caps.newReader(this::readsFrom),
+              this::runAside);
     }
 
     private String readsFrom() {

@@ -40,8 +40,8 @@ final class RunFormat {
   static byte[] sealRows(ByteWriter rows) {
     ByteWriter block = new ByteWriter(0);
     try (RowBlock blocks = new RowBlock()) {
- blocks.write(rows.slice(), block);
-}
+      blocks.write(rows.slice(), block);
+    }
     return Envelope.seal(ROWS_VERSION, block.slice());
   }
 

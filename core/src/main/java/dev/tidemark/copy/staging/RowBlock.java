@@ -29,28 +29,28 @@ public final class RowBlock implements AutoCloseable {
   /** Appends the block. A large row stays as it is, as there is no room for another copy of it. */
   public void write(Slice rows, ByteWriter out) {
     out.writeVarLong(rows.length());
-      if (rows.length() < FRAME_BYTES || LargeRowLock.isLarge(rows.length())) {
-        out.writeVarLong(0);
-        zstandard.compress(rows, out);
-        return;
-      }
-      int[] lengths = ColumnStreams.measure(rows);
-      byte[] dealt = scratch.reserve(rows.length());
+    if (rows.length() < FRAME_BYTES || LargeRowLock.isLarge(rows.length())) {
+      out.writeVarLong(0);
+      zstandard.compress(rows, out);
+      return;
+    }
+    int[] lengths = ColumnStreams.measure(rows);
+    byte[] dealt = scratch.reserve(rows.length());
     ColumnStreams.deal(rows, lengths, dealt);
-      out.writeVarLong(lengths.length);
-      for (int length : lengths) {
-        out.writeVarLong(length);
+    out.writeVarLong(lengths.length);
+    for (int length : lengths) {
+      out.writeVarLong(length);
+    }
+    int from = 0;
+    int to = 0;
+    for (int length : lengths) {
+      to += length;
+      if (to - from >= FRAME_BYTES || (to == rows.length() && to > from)) {
+        zstandard.compress(new Slice(dealt, from, to - from), out);
+        from = to;
       }
-      int from = 0;
-      int to = 0;
-      for (int length : lengths) {
-        to += length;
-        if (to - from >= FRAME_BYTES || (to == rows.length() && to > from)) {
-          zstandard.compress(new Slice(dealt, from, to - from), out);
-          from = to;
-}
-}
-}
+    }
+  }
 
   @Override
   public void close() {

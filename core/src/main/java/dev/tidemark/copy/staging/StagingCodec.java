@@ -30,12 +30,12 @@ public final class StagingCodec {
   private StagingCodec() {}
 
   public static byte[] encode(List<Segment> segments) {
- try (RowBlock blocks = new RowBlock()) {
- return encode(segments, blocks);
-}
-}
+    try (RowBlock blocks = new RowBlock()) {
+      return encode(segments, blocks);
+    }
+  }
 
- private static byte[] encode(List<Segment> segments, RowBlock blocks) {
+  private static byte[] encode(List<Segment> segments, RowBlock blocks) {
     Slice[] parts = new Slice[2 * segments.size()];
     ByteWriter scratch = new ByteWriter(0);
     for (int index = 0; index < segments.size(); index++) {

@@ -1,10 +1,7 @@
 package dev.tidemark.model.table;
 
-
-
 /** A table's name as the source spells it, with no quoting. */
 public record TableName(String schema, String table) implements Comparable<TableName> {
-  
 
   /**
    * The name that users see: {@code schema.table}. A schema that holds a dot or a double quote is

@@ -37,6 +37,26 @@ class CopyingTest {
   }
 
   @Test
+  void theMergersOwnNodeReadsWhatItHasRoomFor() {
+    for (String node : List.of("a", "b", "c")) {
+      Crew crew = crew(NO_INDEX, Crew.CHUNK_BYTES, row -> (long) row);
+      crew.movePlannerTo(node);
+      finish(crew);
+      assertThat(crew.nodes.get(node).taskQueue.rowsRead()).isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void theOthersReadItWhileTheReadersOfThatNodeAreBusy() {
+    Crew crew = crew(BY_ID, BYTES, row -> (long) row);
+    crew.movePlannerTo("b");
+    crew.nodes.get("b").stuck = true;
+    crew.runUntil(crew.copy::complete);
+    assertThat(crew.nowMillis).isLessThan(30_000);
+    assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+  }
+
+  @Test
   void aReaderReadsOnWhileItsLastChunkIsStaged() {
     Crew crew = crew(BY_ID, BYTES, row -> (long) row);
     crew.runUntil(() -> crew.copy.windows().size() > crew.nodes.size() * Crew.READERS);

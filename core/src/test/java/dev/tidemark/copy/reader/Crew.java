@@ -68,7 +68,11 @@ final class Crew implements RunStore {
   }
 
   void replacePlanner() {
-    planner = new Planner(0, new Node("planner"), copy, this, random, CHUNK_BYTES, 400);
+    movePlannerTo("planner");
+  }
+
+  void movePlannerTo(String node) {
+    planner = new Planner(0, new Node(node), copy, this, random, CHUNK_BYTES, 400);
   }
 
   void kill(String node) {

@@ -1,7 +1,6 @@
 package dev.tidemark.kafka.topics;
 
 import java.util.ArrayList;
-
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,22 +29,21 @@ final class ReplicaPlacement {
   private final Map<Pair, Double> fetched = new HashMap<>();
 
   private ReplicaPlacement(List<Node> brokers) {
- this.brokers = brokers;
+    this.brokers = brokers;
   }
 
   /**
    * Those of the topics that are worth it, the largest first on the least loaded brokers. It does
    * not know what brokers hold already and prefers the first, so give them in a random order.
    */
-  static List<NewTopic> choose(
-      List<NewTopic> topics, Map<String, Long> bytes, List<Node> brokers) {
- List<NewTopic> large =
+  static List<NewTopic> choose(List<NewTopic> topics, Map<String, Long> bytes, List<Node> brokers) {
+    List<NewTopic> large =
         topics.stream()
             .filter(topic -> bytes.getOrDefault(topic.name(), 0L) >= LEAST_BYTES)
             .filter(topic -> topic.replicationFactor() <= brokers.size())
             .sorted(Comparator.comparingLong(topic -> -share(topic, bytes)))
             .toList();
-    
+
     int partitions = large.stream().mapToInt(NewTopic::numPartitions).sum();
     if (brokers.size() < 2 || partitions < 2) {
       return List.of();

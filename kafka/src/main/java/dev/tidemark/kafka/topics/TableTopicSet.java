@@ -71,7 +71,7 @@ public final class TableTopicSet {
     Map<String, Long> topicBytes = new TreeMap<>();
     placements.forEach(one -> topicBytes.put(one.topic(), bytes.getOrDefault(one.table(), 0L)));
     List<Node> brokers = new ArrayList<>(topics.brokers());
- Collections.shuffle(brokers);
+    Collections.shuffle(brokers);
     // Some hosted Kafkas let no client choose brokers. What is refused here is asked for as usual.
     Map<String, Uuid> led =
         topics.maker().create(ReplicaPlacement.choose(wanted, topicBytes, brokers)).created();

@@ -63,7 +63,8 @@ class ReplicaPlacementTest {
       assertThat(partitions.stream().collect(groupingBy(List::getFirst, counting())).values())
           .hasSize(24)
           .containsOnly(3L);
-      assertThat(partitions.stream().flatMap(List::stream).collect(groupingBy(id -> id, counting())))
+      assertThat(
+              partitions.stream().flatMap(List::stream).collect(groupingBy(id -> id, counting())))
           .allSatisfy((_, replicas) -> assertThat(replicas).isBetween(8L, 10L));
       assertThat(partitions)
           .flatMap(ids -> List.of(ids.get(0) + ">" + ids.get(1), ids.get(0) + ">" + ids.get(2)))
@@ -75,16 +76,19 @@ class ReplicaPlacementTest {
   void replicasAreInDifferentRacksEvenIfTheRacksDifferInSize() {
     add(1L << 36, 30);
     for (List<Integer> ids :
-        ReplicaPlacement.choose(topics, bytes, brokers(0, 7, 3)).getFirst().replicasAssignments().values()) {
+        ReplicaPlacement.choose(topics, bytes, brokers(0, 7, 3))
+            .getFirst()
+            .replicasAssignments()
+            .values()) {
       assertThat(ids).map(id -> id % 3).containsExactlyInAnyOrder(0, 1, 2);
     }
   }
 
   @Test
   void kafkaChoosesForOnePartitionOrTooFewBrokers() {
-add(1L << 30, 1);
-assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 5, 0))).isEmpty();
-add(1L << 30, 1);
+    add(1L << 30, 1);
+    assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 5, 0))).isEmpty();
+    add(1L << 30, 1);
     assertThat(ReplicaPlacement.choose(topics, bytes, brokers(1, 3, 0))).isEmpty();
   }
 
