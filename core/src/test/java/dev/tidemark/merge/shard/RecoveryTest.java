@@ -70,6 +70,25 @@ class RecoveryTest {
   }
 
   @Test
+  void aMergerThatIsBehindDoesNotWaitToGatherChanges() {
+    goLive();
+    shard.gapMillis = 250;
+    shard.insert("first");
+    shard.step();
+    shard.step();
+
+    shard.commitMicros += 100_000;
+    shard.insert("soon after");
+    shard.hurry();
+    assertThat(values()).endsWith("first");
+
+    shard.commitMicros += 200_000;
+    shard.insert("a gap after");
+    shard.hurry();
+    assertThat(values()).endsWith("soon after", "a gap after");
+  }
+
+  @Test
   void twoTriesAtAnsweringALossNeverShareASeq() {
     goLive();
     loseABatch();

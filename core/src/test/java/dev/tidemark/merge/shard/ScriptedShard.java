@@ -35,6 +35,8 @@ final class ScriptedShard implements ShardLog, Output {
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
+  int gapMillis;
+  long commitMicros = 1;
 
   private final Path spills;
   private final List<byte[]> journal = new ArrayList<>();
@@ -94,7 +96,7 @@ final class ScriptedShard implements ShardLog, Output {
 
   private long append(Cursor to, Consumer<BatchBuilder> entries) {
     BatchBuilder batch = new BatchBuilder();
-    batch.begin(to.pos(), to.pos(), 1);
+    batch.begin(to.pos(), to.pos(), commitMicros);
     entries.accept(batch);
     if (to.betweenTransactions()) {
       batch.commit();
@@ -226,7 +228,7 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public int commitGapMillis() {
-    return 0;
+    return gapMillis;
   }
 
   @Override
