@@ -116,9 +116,11 @@ final class Gauge {
     return usual.value() > tolerated(lowest);
   }
 
-  /** Whether gross strain has ended since the copy stopped. */
+  /** Whether gross strain has ended since the copy stopped. Few rounds may dip by chance. */
   boolean recovered() {
-    return gross() && quiet.size() >= RECOVERY_ROUNDS && latest(RECOVERY_ROUNDS).value() < limit();
+    return gross()
+        && quiet.size() >= RECOVERY_ROUNDS
+        && latest(RECOVERY_ROUNDS).value() + noise() / Math.sqrt(RECOVERY_ROUNDS) < limit();
   }
 
   /** Whether either half of the last rounds without the copy is far above the usual. */

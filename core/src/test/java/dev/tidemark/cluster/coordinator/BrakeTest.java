@@ -30,6 +30,9 @@ class BrakeTest {
   /** A cap takes 300 ms to reach the readers. */
   private final Deque<Long> caps = new ArrayDeque<>(Collections.nCopies(6, 0L));
 
+  /** In each step. */
+  private double transactions = 100;
+
   private DoubleUnaryOperator writeMillis = _ -> 0;
   private DoubleUnaryOperator commitMillis = _ -> 1;
   private DoubleUnaryOperator working = _ -> 4;
@@ -163,6 +166,15 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void aChanceDipAmongFewWritersIsNoRelief() {
+    transactions = 25;
+    commitMillis = _ -> nowMillis % 1000 == 0 ? 9 : 1;
+    writeMillis = _ -> nowMillis % 120_000 < 60_000 ? 1.3 : 2.5;
+    rest(10);
+    assertThat(mean(copy(1200))).isGreaterThan(0.8 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
   void aBadTimeThatIsOverExcusesTheCopyNoLonger() {
     writeMillis = _ -> 2;
     rest(5);
@@ -285,9 +297,9 @@ class BrakeTest {
     for (int step = 0; step < rates.length; step++, nowMillis += STEP_MILLIS) {
       long cap = caps.remove() >> 20;
       double rate = cap == 0 ? demand : Math.min(demand, (double) cap);
-      double writers = 2 * writeMillis.applyAsDouble(rate);
+      double writers = transactions / 50 * writeMillis.applyAsDouble(rate);
       double sampled = Math.max(0, writers + random.nextGaussian() * Math.sqrt(writers));
-      strain.addWriting(new Writing(0.05, 0.05 * sampled, 100, syncing.getAsBoolean()));
+      strain.addWriting(new Writing(0.05, 0.05 * sampled, transactions, syncing.getAsBoolean()));
       if (nowMillis % 100 == 0) {
         strain.addCommit((long) (1000 * commitMillis.applyAsDouble(rate)));
       }
