@@ -123,7 +123,6 @@ final class Faults {
       case RESTORE -> restore();
       case LOSE_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
-        broker.oracle.journalWasLost = true;
         broker.oracle.kafkaLostData = true;
       }
       case LOSE_CHECKPOINTS -> {
@@ -133,7 +132,6 @@ final class Faults {
       }
       case LOSE_CHECKPOINTS_AND_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
-        broker.oracle.journalWasLost = true;
         shard.state = null;
         broker.oracle.kafkaLostData = true;
         inject(Kind.KILL_ALL);
@@ -223,7 +221,6 @@ final class Faults {
 
   private void deleteTail(OutputPartition partition) {
     broker.oracle.kafkaLostData = true;
-    broker.oracle.outputWasDeleted = true;
     if (world.chance(0.3)) {
       partition.recreate();
     } else if (world.chance(0.3)) {

@@ -64,11 +64,6 @@ final class Oracle {
 
   boolean kafkaLostData;
 
-  /** Whether records were deleted from a partition's end, so that no owner can learn of them. */
-  boolean outputWasDeleted;
-
-  boolean journalWasLost;
-
   Oracle(World world, Database database) {
     this.world = world;
     this.database = database;
@@ -109,9 +104,7 @@ final class Oracle {
         (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
             || (truncate && restored)
             // The rest of a transaction that was committed in part has been given up after a loss.
-            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData))
-            // Only the journal could tell how far deleted records went.
-            || (jump && outputWasDeleted && journalWasLost),
+            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData)),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);

@@ -53,6 +53,11 @@ class StagingCodecTest {
   }
 
   @Test
+  void writesSavedBytes() {
+    assertThat(HexFormat.of().formatHex(StagingCodec.encode(MANY))).isEqualTo(SAVED_2);
+  }
+
+  @Test
   void readsSavedBytes() {
     assertThat(StagingCodec.decode(Slice.of(HexFormat.of().parseHex(SAVED_2)))).isEqualTo(MANY);
     assertThat(StagingCodec.decode(Slice.of(HexFormat.of().parseHex(SAVED)))).isEqualTo(ROWS);
