@@ -19,7 +19,7 @@ class WideTablesIT {
       List.of("int", "text", "numeric(12,2)", "timestamptz", "varchar(40)");
 
   @Test
-  void thousandsOfThemFitTwoSmallNodes() {
+  void thousandsOfThemFitTwoSmallNodesAndThenOne() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(2).heapMegabytes(256).build()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();
       server.execute(
@@ -27,17 +27,29 @@ class WideTablesIT {
       rig.startNodes();
       rig.run("status", "--wait-live", "600").succeeded();
 
-      server.execute(
-          IntStream.range(0, TABLES)
-              .mapToObj("INSERT INTO t%d VALUES (2)"::formatted)
-              .toArray(String[]::new));
+      insertIntoEach(server, 2);
       rig.run("status", "--wait-live", "600").succeeded();
 
       assertThat(rig.watch().shards().stream().flatMap(shard -> shard.lanes().stream()))
           .hasSize(TABLES)
           .allMatch(lane -> lane.digest().rows() == 2);
       rig.watch().awaitCaughtUp();
+
+      rig.nodes().getFirst().kill();
+      insertIntoEach(server, 3);
+      rig.run("status", "--wait-live", "600").succeeded();
+
+      assertThat(rig.watch().shards().stream().flatMap(shard -> shard.lanes().stream()))
+          .hasSize(TABLES)
+          .allMatch(lane -> lane.digest().rows() == 3);
     }
+  }
+
+  private static void insertIntoEach(PostgresServer server, int id) {
+    server.execute(
+        IntStream.range(0, TABLES)
+            .mapToObj(table -> "INSERT INTO t%d VALUES (%d)".formatted(table, id))
+            .toArray(String[]::new));
   }
 
   /** No two columns share a name, which is the worst case. */
