@@ -23,6 +23,7 @@ import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.staging.KafkaStaging;
+import dev.tidemark.kafka.topics.BrokerCapacity;
 import dev.tidemark.kafka.topics.CatalogRecovery;
 import dev.tidemark.kafka.topics.KafkaCatalog;
 import dev.tidemark.kafka.topics.SettingsCheck;
@@ -285,6 +286,10 @@ public final class Pipeline implements AutoCloseable {
       topics.delete(own.stream().filter(last::equals).toList());
     }
     return own;
+  }
+
+  public BrokerCapacity capacity() {
+    return BrokerCapacity.of(clients, topics);
   }
 
   /** Changes nothing. Throws if Kafka cannot be reached. */

@@ -43,11 +43,12 @@ final class CheckCommand implements Callable<Integer> {
     } else {
       List<SourceAdmin.Problem> problems = Checks.kafka(config);
       sound &= report.print(kafka, problems);
-      if (problems.stream().noneMatch(SourceAdmin.Problem::fatal)) {
-        Checks.leftovers(config)
-            .forEach(note -> out.println("     note: " + Units.printable(note)));
+      if (problems.stream().anyMatch(SourceAdmin.Problem::fatal)) {
+        return 1;
       }
+      Checks.leftovers(config).forEach(note -> out.println("     note: " + Units.printable(note)));
     }
+    Checks.forecast(config).ifPresent(forecast -> new ForecastReport(out, forecast).print());
     return sound ? 0 : 1;
   }
 }

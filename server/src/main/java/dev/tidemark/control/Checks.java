@@ -7,6 +7,7 @@ import dev.tidemark.config.TablePatterns;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.topics.BrokerCapacity;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.node.FixedSettings;
@@ -101,7 +102,7 @@ public final class Checks {
   public static List<SourceAdmin.Problem> kafka(Config config) {
     try (Pipeline pipeline = Pipeline.open(config)) {
       List<SourceAdmin.Problem> problems = new ArrayList<>();
-      List<Placement> included = included(config);
+      List<Placement> included = placed(config, listed(config));
       uncompacted(config, included).ifPresent(problems::add);
       Stream.of(
               pipeline.check(included, table -> config.settings(table).compact()).stream(),
@@ -142,18 +143,38 @@ public final class Checks {
                 denied.size() < wished.size()));
   }
 
-  /**
-   * As they would be placed now. None if the source cannot be asked, which its own check reports.
-   */
-  private static List<Placement> included(Config config) {
+  /** As they would be placed now. */
+  private static List<Placement> placed(Config config, List<Session.Listing> tables) {
+    return tables.stream()
+        .map(table -> config.topics().place(table.name(), table.parents(), List.of()))
+        .toList();
+  }
+
+  /** The included tables. None if the source cannot be asked, which its own check reports. */
+  private static List<Session.Listing> listed(Config config) {
     try (Session session = Sources.open(config).connect(Source.COMMAND)) {
-      return session.list().stream()
-          .filter(table -> config.includes(table.name()))
-          .map(table -> config.topics().place(table.name(), table.parents(), List.of()))
-          .toList();
+      return session.list().stream().filter(table -> config.includes(table.name())).toList();
     } catch (SourceException unreachable) {
       return List.of();
     }
+  }
+
+  /** Empty once the pipeline has begun, or if it has no table. Kafka must be in reach. */
+  public static Optional<Forecast> forecast(Config config) {
+    BrokerCapacity kafka = BrokerCapacity.EMBEDDED;
+    if (!embeddedBrokerIsDown(config)) {
+      try (Pipeline pipeline = Pipeline.open(config)) {
+        if (pipeline.exists()) {
+          return Optional.empty();
+        }
+        kafka = pipeline.capacity();
+      }
+    }
+    List<Session.Listing> tables = listed(config);
+    int topics = (int) placed(config, tables).stream().map(Placement::topic).distinct().count();
+    return tables.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Forecast(config, tables, topics, kafka));
   }
 
   /** Notes, and no problems: until consumers have read those records, they are right to stay. */

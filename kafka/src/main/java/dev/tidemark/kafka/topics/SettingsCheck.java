@@ -143,12 +143,21 @@ public final class SettingsCheck {
     }
   }
 
+  /** Those of any one broker; empty if they may not be read. */
+  Optional<Config> brokerConfig() {
+    ConfigResource any =
+        new ConfigResource(
+            ConfigResource.Type.BROKER, topics.brokers().iterator().next().idString());
+    var answer = clients.admin().describeConfigs(List.of(any)).all();
+    return Futures.failsWith(AuthorizationException.class, "read Kafka's settings", answer)
+        ? Optional.empty()
+        : Optional.of(requireNonNull(Futures.await("read Kafka's settings", answer).get(any)));
+  }
+
   private void checkBroker(boolean hasTransactionLog, List<Problem> problems) {
     Collection<Node> brokers = topics.brokers();
-    ConfigResource any =
-        new ConfigResource(ConfigResource.Type.BROKER, brokers.iterator().next().idString());
-    var answer = clients.admin().describeConfigs(List.of(any)).all();
-    if (Futures.failsWith(AuthorizationException.class, "read Kafka's settings", answer)) {
+    Config broker = brokerConfig().orElse(null);
+    if (broker == null) {
       problems.add(
           new Problem(
               "the brokers' own settings were not checked, only the topics'",
@@ -156,7 +165,6 @@ public final class SettingsCheck {
               true));
       return;
     }
-    Config broker = requireNonNull(Futures.await("read Kafka's settings", answer).get(any));
     long allowedMillis = number(value(broker, "transaction.max.timeout.ms"), Long.MAX_VALUE);
     if (allowedMillis < clients.settings().transactionTimeoutMillis()) {
       problems.add(
@@ -237,12 +245,12 @@ public final class SettingsCheck {
   }
 
   /** Empty for a setting that a hosted service hides. */
-  private static String value(Config config, String name) {
+  static String value(Config config, String name) {
     ConfigEntry entry = config.get(name);
     return entry == null || entry.value() == null ? "" : entry.value();
   }
 
-  private static long number(String value, long otherwise) {
+  static long number(String value, long otherwise) {
     return value.matches("-?[0-9]{1,18}") ? Long.parseLong(value) : otherwise;
   }
 }

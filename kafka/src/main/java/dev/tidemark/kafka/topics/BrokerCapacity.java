@@ -1,0 +1,41 @@
+package dev.tidemark.kafka.topics;
+
+import dev.tidemark.kafka.protocol.connection.Clients;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a Kafka has to carry a copy with.
+ *
+ * @param advice broker settings that would speed its replication up, as {@code name=value}
+ */
+public record BrokerCapacity(int brokers, int replicas, List<String> advice) {
+  public static final BrokerCapacity EMBEDDED = new BrokerCapacity(1, 1, List.of());
+
+  /** A follower gets no more than its receive buffer holds in each round trip to a leader. */
+  private static final String RECEIVE_BUFFER = "replica.socket.receive.buffer.bytes";
+
+  private static final long AMPLE_BUFFER_BYTES = 1 << 20;
+  private static final String FETCHERS = "num.replica.fetchers";
+
+  /** Advises nothing on a setting that it may not read. */
+  public static BrokerCapacity of(Clients clients, Topics topics) {
+    List<String> advice = new ArrayList<>();
+    SettingsCheck settings = new SettingsCheck(clients, topics);
+    if (topics.replicas() > 1) {
+      settings
+          .brokerConfig()
+          .ifPresent(broker -> {
+            long bufferBytes =
+                SettingsCheck.number(SettingsCheck.value(broker, RECEIVE_BUFFER), -1);
+            if (bufferBytes >= 0 && bufferBytes < AMPLE_BUFFER_BYTES) {
+              advice.add(RECEIVE_BUFFER + "=-1");
+            }
+            if (SettingsCheck.value(broker, FETCHERS).equals("1")) {
+              advice.add(FETCHERS + "=4");
+            }
+          });
+    }
+    return new BrokerCapacity(topics.brokers().size(), topics.replicas(), List.copyOf(advice));
+  }
+}
