@@ -44,6 +44,10 @@ been checked.
   to the wrong lane. The second description now compares the key too.
 - After a lost journal, the gap began at the checkpoint and so disowned events that had been delivered.
   It now begins at the last commit, and any change in what a lane follows forces a checkpoint.
+- Five seeds in 225,000 still lost an event silently, after 150,000 had passed on code that differed mainly in its timing. There were two causes.
+  A commit could save a lane without reporting it, and the successor then took its gap for reported and replaced it by a later one.
+  Now every commit that saves also reports. And a commit inside a long transaction cannot save, so after a lost journal it vouched for a
+  lane that had lost its table just before. Such a commit now says that the state is behind, and the gap begins at the checkpoint.
 
 ## What remains
 

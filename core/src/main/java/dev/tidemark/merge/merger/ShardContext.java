@@ -32,7 +32,7 @@ final class ShardContext {
 
   /**
    * Whether a lane has begun or ceased to miss events since the state was saved. The next commit
-   * then saves it, so what a saved lane says of its events holds up to the last commit.
+   * between transactions then saves it, so what a saved lane says of its events holds up to there.
    */
   boolean followingChanged;
 

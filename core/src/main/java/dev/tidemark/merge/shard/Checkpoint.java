@@ -94,8 +94,17 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
         : Envelope.openCompressedJson("a checkpoint", VERSION, bytes, Checkpoint.class);
   }
 
-  /** How far committed output has come, and how many seqs that took. */
-  record Place(JournalPosition at, long emitted) {
+  /**
+   * How far committed output has come, and how many seqs that took.
+   *
+   * @param stateIsBehind whether a lane may have ceased to emit events since the state was saved,
+   *     as a commit inside a transaction cannot save it
+   */
+  record Place(JournalPosition at, long emitted, boolean stateIsBehind) {
+    Place(JournalPosition at, long emitted) {
+      this(at, emitted, false);
+    }
+
     byte[] encode() {
       return Envelope.sealJson(VERSION, this);
     }

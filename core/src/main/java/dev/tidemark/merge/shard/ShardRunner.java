@@ -98,7 +98,9 @@ public final class ShardRunner implements AutoCloseable {
               spillDirectory,
               wallMillis);
       Cursor cursor = place.at().cursor();
-      merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);
+      if (!place.stateIsBehind()) {
+        merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);
+      }
       replayer = new JournalReplayer(shard, log, merger, checkpoint, place, tails);
       reported = JournalPosition.START;
     } catch (RuntimeException e) {
@@ -207,7 +209,8 @@ public final class ShardRunner implements AutoCloseable {
       hasState = true;
       JournalPosition here = replayer.here();
       log.commitPart(
-          new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted()).encode(),
+          new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave())
+              .encode(),
           stateIsPartial ? new Checkpoint(here, here, merger.save()).encode() : null);
       committedEmitted = merger.emitted();
       uncommittedMillis = nowMillis;
@@ -229,8 +232,9 @@ public final class ShardRunner implements AutoCloseable {
                 && nowMillis >= savedMillis + BUSY_SAVE_MILLIS)
             || merger.emitted() >= savedEmitted + SAVE_AFTER_SEQS;
     boolean full = save && nowMillis >= fullMillis + SAVE_MILLIS;
+    // A saved lane does not say whether its gap has been reported, so it must have been.
     boolean report =
-        full || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
+        save || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
     boolean awaited = partlyCommitted || (!log.isPlain() && merger.emitted() != committedEmitted);
     if (!save && !report && !awaited) {
       return;

@@ -477,6 +477,50 @@ class RecoveryTest {
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
   }
 
+  @Test
+  void aGapThatIsSavedHasAlsoBeenReported() {
+    Capture capture = capture(PLACEMENT, Format.JSON, "c");
+    generation =
+        shard.mark(new Mark.Start(capture, 1, Long.MAX_VALUE, false, 0, 0).confirmed(0, true));
+    shard.step();
+    shard.step();
+    heartbeat();
+    shard.hurry();
+
+    assertThat(shard.gaps.getLast()).isEqualTo(new LaneProgress.Gap(0, shard.cursor.pos()));
+  }
+
+  @Test
+  void aCommitInsideATransactionDoesNotVouchForALaneThatHasLostItsTable() {
+    goLive();
+    shard.insert("a");
+    long followedTo = shard.cursor.pos();
+    shard.commitAndOpenAnother(batch -> batch.row(1, 1, ~1, null, null), "b");
+    shard.patienceMillis = 0;
+    shard.step();
+    shard.step();
+    assertThat(values()).containsExactly("a");
+
+    shard.commitTransaction();
+    loseABatch();
+    shard.takeOver();
+    shard.settle();
+
+    assertThat(shard.lane().eventsTo()).isLessThanOrEqualTo(followedTo);
+  }
+
+  @Test
+  void aShardThatHasLostItsCheckpointsAndReportsAnnouncesAGap() {
+    loseABatch();
+    for (int round = 0; round < 2; round++) {
+      start(capture(PLACEMENT, Format.JSON, "c"), false);
+      heartbeat();
+      shard.settle();
+    }
+
+    assertThat(shard.gaps.getLast()).isEqualTo(new LaneProgress.Gap(0, generation + 1));
+  }
+
   private void goLive() {
     beginRead();
     finishRead();

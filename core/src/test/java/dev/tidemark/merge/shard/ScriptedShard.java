@@ -70,10 +70,15 @@ final class ScriptedShard implements ShardLog, Output {
 
   /** One batch with a whole transaction and the first row of another. */
   void insertAndOpenAnother(String value) {
+    commitAndOpenAnother(row(1, value), value);
+  }
+
+  /** As above, where the whole transaction has these entries. */
+  void commitAndOpenAnother(Consumer<BatchBuilder> entries, String value) {
     BatchBuilder batch = new BatchBuilder();
     long pos = cursor.pos();
     batch.begin(pos + 1, pos + 1, 1);
-    row(1, value).accept(batch);
+    entries.accept(batch);
     batch.commit();
     batch.begin(pos + 2, pos + 2, 1);
     row(1, value).accept(batch);
