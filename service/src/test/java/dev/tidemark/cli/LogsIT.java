@@ -12,12 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node's log tells what happened to each table, once and with its cause. */
 class LogsIT {
   @TempDir Path directory;
+  private final String bootstrap = Ports.freeAddress();
 
   @Test
   void tellsTheStoryOfATableAndStaysBounded() throws IOException {
@@ -34,7 +37,7 @@ class LogsIT {
           kafka.bootstrap = "%s"
           kafka.embedded = true
           """
-              .formatted(postgres.url(), Ports.freeAddress()));
+              .formatted(postgres.url(), bootstrap));
       operator.ok("up", "--nodes=1", "--heap-mb=256");
       await(1, "public.t is live after its copy, with 3 rows");
       assertThat(lines("public.t is being copied")).hasSize(1);
@@ -70,6 +73,22 @@ class LogsIT {
       assertThat(log().resolveSibling("node-0.log.1")).content().contains("public.t has failed");
       operator.ok("resnapshot", "t");
       await(1, "public.t will be read again, as tidemark resnapshot asked for that");
+
+      await(1, "public.t is live after its repair");
+      operator.cluster().nodes().forEach(JavaProcess::kill);
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+        GuardedKafka.get(admin.deleteTopics(List.of("orders._journal")).all());
+      }
+      operator.ok("up", "--nodes=1", "--heap-mb=256");
+      await(1, "public.t is live after its copy, with 4 rows");
+      assertThat(lines("the tables of shard 0 (1) are truncated and copied again"))
+          .singleElement()
+          .asString()
+          .contains("Kafka has lost part of the journal");
+
+      postgres.execute("DROP TABLE t");
+      await(1, "public.t is no longer captured");
+      assertThat(lines("public.t was dropped, and its output is truncated")).hasSize(1);
     }
   }
 

@@ -26,6 +26,7 @@ class RetentionIT extends OnGuardedKafka {
     for (String table : List.of("dbz", "dbz_unwanted", "plain")) {
       table(table, 10);
     }
+    sql("ALTER TABLE dbz ALTER phone TYPE varchar(40)");
     configure(NODE, RETENTION, DEBEZIUM);
     up();
     operator.ok("status", "--wait-live=60");
@@ -33,6 +34,7 @@ class RetentionIT extends OnGuardedKafka {
 
     kafka.expire(topic("dbz"));
     kafka.expire(topic("dbz_unwanted"));
+    sql("ALTER TABLE dbz ALTER phone TYPE varchar(80)");
     sql("DELETE FROM dbz WHERE id = 1");
     assertThat(operator.ok("verify"))
         .contains("public.dbz was compared by its digest", "3 tables, 29 rows");

@@ -42,7 +42,9 @@ class StatusPageIT {
       assertThat(browser.texts("#tables .map .copied")).hasSize(2);
       assertThat(browser.texts("#tables .map .reading")).hasSize(1);
       assertThat(browser.texts("#lag, #headroom")).containsExactly("100 ms", "8.0 GiB");
-      assertThat(browser.texts("#nodes td")).contains("coordinator, merger", "4,000");
+      assertThat(browser.texts("#nodes td"))
+          .startsWith("host", "7")
+          .contains("coordinator, merger", "4,000");
       browser.await("#copy-note", "5 rows/s");
       assertThat(browser.texts("svg polyline[points*=' ']")).isNotEmpty();
 

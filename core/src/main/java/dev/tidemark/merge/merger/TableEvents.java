@@ -46,7 +46,10 @@ final class TableEvents {
     String truncated = hadRows && !lane.written ? ", and its output is truncated" : "";
     String text =
         switch (lane.state()) {
-          case PENDING -> "will be read again" + truncated + ", as " + cause(entry);
+          case PENDING ->
+              entry instanceof Entry.Altered altered && altered.now() instanceof Description.Dropped
+                  ? "was dropped" + truncated
+                  : "will be read again" + truncated + ", as " + cause(entry);
           case COPYING -> "is being copied" + truncated + start(lane, entry);
           case REPAIRING ->
               Objects.requireNonNull(lane.copy()).retracting()
@@ -60,7 +63,7 @@ final class TableEvents {
           case FAILED -> "has failed: " + Objects.requireNonNull(lane.save().failure()).reason();
           case RETIRED ->
               entry instanceof Entry.Marked(long _, Mark.Retire retire) && !retire.dropped()
-                  ? "is no longer captured, as the configuration leaves it out"
+                  ? "is no longer captured and its output stands, as " + whyItStands(lane)
                   : "is no longer captured, as it was dropped or renamed" + truncated;
         };
     add(lane.state() == TableState.FAILED, name(lane) + " " + text);
@@ -75,9 +78,14 @@ final class TableEvents {
     add(false, name(lane) + " has a new schema, which needs no new copy");
   }
 
+  private static String whyItStands(LaneState lane) {
+    boolean keeps = lane.hasCapture() && lane.capture().settings().keepOnDrop();
+    return (keeps ? "it was dropped or " : "") + "the configuration leaves it out";
+  }
+
   private static String cause(@Nullable Entry entry) {
-    if (entry instanceof Entry.Altered altered) {
-      return altered.now() instanceof Description.Dropped ? "it was dropped" : "its schema changed";
+    if (entry instanceof Entry.Altered) {
+      return "its schema changed";
     }
     if (entry instanceof Entry.Truncate) {
       return "it was truncated";
