@@ -29,6 +29,7 @@ public final class Brake {
   private static final long CONTROL_EVERY_MILLIS = 60_000;
   private static final int LONGEST_CONTROL_ROUNDS = 28;
   private static final long SYNC_GAP_MILLIS = 250;
+  private static final long SETTLE_MILLIS = 1_000;
   private static final long WRITERS_GONE_MILLIS = 5_000;
 
   /** Gross strain is proved within a second, so one that takes longer to return is a new one. */
@@ -40,9 +41,9 @@ public final class Brake {
   private static final double PEAK_MEMORY = 0.985;
 
   /**
-   * Growth in a round is the square of the rounds since the cut over this. It undoes one in 30 s.
+   * Growth in a round is the square of the rounds since the cut over this. It undoes one in 40 s.
    */
-  private static final double GROWTH_ROUNDS = 1400;
+  private static final double GROWTH_ROUNDS = 1900;
 
   /** The rate has grown tenfold by then. */
   private static final int FORGET_CUT_ROUNDS = 300;
@@ -53,6 +54,7 @@ public final class Brake {
   private long roundMillis = NEVER;
   private long writersMillis = NEVER;
   private long controlMillis = NEVER;
+  private long staleMillis = NEVER;
   private long relievedMillis = NEVER;
   private long syncMillis = NEVER;
   private long syncBeganMillis = NEVER;
@@ -82,7 +84,7 @@ public final class Brake {
       endRound(rates.getAverage(), aside, nowMillis);
       rates = new DoubleSummaryStatistics();
     }
-    boolean stale = nowMillis - controlMillis > CONTROL_EVERY_MILLIS;
+    boolean stale = nowMillis > staleMillis;
     if (!inControl && (strain.changed() || (stale && (writers || strain.lenient())))) {
       inControl = true;
       controlRounds = 0;
@@ -100,11 +102,13 @@ public final class Brake {
 
   /**
    * Starting thousands of tables loads the source too, and goes on through control periods, so it
-   * would pass for the source's own strain. Beside writers, the copy leaves its room to that.
+   * would pass for the source's own strain. Beside writers, the copy leaves its room to that, and
+   * then learns the usual anew.
    */
   void makeRoom(long nowMillis) {
     if (nowMillis - writersMillis < WRITERS_GONE_MILLIS) {
       allowedRate = LEAST_RATE;
+      staleMillis = nowMillis + SETTLE_MILLIS;
     }
   }
 
@@ -137,7 +141,7 @@ public final class Brake {
     strain.endRound(copying);
     if (!inControl) {
       peakRate = Math.max(rate, PEAK_MEMORY * peakRate);
-      grow();
+      grow(nowMillis);
     }
     boolean overdue = inControl && ++controlRounds > LONGEST_CONTROL_ROUNDS;
     if (overdue || strain.controlSuffices()) {
@@ -147,6 +151,10 @@ public final class Brake {
 
   private void endControl(boolean overdue, long nowMillis) {
     boolean gross = strain.gross();
+    if (!strain.recovered()) {
+      // One that ends with the strain is too short to tell the usual.
+      staleMillis = nowMillis + CONTROL_EVERY_MILLIS;
+    }
     if (strain.endControl()) {
       suspect(gross, nowMillis);
     }
@@ -155,12 +163,11 @@ public final class Brake {
       allow(DEEP_CUT);
     }
     inControl = false;
-    controlMillis = nowMillis;
   }
 
   /** A cap far above what is read has not been put to the test, so it goes no higher. */
-  private void grow() {
-    if (!strain.rising()) {
+  private void grow(long nowMillis) {
+    if (!strain.rising() && nowMillis - relievedMillis >= AT_ONCE_MILLIS) {
       double growth = Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
       allowedRate = Math.min(allowedRate * (1 + growth), Math.max(FIRST_RATE, 2 * peakRate));
     }
@@ -173,7 +180,7 @@ public final class Brake {
     long afterMillis = controlMillis - relievedMillis;
     boolean atOnce = afterMillis < AT_ONCE_MILLIS;
     boolean slowly =
-        !gross && afterMillis < CONTROL_EVERY_MILLIS && allowedRate > 0.9 * suspectRate;
+        !gross && afterMillis < CONTROL_EVERY_MILLIS && allowedRate > 0.7 * suspectRate;
     boolean again = gross == wasGross && (atOnce || slowly);
     quickReturns = again && atOnce ? quickReturns + 1 : 0;
     relievedMillis = nowMillis;

@@ -14,10 +14,10 @@ final class Gauge {
 
   private static final int RECOVERY_ROUNDS = 3;
 
-  private static final double PROOF = 6;
+  private static final double PROOF = 9;
 
   /** A stall of a round or two thus proves nothing, however bad it is. */
-  private static final double MOST_PER_ROUND = 2.1;
+  private static final double MOST_PER_ROUND = 3.1;
 
   /** Values that differ by this factor come from different states of the source, not by chance. */
   private static final double FAR = 1.5;
@@ -94,7 +94,7 @@ final class Gauge {
   }
 
   boolean rising() {
-    return evidence > PROOF / 2;
+    return evidence > PROOF / 3;
   }
 
   boolean high() {

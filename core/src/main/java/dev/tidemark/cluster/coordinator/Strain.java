@@ -116,9 +116,13 @@ public final class Strain {
     return writes.gross();
   }
 
+  boolean recovered() {
+    return writes.recovered();
+  }
+
   /** Writers that have fallen behind stay busy until they have caught up, with no copy too. */
   boolean controlSuffices() {
-    return writes.recovered() || (quietRounds >= Gauge.CONTROL_ROUNDS && !writes.staysHigh());
+    return recovered() || (quietRounds >= Gauge.CONTROL_ROUNDS && !writes.staysHigh());
   }
 
   boolean lenient() {

@@ -175,6 +175,15 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void frequentStallsDoNotKeepAnOldUsualAlive() {
+    writeMillis = _ -> 2.9;
+    rest(10);
+    writeMillis = rate -> nowMillis % 20_000 < 1500 ? 9 : 2 + Math.min(0.9, rate / 500);
+    copy(150);
+    assertThat(mean(copy(150))).isLessThan(200);
+  }
+
+  @RepeatedTest(SEEDS)
   void aBadTimeThatIsOverExcusesTheCopyNoLonger() {
     writeMillis = _ -> 2;
     rest(5);
