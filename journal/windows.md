@@ -49,3 +49,21 @@ the result for the other chunks would be spilling with an extra read.
 
 The journal is still read again for one purpose: a successor refills its windows from it, once, so
 spill files need not outlive their process.
+
+## A takeover during a long scan
+A scan's window is open from its low mark until its last fold. A successor read all of that journal, the neighbours'
+changes too, before the shard emitted anything. The journal could not be trimmed for as long, either.
+
+- **Refill in the background.** It helps only while the source is being read. Once folds have begun, which is most of the
+  time, nearly every replay meets a high mark that needs the whole window.
+- **Ignore high marks until the window is full.** A replay would have to make the same choice, so every chunk of a large scan would need a
+  transaction and a checkpoint. That slows each such copy to spare a rare pause.
+- **Give the scan up.** A scan of many hours would then need a cluster in which no shard moves.
+- **Keep a second merger warm.** It doubles the work, and does not help after a restart of all nodes.
+- **Archive the window (chosen).** It is only a cache of the journal, so it cannot change the output, and the simulator
+  runs it with steps as small as a byte. The others were not built.
+
+The archive has a topic of its own. `_staging` is trimmed behind the oldest chunk, and `_runs` is emptied by whichever shard plans a scan.
+
+A successor still fetches an index and a block of each part before its first chunk, and there is a part for every 32 MB of
+journal. That is about a hundred parts for an hour of a busy shard, but thousands for a day. Merging old parts would bound it, and was not built.

@@ -35,6 +35,7 @@ final class Broker {
     final Partition<byte[]> journal = new Partition<>();
     final Partition<StagedRows> staging = new Partition<>();
     final Partition<byte[]> runs = new Partition<>();
+    final Partition<byte[]> windows = new Partition<>();
     final Map<TableName, LaneProgress> lanes = new TreeMap<>();
     final Map<String, ShardLog.LastRecord> lastRecords = new TreeMap<>();
     final Map<Destination, OutputPartition> output = new TreeMap<>();

@@ -165,6 +165,7 @@ final class Faults {
         broker.oracle.kafkaLostData = true;
         shard.staging.recreate();
         shard.runs.recreate();
+        shard.windows.recreate();
       }
       case LOSE_OUTPUT ->
           withPlacement(placement -> {

@@ -6,6 +6,7 @@ import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.delivery.Takeover;
+import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.mark.Staged;
@@ -36,10 +37,11 @@ final class SimulatedShardLog implements ShardLog, Output {
   private final SimulatedSender sender;
   private final int patienceMillis;
   private final int commitGapMillis;
+  private final WindowStore windowStore;
+  private final List<Runnable> afterCommit = new ArrayList<>();
   private Tails tails = Tails.none();
   private boolean hasCheckpoint;
   private Offsets savedOffsets;
-  private Runnable trim = () -> {};
   private long offset;
 
   SimulatedShardLog(Broker broker, Host host, int shard) {
@@ -49,6 +51,8 @@ final class SimulatedShardLog implements ShardLog, Output {
     topics = broker.shards.get(shard);
     patienceMillis = broker.world.pick(List.of(0, 100, 225_000));
     commitGapMillis = broker.world.pick(List.of(0, 0, 100, 250));
+    long stepBytes = broker.world.pick(List.of(1L, 1L, 500L, Long.MAX_VALUE));
+    windowStore = new SimulatedWindowStore(broker, host, topics.windows, stepBytes);
     producer = new SimulatedProducer(broker, host, shard);
     sender = new SimulatedSender(broker, host, shard, producer);
   }
@@ -133,6 +137,11 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
+  public WindowStore windowStore() {
+    return windowStore;
+  }
+
+  @Override
   public Output output() {
     return this;
   }
@@ -140,8 +149,15 @@ final class SimulatedShardLog implements ShardLog, Output {
   @Override
   public void commit(byte[] place, byte[] state, ShardProgress progress) {
     sender.check();
-    sender.commit(new SimulatedSender.Commit(place, state, progress, trim));
-    trim = () -> {};
+    List<Runnable> actions = List.copyOf(afterCommit);
+    afterCommit.clear();
+    sender.commit(
+        new SimulatedSender.Commit(place, state, progress, () -> actions.forEach(Runnable::run)));
+  }
+
+  @Override
+  public void afterNextCommit(Runnable action) {
+    afterCommit.add(action);
   }
 
   @Override
@@ -177,11 +193,10 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
-    trim =
-        () -> {
-          topics.journal.trim(journalOffset);
-          topics.staging.trim(stagingOffsets.getOrDefault(Staged.REPLICATED, 0L));
-        };
+    afterNextCommit(() -> {
+      topics.journal.trim(journalOffset);
+      topics.staging.trim(stagingOffsets.getOrDefault(Staged.REPLICATED, 0L));
+    });
   }
 
   @Override

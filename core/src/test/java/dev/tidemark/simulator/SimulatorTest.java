@@ -52,6 +52,7 @@ class SimulatorTest {
             "state RETIRED",
             "stray read",
             "TRUNCATE",
+            "archived window fetched",
             "window spilled");
   }
 

@@ -134,7 +134,12 @@ public final class Purge {
     Map<TopicPartition, Long> ends = new HashMap<>();
     topics
         .maker()
-        .describe(List.of(names.of(Topic.STAGING), names.chunks(), names.internal("runs")))
+        .describe(
+            List.of(
+                names.of(Topic.STAGING),
+                names.of(Topic.WINDOWS),
+                names.chunks(),
+                names.internal("runs")))
         .forEach((topic, description) -> {
           int each = description.partitions().size() / topics.shards();
           for (int index = 0; index < each; index++) {

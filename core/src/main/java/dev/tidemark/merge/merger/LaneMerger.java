@@ -152,7 +152,7 @@ final class LaneMerger {
     Staged staged = high.stagedFor(lane.shard.index);
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : lane.shard.staging.fetch(staged);
-    if (rows.isEmpty()) {
+    if (rows.isEmpty() || !copy.windows.fetch(high)) {
       lane.interrupt(lane.shard.pos() - 1, LaneState.Damage.LOST);
       return;
     }

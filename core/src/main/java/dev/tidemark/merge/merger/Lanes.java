@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -58,9 +59,21 @@ final class Lanes {
     return copies;
   }
 
-  /** The lowest position that a window needs; the maximum if none does. */
+  /** The lowest position that a window needs from the journal; the maximum if none does. */
   long neededPos() {
-    return copies().mapToLong(copy -> copy.windows.neededPos()).min().orElse(Long.MAX_VALUE);
+    return copies().mapToLong(copy -> copy.windows.journalPos()).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** A small table is read in a moment, and there may be thousands. */
+  void archiveWindows(long olderThanPos) {
+    copies()
+        .filter(copy -> copy.estimatedBytes() >= shard.windowStore.stepBytes())
+        .forEach(copy -> copy.windows.archiveIfOlderThan(olderThanPos));
+  }
+
+  /** The offsets in the {@link WindowStore} that are needed, from the first to the last. */
+  LongSummaryStatistics archivedOffsets() {
+    return copies().flatMapToLong(copy -> copy.windows.archive.offsets()).summaryStatistics();
   }
 
   /** The position of the oldest open window's low mark; the maximum if none is open. */

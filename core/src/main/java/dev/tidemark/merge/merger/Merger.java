@@ -17,6 +17,7 @@ import dev.tidemark.source.TableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,13 +51,19 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       int index,
       MergerState state,
       StagingReader staging,
+      WindowStore windowStore,
       Output output,
       long budgetBytes,
       Path spillDirectory,
       LongSupplier wallMillis) {
     shard =
         new ShardContext(
-            index, staging, new SpillManager(budgetBytes, spillDirectory), output, wallMillis);
+            index,
+            staging,
+            windowStore,
+            new SpillManager(budgetBytes, spillDirectory),
+            output,
+            wallMillis);
     shard.transaction = state.transaction();
     shard.emitted = state.emitted();
     shard.epoch = state.epoch();
@@ -262,7 +269,19 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return lanes.planned();
   }
 
-  /** The lowest position that a window needs; the maximum if none does. */
+  /**
+   * Between transactions, stores the changes of long windows that need the journal this far back.
+   */
+  public void archiveWindows(long olderThanPos) {
+    lanes.archiveWindows(olderThanPos);
+  }
+
+  /** The offsets in the {@link WindowStore} that are needed, from the first to the last. */
+  public LongSummaryStatistics archivedOffsets() {
+    return lanes.archivedOffsets();
+  }
+
+  /** The lowest position that a window needs from the journal; the maximum if none does. */
   public long neededPos() {
     return lanes.neededPos();
   }

@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * A merger between two transactions, less its windows' changes, which are read from the journal
- * again.
+ * again or from a {@link WindowArchive}.
  *
  * @param orphaned whether state or journal was once lost, so that a new table's topic may hold
  *     records

@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
 final class ShardContext {
   final int index;
   final StagingReader staging;
+  final WindowStore windowStore;
   final SpillManager spills;
   final LongSupplier wallMillis;
 
@@ -42,12 +43,14 @@ final class ShardContext {
   ShardContext(
       int index,
       StagingReader staging,
+      WindowStore windowStore,
       SpillManager spills,
       Output output,
       LongSupplier wallMillis) {
     this.wallMillis = wallMillis;
     this.index = index;
     this.staging = staging;
+    this.windowStore = windowStore;
     this.spills = spills;
     this.output = output;
   }

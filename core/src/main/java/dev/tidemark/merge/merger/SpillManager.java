@@ -78,16 +78,24 @@ final class SpillManager {
   void resized(long deltaBytes) {
     heldBytes += deltaBytes;
     while (deltaBytes > 0 && heldBytes > budgetBytes) {
-      if (file == null) {
-        file = new SharedSpill(directory);
-      }
-      long before = file.size();
-      Collections.max(backlogs, Comparator.comparingLong(WindowBuffer::heldBytes)).spill(file);
-      spilledBytes += file.size() - before;
-      if (file.size() >= FILE_BYTES) {
-        leaveFile();
-      }
+      spill(Collections.max(backlogs, Comparator.comparingLong(WindowBuffer::heldBytes)));
     }
+  }
+
+  void spill(WindowBuffer backlog) {
+    if (file == null) {
+      file = newFile();
+    }
+    long before = file.size();
+    backlog.spill(file);
+    spilledBytes += file.size() - before;
+    if (file.size() >= FILE_BYTES) {
+      leaveFile();
+    }
+  }
+
+  SharedSpill newFile() {
+    return new SharedSpill(directory);
   }
 
   private void leaveFile() {

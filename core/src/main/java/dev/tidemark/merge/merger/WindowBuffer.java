@@ -9,6 +9,7 @@ import dev.tidemark.model.row.Segment;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The recent changes to one lane's uncovered part, from which all its windows are read. What is
@@ -35,12 +36,21 @@ final class WindowBuffer implements AutoCloseable {
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Run(SharedSpill file, long[] edges, long lastPos) {}
+  private record Run(SharedSpill file, long[] edges, long lastPos) {
+    void scan(int bucket, Visitor visitor) {
+      if (edges[bucket] < edges[bucket + 1]) {
+        read(file.blockAt(edges[bucket]), visitor);
+      }
+    }
+  }
 
   private final SpillManager spills;
   private final Deque<Block> blocks = new ArrayDeque<>();
   private final Deque<Run> runs = new ArrayDeque<>();
   private long heldBytes;
+
+  /** How many of the last runs are in no {@link WindowArchive} yet, unless they are trimmed. */
+  private int unarchivedRuns;
 
   WindowBuffer(SpillManager spills) {
     this.spills = spills;
@@ -65,12 +75,10 @@ final class WindowBuffer implements AutoCloseable {
   /** Visits at least the halves from this position on that have a hash of the chunk. */
   void scan(long fromPos, Chunk chunk, Visitor visitor) {
     for (Run run : runs) {
-      for (int bucket = bucket(chunk.fromHash());
-          run.lastPos() >= fromPos && bucket <= bucket(chunk.toHash() - 1);
+      for (int bucket = firstBucket(chunk);
+          run.lastPos() >= fromPos && bucket <= lastBucket(chunk);
           bucket++) {
-        if (run.edges()[bucket] < run.edges()[bucket + 1]) {
-          read(run.file().blockAt(run.edges()[bucket]), visitor);
-        }
+        run.scan(bucket, visitor);
       }
     }
     for (Block block : blocks) {
@@ -78,6 +86,24 @@ final class WindowBuffer implements AutoCloseable {
         read(block.halves.slice(), visitor);
       }
     }
+  }
+
+  /** Visits, bucket by bucket, what has come since {@link #markArchived}. False if nothing has. */
+  boolean scanUnarchived(Visitor visitor) {
+    if (!blocks.isEmpty()) {
+      spills.spill(this);
+    }
+    List<Run> fresh = runs.stream().skip(Math.max(0, runs.size() - unarchivedRuns)).toList();
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      for (Run run : fresh) {
+        run.scan(bucket, visitor);
+      }
+    }
+    return !fresh.isEmpty();
+  }
+
+  void markArchived() {
+    unarchivedRuns = 0;
   }
 
   /** Drops what it cheaply can of the halves below this position. */
@@ -109,6 +135,7 @@ final class WindowBuffer implements AutoCloseable {
     }
     edges[BUCKETS] = file.size();
     runs.add(new Run(file.share(), edges, lastPos));
+    unarchivedRuns++;
   }
 
   @Override
@@ -122,17 +149,25 @@ final class WindowBuffer implements AutoCloseable {
     spills.resized(deltaBytes);
   }
 
-  private static int bucket(long hash) {
+  static int firstBucket(Chunk chunk) {
+    return bucket(chunk.fromHash());
+  }
+
+  static int lastBucket(Chunk chunk) {
+    return bucket(chunk.toHash() - 1);
+  }
+
+  static int bucket(long hash) {
     return (int) (hash >>> (RowHasher.BITS - BUCKET_BITS));
   }
 
-  private static void write(ByteWriter out, long hash, long txid, long count, Slice image) {
+  static void write(ByteWriter out, long hash, long txid, long count, Slice image) {
     out.writeLong(hash);
     out.writeVarLong(txid);
     Segment.writeRow(out, image, count);
   }
 
-  private static void read(Slice halves, Visitor visitor) {
+  static void read(Slice halves, Visitor visitor) {
     ByteReader in = new ByteReader(halves);
     while (in.hasMore()) {
       visitor.visit(

@@ -31,11 +31,13 @@ final class Windows implements AutoCloseable {
       Mark.@Nullable Scanned scan,
       boolean byKey) {}
 
-  record Saved(List<Window> open, long doubtfulFrom) {
-    static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE);
+  record Saved(List<Window> open, long doubtfulFrom, WindowArchive.@Nullable Saved archive) {
+    static final Saved NONE = new Saved(List.of(), Long.MAX_VALUE, null);
   }
 
   private record Doubtful(long txid, long pos) {}
+
+  final WindowArchive archive;
 
   private final ShardContext shard;
   private final WindowBuffer backlog;
@@ -46,12 +48,13 @@ final class Windows implements AutoCloseable {
   Windows(ShardContext shard, Saved saved) {
     this.shard = shard;
     this.backlog = new WindowBuffer(shard.spills);
+    this.archive = new WindowArchive(shard, saved.archive());
     this.savedDoubtfulFrom = saved.doubtfulFrom();
     saved.open().forEach(window -> open.put(window.read(), window));
   }
 
   Saved save() {
-    return new Saved(List.copyOf(open.values()), doubtfulFrom());
+    return new Saved(List.copyOf(open.values()), doubtfulFrom(), archive.save());
   }
 
   /** Keeps one half of a change of the current transaction. */
@@ -69,13 +72,16 @@ final class Windows implements AutoCloseable {
     if (isDoubtful && (doubtful.isEmpty() || doubtful.getLast().pos() != begin.pos())) {
       doubtful.add(new Doubtful(begin.txid(), begin.pos()));
     }
-    backlog.add(begin.pos(), hash, begin.txid(), count, image);
+    if (begin.pos() > archive.throughPos()) {
+      backlog.add(begin.pos(), hash, begin.txid(), count, image);
+    }
   }
 
   /** Every read whose low mark follows this token in the log sees what it saw. */
   void logged(Token token) {
     doubtful.removeIf(commit -> token.sees(commit.txid()));
     backlog.trim(neededPos());
+    archive.trim(neededPos());
   }
 
   void open(long read, Range range) {
@@ -117,8 +123,25 @@ final class Windows implements AutoCloseable {
     return open.values();
   }
 
+  /** The lowest position that a successor needs from the journal. */
+  long journalPos() {
+    return Math.min(doubtfulFrom(), Math.max(neededPos(), archive.throughPos() + 1));
+  }
+
+  /** Between transactions. A read of a range ends too soon for its window to be worth it. */
+  void archiveIfOlderThan(long pos) {
+    if (journalPos() <= pos && all().stream().anyMatch(each -> each.range().equals(Range.ALL))) {
+      archive.extend(backlog, shard.pos());
+    }
+  }
+
+  /** Comes before {@link #fold}. False if changes that the chunk needs are lost. */
+  boolean fetch(Mark.High high) {
+    return archive.fetch(fromPos(high), high.chunk());
+  }
+
   /** The lowest position that any window, open or still to come, can need. */
-  long neededPos() {
+  private long neededPos() {
     long pos = doubtfulFrom();
     for (Window window : open.values()) {
       pos = Math.min(pos, window.fromPos());
@@ -134,20 +157,25 @@ final class Windows implements AutoCloseable {
   void fold(Mark.High high, Predicate<Slice> inRange, RowMultiset multiset) {
     long step = isByKey(high.read()) ? 1 : 0;
     long[] weight = {1};
-    backlog.scan(
-        requireNonNull(open.get(high.read())).fromPos(),
-        high.chunk(),
+    WindowBuffer.Visitor visitor =
         (hash, txid, count, image) -> {
           if (high.chunk().hasHash(hash) && !high.token().sees(txid) && inRange.test(image)) {
             multiset.add(hash, image, count * weight[0]);
             weight[0] += step;
           }
-        });
+        };
+    archive.scan(fromPos(high), high.chunk(), visitor);
+    backlog.scan(fromPos(high), high.chunk(), visitor);
   }
 
   @Override
   public void close() {
     backlog.close();
+    archive.close();
+  }
+
+  private long fromPos(Mark.High high) {
+    return requireNonNull(open.get(high.read())).fromPos();
   }
 
   private long doubtfulFrom() {

@@ -25,9 +25,10 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
 
   /**
    * Version 1 is read alike. Its release knew no commit inside a transaction and no spare
-   * transactional id, so it must refuse a shard that has had either.
+   * transactional id, so it must refuse a shard that has had either. Version 3 knew no archived
+   * windows, and would refill them in part.
    */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /** From this version on a checkpoint is compressed, as it names every column of every table. */
   private static final int FIRST_COMPRESSED = 3;

@@ -48,6 +48,7 @@ final class JournalReplayer implements AutoCloseable {
   private final JournalPosition checkpoint;
   private final Checkpoint.Place committed;
   private final Tails tails;
+  private final Archiving archiving;
   private final Sequencer.Listener refill;
 
   /** Places from which windows could be refilled, oldest first. */
@@ -72,6 +73,7 @@ final class JournalReplayer implements AutoCloseable {
     this.merger = merger;
     this.checkpoint = saved.at();
     this.committed = committed;
+    this.archiving = new Archiving(log, merger, checkpoint.cursor().pos());
     this.refill = new Refill();
     sequencer = saved.windowsFrom().sequencer();
     offset = saved.windowsFrom().offset();
@@ -110,6 +112,7 @@ final class JournalReplayer implements AutoCloseable {
 
   Checkpoint checkpoint() {
     JournalPosition here = here();
+    archiving.beforeSave(here.cursor().pos());
     bookmarks.add(here);
     long neededPos = merger.neededPos();
     JournalPosition from = bookmarks.removeFirst();
@@ -178,6 +181,7 @@ final class JournalReplayer implements AutoCloseable {
     for (ShardLog.Stored stored : fetched) {
       try {
         Batch batch = BatchParser.parse(stored.batch());
+        archiving.read(stored.batch().length());
         waiting.add(new Parsed(stored.offset(), batch, announceChunks(batch)));
       } catch (DamagedDataException e) {
         if (waiting.isEmpty()) {

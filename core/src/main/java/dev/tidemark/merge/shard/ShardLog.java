@@ -3,6 +3,7 @@ package dev.tidemark.merge.shard;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Output;
@@ -58,6 +59,8 @@ public interface ShardLog extends AutoCloseable {
   void checkOwner();
 
   StagingReader staging();
+
+  WindowStore windowStore();
 
   Output output();
 

@@ -93,6 +93,7 @@ public final class ShardRunner implements AutoCloseable {
               shard,
               checkpoint.merger(),
               log.staging(),
+              log.windowStore(),
               log.output(),
               budgetBytes,
               spillDirectory,

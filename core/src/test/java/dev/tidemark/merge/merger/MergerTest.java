@@ -90,7 +90,16 @@ class MergerTest {
   @BeforeEach
   void startACopy() {
     StagingReader reader = staged -> Optional.of(staging.get((int) staged.offset()));
-    merger = new Merger(0, MergerState.EMPTY, reader, mirror, BUDGET_BYTES, spills, () -> 0);
+    merger =
+        new Merger(
+            0,
+            MergerState.EMPTY,
+            reader,
+            new MemoryWindowStore(),
+            mirror,
+            BUDGET_BYTES,
+            spills,
+            () -> 0);
     Column column =
         new Column("c", "int", Column.Kind.INTEGER, Column.Order.NUMBER, true, List.of());
     Shape shape =

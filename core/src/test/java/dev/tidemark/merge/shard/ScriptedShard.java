@@ -5,6 +5,8 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.merge.merger.MemoryWindowStore;
+import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LatestProgress;
@@ -32,6 +34,8 @@ final class ScriptedShard implements ShardLog, Output {
   final List<Sent> sent = new ArrayList<>();
   final List<Sent> committed = new ArrayList<>();
   final List<LaneProgress.Gap> gaps = new ArrayList<>();
+  final MemoryWindowStore windowStore = new MemoryWindowStore();
+  long polledBytes;
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
@@ -41,6 +45,7 @@ final class ScriptedShard implements ShardLog, Output {
   private final Path spills;
   private final List<byte[]> journal = new ArrayList<>();
   private final List<Sent> open = new ArrayList<>();
+  private final List<Runnable> afterCommit = new ArrayList<>();
   private final LatestProgress progress = new LatestProgress();
   private long nowMillis = 1_800_000_000_000L;
   private long start;
@@ -197,6 +202,7 @@ final class ScriptedShard implements ShardLog, Output {
     List<Stored> batches = new ArrayList<>();
     for (; offset < journal.size(); offset++) {
       batches.add(new Stored(offset, Slice.of(journal.get((int) offset))));
+      polledBytes += batches.getLast().batch().length();
     }
     return batches;
   }
@@ -207,6 +213,11 @@ final class ScriptedShard implements ShardLog, Output {
   @Override
   public StagingReader staging() {
     return _ -> Optional.empty();
+  }
+
+  @Override
+  public WindowStore windowStore() {
+    return windowStore;
   }
 
   @Override
@@ -224,9 +235,16 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
+  public void afterNextCommit(Runnable action) {
+    afterCommit.add(action);
+  }
+
+  @Override
   public void commitPart(byte[] newPlace, byte[] newState) {
     state = newState == null ? state : newState;
     place = newPlace;
+    afterCommit.forEach(Runnable::run);
+    afterCommit.clear();
     committed.addAll(open);
     open.clear();
   }

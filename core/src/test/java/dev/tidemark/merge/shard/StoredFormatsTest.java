@@ -14,6 +14,7 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.merge.merger.CopyView;
+import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.chunk.Chunk;
@@ -264,7 +265,15 @@ class StoredFormatsTest {
   }
 
   private Merger merger(MergerState state) {
-    return new Merger(0, state, _ -> Optional.empty(), new MutedOutput(), 1 << 20, spills, () -> 0);
+    return new Merger(
+        0,
+        state,
+        _ -> Optional.empty(),
+        new MemoryWindowStore(),
+        new MutedOutput(),
+        1 << 20,
+        spills,
+        () -> 0);
   }
 
   private static Slice sample(String name) throws IOException {

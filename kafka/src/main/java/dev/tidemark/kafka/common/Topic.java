@@ -5,6 +5,7 @@ public enum Topic {
   CHECKPOINTS("_checkpoints", 16),
   JOURNAL("_journal", 100),
   STAGING("_staging", 100),
+  WINDOWS("_windows", 100),
   PROGRESS("progress", 16),
   SCHEMAS("schemas", 16),
   EARLY("early", 256),

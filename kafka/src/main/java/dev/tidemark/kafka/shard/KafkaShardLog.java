@@ -21,6 +21,7 @@ import dev.tidemark.kafka.protocol.send.Sender;
 import dev.tidemark.kafka.protocol.send.Transactions;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.staging.KafkaStaging;
+import dev.tidemark.kafka.staging.KafkaWindowStore;
 import dev.tidemark.kafka.staging.Prefetcher;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
@@ -28,6 +29,7 @@ import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.delivery.Takeover;
+import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ProgressJson;
@@ -73,6 +75,7 @@ public final class KafkaShardLog implements ShardLog {
   private final KafkaOutput output;
   private final JournalReader journal;
   private final Prefetcher staging;
+  private final WindowStore windowStore;
   private Checkpoints.@Nullable Found found;
   private boolean plain;
 
@@ -132,6 +135,7 @@ public final class KafkaShardLog implements ShardLog {
             clients.buffers().batchBytes());
     commits = new Commits(shard, topics, pendingBatches);
     output = new KafkaOutput(pendingBatches, partition(Topic.EARLY), partition(Topic.SCHEMAS));
+    windowStore = new KafkaWindowStore(shard, clients, topics);
     staging =
         new Prefetcher(
             staged -> store.load(shard, staged),
@@ -278,6 +282,11 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public StagingReader staging() {
     return staging;
+  }
+
+  @Override
+  public WindowStore windowStore() {
+    return windowStore;
   }
 
   @Override

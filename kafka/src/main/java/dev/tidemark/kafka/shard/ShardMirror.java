@@ -10,8 +10,10 @@ import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.DiscardingSender;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.kafka.staging.KafkaStaging;
+import dev.tidemark.kafka.staging.KafkaWindowStore;
 import dev.tidemark.kafka.staging.Prefetcher;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
@@ -19,6 +21,7 @@ import dev.tidemark.output.Output;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ public final class ShardMirror implements ShardLog {
   private final Commits commits;
   private final KafkaOutput output;
   private final Prefetcher staging;
+  private final WindowStore windowStore;
   private final JournalReader journal;
 
   public ShardMirror(
@@ -52,6 +56,13 @@ public final class ShardMirror implements ShardLog {
             pendingBatches,
             names.partition(Topic.EARLY, shard),
             names.partition(Topic.SCHEMAS, shard));
+    windowStore =
+        new KafkaWindowStore(shard, clients, topics) {
+          @Override
+          public OptionalLong append(byte[] block) {
+            return OptionalLong.empty();
+          }
+        };
     staging =
         new Prefetcher(
             staged -> store.load(shard, staged),
@@ -98,6 +109,11 @@ public final class ShardMirror implements ShardLog {
   @Override
   public StagingReader staging() {
     return staging;
+  }
+
+  @Override
+  public WindowStore windowStore() {
+    return windowStore;
   }
 
   @Override

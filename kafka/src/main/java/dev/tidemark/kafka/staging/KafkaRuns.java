@@ -75,16 +75,21 @@ public final class KafkaRuns implements RunStore {
   @Override
   public Optional<byte[]> get(RunAddress address) {
     TopicPartition partition = new TopicPartition(topic, address.partition());
+    return block(clients, partition, address.offset(), this::create)
+        .filter(block -> StagingCodec.hash(block) == address.hash())
+        .map(Slice::toArray);
+  }
+
+  /** Empty if it is gone or damaged. */
+  static Optional<Slice> block(
+      Clients clients, TopicPartition partition, long offset, Runnable createTopic) {
     try {
       return clients
           .brokerClients()
-          .use(brokerClient ->
-              new Fetches(brokerClient, this::create).from(partition, address.offset(), 1))
+          .use(brokerClient -> new Fetches(brokerClient, createTopic).from(partition, offset, 1))
           .stream()
           .findFirst()
-          .map(Fetches.Fetched::value)
-          .filter(block -> StagingCodec.hash(block) == address.hash())
-          .map(Slice::toArray);
+          .map(Fetches.Fetched::value);
     } catch (DamagedDataException e) {
       return Optional.empty();
     }

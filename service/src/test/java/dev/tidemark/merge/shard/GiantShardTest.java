@@ -8,6 +8,8 @@ import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.load.OrderRows;
+import dev.tidemark.merge.merger.MemoryWindowStore;
+import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -49,6 +51,7 @@ class GiantShardTest implements ShardLog {
 
   private final List<Capture> tables =
       IntStream.range(0, TABLES).mapToObj(GiantShardTest::capture).toList();
+  private final WindowStore windowStore = new MemoryWindowStore();
   private long offset;
   private long endOffset;
   private long mergedPos;
@@ -232,6 +235,11 @@ class GiantShardTest implements ShardLog {
   @Override
   public StagingReader staging() {
     return _ -> Optional.empty();
+  }
+
+  @Override
+  public WindowStore windowStore() {
+    return windowStore;
   }
 
   @Override
