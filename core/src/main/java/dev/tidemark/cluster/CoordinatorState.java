@@ -18,6 +18,7 @@ public final class CoordinatorState {
   private volatile int borrowedConnections;
   private final Map<String, Long> brakes = new ConcurrentHashMap<>();
   private volatile long brakeOnAll;
+  private volatile boolean writersBehind;
   private volatile Map<String, Long> readBytesPerSecond = Map.of();
   private volatile long tablesStepMillis = Long.MAX_VALUE;
   private volatile @Nullable Long headroomBytes;
@@ -88,6 +89,15 @@ public final class CoordinatorState {
 
   public void setBrakeOnAll(long bytesPerSecond) {
     brakeOnAll = bytesPerSecond;
+  }
+
+  /** Whether the application's writes take twice as long as usual just now. */
+  public boolean writersBehind() {
+    return writersBehind;
+  }
+
+  public void setWritersBehind(boolean behind) {
+    writersBehind = behind;
   }
 
   /** When the present pass over the tables began, or {@code Long.MAX_VALUE} between passes. */

@@ -19,10 +19,14 @@ import dev.tidemark.source.Source;
 import dev.tidemark.source.StandbyWatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** The coordinator's duties in one term, as roles for workers. */
 final class CoordinatorRoles {
+  private static final long LONGEST_WAIT_MILLIS = 3000;
+
   private final String self;
   private final Config config;
   private final Pipeline pipeline;
@@ -103,7 +107,7 @@ final class CoordinatorRoles {
           nowMillis -> {
             coordinatorState.setTablesStepMillis(nowMillis);
             try {
-              keeper.step(nowMillis);
+              keeper.step(nowMillis, this::awaitWriters);
             } finally {
               coordinatorState.setTablesStepMillis(Long.MAX_VALUE);
             }
@@ -115,6 +119,14 @@ final class CoordinatorRoles {
     } catch (RuntimeException e) {
       session.close();
       throw e;
+    }
+  }
+
+  /** Each table that is published costs every writer some time, which busy ones cannot spare. */
+  private void awaitWriters() {
+    long untilMillis = Clock.nowMillis() + LONGEST_WAIT_MILLIS;
+    while (coordinatorState.writersBehind() && Clock.nowMillis() < untilMillis) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SourceGuard.INTERVAL_MILLIS));
     }
   }
 

@@ -39,6 +39,7 @@ final class Gauge {
   private double lowest = Double.POSITIVE_INFINITY;
   private double evidence;
   private double worst;
+  private boolean doubled;
 
   private record Mean(double value, int rounds) {
     static final Mean NONE = new Mean(0, 0);
@@ -73,6 +74,7 @@ final class Gauge {
       double distance = Math.min(Math.abs(value - previous), tolerated(usual.value()));
       step = step.plus(new Mean(distance, 1), NOISE_ROUNDS);
     }
+    doubled = value + previous > 4 * usual.value() + 2 * noise();
     previous = value;
     if (!copying) {
       quiet.addFirst(value);
@@ -104,6 +106,11 @@ final class Gauge {
   /** Whether it is high by a multiple of the usual, and not by a margin. */
   boolean gross() {
     return high() && worst > 2 * usual.value();
+  }
+
+  /** Whether the last two rounds were at twice the usual, with or without the copy. */
+  boolean doubled() {
+    return doubled;
   }
 
   /** A copy makes nothing faster, so then the usual value dates from a bad time that is over. */

@@ -36,6 +36,7 @@ public final class Strain {
   private final Deque<Long> quietCommitMicros = new ArrayDeque<>();
   private Writing writing = Writing.NONE;
   private int quietRounds;
+  private boolean behind;
 
   public Strain(int slowdownPercent) {
     this(slowdownPercent, COMMIT_SLACK_MICROS);
@@ -92,6 +93,7 @@ public final class Strain {
     if (writing.transactions() > 0) {
       writes.read(writing.secondsEach(), copying);
     }
+    behind = writing.transactions() > 0 && writes.doubled();
     if (!commitMicros.isEmpty()) {
       Collections.sort(commitMicros);
       commits.read(commitMicros.get(commitMicros.size() / 2).doubleValue(), copying);
@@ -114,6 +116,10 @@ public final class Strain {
 
   boolean gross() {
     return writes.gross();
+  }
+
+  boolean writersBehind() {
+    return behind;
   }
 
   boolean recovered() {

@@ -184,6 +184,21 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void writersCountAsBehindOnlyWhileTheyAre() {
+    writeMillis = _ -> 2;
+    rest(5);
+    writeMillis = _ -> 2.6;
+    rest(1);
+    assertThat(strain.writersBehind()).isFalse();
+    writeMillis = _ -> 7;
+    rest(1);
+    assertThat(strain.writersBehind()).isTrue();
+    writeMillis = _ -> 2;
+    rest(1);
+    assertThat(strain.writersBehind()).isFalse();
+  }
+
+  @RepeatedTest(SEEDS)
   void aBadTimeThatIsOverExcusesTheCopyNoLonger() {
     writeMillis = _ -> 2;
     rest(5);

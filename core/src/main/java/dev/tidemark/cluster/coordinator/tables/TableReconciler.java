@@ -78,6 +78,11 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   public void step(long nowMillis) {
+    step(nowMillis, () -> {});
+  }
+
+  /** If there are many tables to start, it calls {@code betweenBatches}, which may wait. */
+  public void step(long nowMillis, Runnable betweenBatches) {
     if (nowMillis < nextLookMillis) {
       return;
     }
@@ -102,7 +107,7 @@ public final class TableReconciler implements AutoCloseable {
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
     placements.place(included.values(), config, exclusions.trusts(firstTables));
     retire(listed, nowMillis);
-    hear(inOrder(pendingTables()), nowMillis);
+    hear(inOrder(pendingTables()), betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
     if (forgetsDroppedTables) {
       droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
@@ -175,7 +180,7 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */
-  private void hear(List<PendingTable> pendingTables, long nowMillis) {
+  private void hear(List<PendingTable> pendingTables, Runnable betweenBatches, long nowMillis) {
     // Until a relay has bound the source, nothing reads its log.
     Optional<Catalog.Binding> binding =
         pendingTables.isEmpty() ? Optional.empty() : catalog.binding();
@@ -183,6 +188,9 @@ public final class TableReconciler implements AutoCloseable {
       return;
     }
     for (int from = 0; from < pendingTables.size(); from += BATCH_TABLES) {
+      if (from > 0) {
+        betweenBatches.run();
+      }
       List<PendingTable> batch =
           pendingTables.subList(from, Math.min(pendingTables.size(), from + BATCH_TABLES));
       topics.expect(batch.stream().map(PendingTable::listing).toList());

@@ -53,6 +53,21 @@ class TableReconcilerTest {
   }
 
   @Test
+  void onlyAStartOfManyTablesMayBeMadeToWait() {
+    int[] waits = {0};
+    world.create("first", 1);
+    keeper.step(nowMillis += 1000, () -> waits[0]++);
+    assertThat(waits[0]).isZero();
+    settle();
+
+    for (int table = 1; table <= 500; table++) {
+      world.create("t" + table, table);
+    }
+    keeper.step(nowMillis += 1000, () -> waits[0]++);
+    assertThat(waits[0]).isEqualTo(2);
+  }
+
+  @Test
   void theLargestTablesStartFirstOnShardsOfTheirOwn() {
     for (int table = 1; table <= 500; table++) {
       world.create("t" + table, table > 498 ? 1_000_000_000L + table : table);
