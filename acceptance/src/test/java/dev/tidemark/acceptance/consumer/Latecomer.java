@@ -32,7 +32,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /** New consumers, which get only what Kafka still has. */
 public record Latecomer(String bootstrap, Setup setup) {
   /**
-   * The table must have a topic of its own. Of a compacted one, this gives each key's last record.
+   * The table must have a topic of its own. Of a compacted one, this gives each key's last record,
+   * unless that is a tombstone.
    */
   public List<Purge.Found> records(Table table) throws Exception {
     List<Purge.Found> found = new ArrayList<>();
@@ -46,10 +47,12 @@ public record Latecomer(String bootstrap, Setup setup) {
           boolean hasNote =
               decoded.values().stream().anyMatch(value -> value.column().equals("note"));
           decoded.records().forEach(one -> found.add(new Purge.Found(lane, one, hasNote)));
-          if (setup.isCompacted(table) && record.value() != null) {
+          if (setup.isCompacted(table)) {
             String key = new String(record.key(), UTF_8);
             byKey.remove(key);
-            byKey.put(key, found.getLast());
+            if (record.value() != null) {
+              byKey.put(key, found.getLast());
+            }
           }
         });
     return setup.isCompacted(table) ? List.copyOf(byKey.values()) : found;

@@ -4,7 +4,6 @@ import dev.tidemark.acceptance.history.Bag;
 import dev.tidemark.acceptance.history.History;
 import dev.tidemark.acceptance.history.Row;
 import dev.tidemark.acceptance.history.Trait;
-import dev.tidemark.checker.evidence.RowIdentity;
 
 /** A new consumer of a compacted topic that keeps each key's last record has the source's table. */
 final class Compaction {
@@ -18,7 +17,7 @@ final class Compaction {
           .finalRows
           .get(table)
           .forEach(row -> surplus.add(Row.identity(table.published(row)), -1));
-      surplus.counts().remove(RowIdentity.NONE);
+
       if (!surplus.isEmpty()) {
         assessment.broken(Promise.COMPACTED, "%s is unlike the source: %s", table, surplus);
       }

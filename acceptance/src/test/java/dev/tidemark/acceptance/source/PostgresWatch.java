@@ -68,7 +68,7 @@ final class PostgresWatch implements AutoCloseable {
 
   private synchronized void add(int open, long waitedMillis, String modes, String holders) {
     samples++;
-    if (open > Setup.MAX_CONNECTIONS) {
+    if (open > Math.max(connections, Setup.MAX_CONNECTIONS)) {
       System.out.println(open + " connections: " + holders.replace('\n', ' '));
     }
     connections = Math.max(connections, open);

@@ -20,6 +20,9 @@ import org.apache.kafka.common.Node;
 
 /** One broker or three, on this machine. */
 final class Brokers implements AutoCloseable {
+  /** A broker is the busiest process of a trial, so it does repay the optimizing compiler. */
+  private static final String JAVA_OPTIONS = "-Xmx512m -XX:+UseSerialGC";
+
   final List<Daemon> all = new ArrayList<>();
   private final Operator operator;
 
@@ -28,6 +31,7 @@ final class Brokers implements AutoCloseable {
     for (int i = 0; i < count(operator.history().setup); i++) {
       all.add(
           new Daemon(
+              JAVA_OPTIONS,
               operator.installation(),
               "broker-" + i,
               "broker",

@@ -63,6 +63,9 @@ public final class Subscription implements AutoCloseable {
     properties.put("max.poll.records", 10_000);
     properties.put("fetch.max.bytes", 8 << 20);
     properties.put("receive.buffer.bytes", -1);
+    // Otherwise the broker answers each consumer after every write, at a cost to the pipeline under
+    // test.
+    properties.put("fetch.min.bytes", 256 << 10);
     properties.put("fetch.max.wait.ms", 100);
     this.topics = topics;
     this.sink = sink;
