@@ -189,12 +189,20 @@ public final class Pipeline implements AutoCloseable {
 
   /** Creates those of the tables' topics that are missing. See {@link #topicRefusal} afterwards. */
   public void createTopics(List<Placement> placements) {
-    createTopics(placements, Map.of());
+    awaitLeaders(beginTopics(placements, Map.of()));
   }
 
-  /** The tables' sizes let it spread their bytes over the brokers. */
-  public void createTopics(List<Placement> placements, Map<TableName, Long> bytes) {
-    tables.create(placements, bytes);
+  /**
+   * The first half of {@link #createTopics}, which returns the new topics. The tables' sizes let it
+   * spread their bytes over the brokers.
+   */
+  public Set<String> beginTopics(List<Placement> placements, Map<TableName, Long> bytes) {
+    return tables.create(placements, bytes);
+  }
+
+  /** Returns once these new topics can be written to. */
+  public void awaitLeaders(Set<String> created) {
+    tables.awaitLeaders(created);
   }
 
   /** Call before the topics of these tables are created, so that the right ones are compacted. */

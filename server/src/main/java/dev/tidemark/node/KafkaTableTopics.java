@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -22,11 +24,16 @@ import org.slf4j.LoggerFactory;
 final class KafkaTableTopics implements TableTopics, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaTableTopics.class);
   private static final long REVIEW_SECONDS = 5;
+  private static final int MOST_SKIPPED_REVIEWS = 4;
 
   private final Pipeline pipeline;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("topics").daemon().factory());
+  private final ExecutorService waits =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("leaders").daemon().factory());
+  private final AtomicBoolean createdSinceReview = new AtomicBoolean();
+  private int skippedReviews;
   private Map<TableName, Long> expectedBytes = Map.of();
 
   KafkaTableTopics(Pipeline pipeline) {
@@ -40,7 +47,12 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
             this::review, REVIEW_SECONDS, REVIEW_SECONDS, TimeUnit.SECONDS);
   }
 
+  /** A review of thousands of topics holds up those that wait to be made, so it gives way a little. */
   private void review() {
+    if (createdSinceReview.getAndSet(false) && ++skippedReviews <= MOST_SKIPPED_REVIEWS) {
+      return;
+    }
+    skippedReviews = 0;
     try {
       pipeline.reviewTopics();
     } catch (PipelineException e) {
@@ -61,7 +73,10 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
   @Override
   public CompletableFuture<Void> create(List<Placement> placements) {
     Map<TableName, Long> bytes = expectedBytes;
-    return CompletableFuture.runAsync(() -> pipeline.createTopics(placements, bytes), thread);
+    createdSinceReview.set(true);
+    // The next topics are asked for during the wait, or the brokers would idle between batches.
+    return CompletableFuture.supplyAsync(() -> pipeline.beginTopics(placements, bytes), thread)
+        .thenAcceptAsync(pipeline::awaitLeaders, waits);
   }
 
   @Override
@@ -72,5 +87,6 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
+    waits.shutdownNow();
   }
 }

@@ -65,8 +65,9 @@ public final class TableTopicSet {
    * Creates or adopts the topics, and notes a {@link #refusal} for each where neither can be done.
    *
    * @param bytes the sizes of those tables for which they are known
+   * @return the new topics, for {@link #awaitLeaders}
    */
-  public void create(List<Placement> placements, Map<TableName, Long> bytes) {
+  public Set<String> create(List<Placement> placements, Map<TableName, Long> bytes) {
     List<NewTopic> wanted = topics.wantedFor(placements);
     Map<String, Long> topicBytes = new TreeMap<>();
     placements.forEach(one -> topicBytes.put(one.topic(), bytes.getOrDefault(one.table(), 0L)));
@@ -89,14 +90,14 @@ public final class TableTopicSet {
         .see(
             outcome.created().keySet(),
             topics.maker().configs(TopicMaker.names(outcome.existing())));
-    awaitLeaders(outcome.created().keySet());
+    return outcome.created().keySet();
   }
 
   /**
    * A broker can be many seconds behind the others in making logs. A write to a topic that it has
    * yet to make would hold up a whole shard, so no table starts before each leader answers.
    */
-  private void awaitLeaders(Set<String> created) {
+  public void awaitLeaders(Set<String> created) {
     Set<TopicPartition> first =
         created.stream().map(name -> new TopicPartition(name, 0)).collect(Collectors.toSet());
     brokerClients.use(brokerClient -> new Fetches(brokerClient, () -> {}).ends(first));
@@ -107,7 +108,7 @@ public final class TableTopicSet {
     Set<String> present = topics.list();
     List<Placement> missing =
         placements.stream().filter(one -> !present.contains(one.topic())).toList();
-    create(missing, Map.of());
+    awaitLeaders(create(missing, Map.of()));
     missing.stream()
         .flatMap(one -> refusal(one.topic()).stream())
         .findFirst()
