@@ -18,8 +18,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
@@ -36,6 +37,8 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
   private static final long UNUSED_NANOS = Duration.ofSeconds(30).toNanos();
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int FETCH_BYTES = 1 << 20;
+  private static final int POLL_RECORDS = 16;
+  private static final int LONGEST_PAUSE_MILLIS = 50;
   private static final int CATCH_UP_SECONDS = 30;
 
   private final Clients clients;
@@ -98,7 +101,7 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
     private void run() {
       KafkaConsumer<byte[], byte[]> consumer = null;
       try {
-        consumer = clients.consumer("progress", FETCH_BYTES, Duration.ofMillis(500));
+        consumer = clients.consumer("progress", FETCH_BYTES, Duration.ofMillis(500), POLL_RECORDS);
         follow(consumer);
       } catch (RuntimeException e) {
         // The next call starts from the oldest report again.
@@ -127,8 +130,12 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
           caughtUp.complete(latest);
         }
         try {
-          for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-            latest.add(ProgressJson.decode(record.value()));
+          var records = consumer.poll(POLL);
+          records.forEach(record -> latest.add(ProgressJson.decode(record.value())));
+          if (records.count() < POLL_RECORDS && caughtUp.isDone()) {
+            // A poll goes through every partition, and each of them would wake it for every commit.
+            LockSupport.parkNanos(
+                TimeUnit.MILLISECONDS.toNanos(Math.min(partitions.size(), LONGEST_PAUSE_MILLIS)));
           }
         } catch (OffsetOutOfRangeException e) {
           e.partitions().forEach(partition -> latest.skipped(partition.partition()));

@@ -75,9 +75,14 @@ public final class Clients implements AutoCloseable {
    * record, as the size of a compressed fetch says nothing about the size of its records.
    */
   public KafkaConsumer<byte[], byte[]> consumer(String role, int fetchBytes, Duration fetchWait) {
+    return consumer(role, fetchBytes, fetchWait, 1);
+  }
+
+  /** For records that are known to be small. */
+  public KafkaConsumer<byte[], byte[]> consumer(String role, int fetchBytes, Duration fetchWait, int pollRecords) {
     Map<String, Object> properties =
         avoidingLost(settings.forConsumer(role, fetchBytes, fetchWait));
-    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 1);
+    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, pollRecords);
     return connect(() ->
         FetchMemoryPool.budget(
             new KafkaConsumer<>(
