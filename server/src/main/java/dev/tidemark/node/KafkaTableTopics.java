@@ -13,9 +13,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +47,9 @@ final class KafkaTableTopics implements TableTopics, AutoCloseable {
             this::review, REVIEW_SECONDS, REVIEW_SECONDS, TimeUnit.SECONDS);
   }
 
-  /** A review of thousands of topics holds up those that wait to be made, so it gives way a little. */
+  /**
+   * A review of thousands of topics holds up those that wait to be made, so it gives way a little.
+   */
   private void review() {
     if (createdSinceReview.getAndSet(false) && ++skippedReviews <= MOST_SKIPPED_REVIEWS) {
       return;

@@ -79,7 +79,8 @@ public final class Clients implements AutoCloseable {
   }
 
   /** For records that are known to be small. */
-  public KafkaConsumer<byte[], byte[]> consumer(String role, int fetchBytes, Duration fetchWait, int pollRecords) {
+  public KafkaConsumer<byte[], byte[]> consumer(
+      String role, int fetchBytes, Duration fetchWait, int pollRecords) {
     Map<String, Object> properties =
         avoidingLost(settings.forConsumer(role, fetchBytes, fetchWait));
     properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, pollRecords);

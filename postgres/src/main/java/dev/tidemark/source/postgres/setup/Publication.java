@@ -29,14 +29,13 @@ public record Publication(Database database, Installation installation, SourceOp
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** A table that is published already is in no doubt. */
-  private record Found(TableName name, long relation, Optional<Problem> doubt) {}
+  private record Found(TableName name, long relation, boolean published, Optional<Problem> doubt) {}
 
   public List<Description> capture(List<TableName> tables) {
     List<Found> found = find(tables);
     List<Description> descriptions =
         new ArrayList<>(
-            publishAndDescribe(
-                found.stream().filter(each -> each.doubt.isEmpty()).map(Found::relation).toList()));
+            publishAndDescribe(found.stream().filter(each -> each.doubt.isEmpty()).toList()));
     for (Found table : found) {
       table.doubt.ifPresent(doubt ->
           descriptions.add(new Description.Refused(table.name, CaptureProblems.reason(doubt))));
@@ -44,8 +43,8 @@ public record Publication(Database database, Installation installation, SourceOp
     return descriptions;
   }
 
-  private List<Description> publishAndDescribe(List<Long> relations) {
-    publish(relations, true);
+  private List<Description> publishAndDescribe(List<Found> tables) {
+    publish(tables, true);
     boolean moneyIsWrong = Inventory.misprintsMoney(database, options);
     String sql =
         """
@@ -62,11 +61,11 @@ public record Publication(Database database, Installation installation, SourceOp
             .formatted(Inventory.READABLE, Inventory.OTHER_OWNER, Inventory.WITHHELD_COLUMNS),
         row -> describe(row, moneyIsWrong),
         installation.names().object(),
-        array(relations));
+        array(relations(tables)));
   }
 
   public void release(List<TableName> tables) {
-    publish(find(tables).stream().map(Found::relation).toList(), false);
+    publish(find(tables), false);
   }
 
   private Description describe(ResultSet row, boolean moneyIsWrong) throws SQLException {
@@ -104,14 +103,20 @@ public record Publication(Database database, Installation installation, SourceOp
             new Found(
                 new TableName(row.getString(1), row.getString(2)),
                 row.getLong(3),
+                row.getBoolean(5),
                 row.getBoolean(5) ? Optional.empty() : exclusionLookup.about(row, 4)),
         installation.names().object(),
         tables.stream().map(TableName::schema).toArray(String[]::new),
         tables.stream().map(TableName::table).toArray(String[]::new));
   }
 
-  private void publish(List<Long> relations, boolean wanted) {
-    List<Long> locked = new ArrayList<>();
+  private void publish(List<Found> tables, boolean wanted) {
+    // Those that are published already nearly always stay as they are, which stalls nobody.
+    List<Long> settled = relations(tables.stream().filter(one -> wanted && one.published).toList());
+    List<Long> relations =
+        relations(tables.stream().filter(one -> !wanted || !one.published).toList());
+    List<Long> locked =
+        new ArrayList<>(settled.isEmpty() ? List.of() : attempt(settled, wanted, false));
     for (int from = 0; from < relations.size(); from += BATCH_TABLES) {
       List<Long> batch = relations.subList(from, Math.min(relations.size(), from + BATCH_TABLES));
       locked.addAll(attempt(batch, wanted, false));
@@ -129,6 +134,10 @@ public record Publication(Database database, Installation installation, SourceOp
     String sql = "SELECT id FROM unnest(?::bigint[]) id WHERE NOT @name@.publish(id::oid, ?, ?)";
     return database.query(
         installation.names().sql(sql), row -> row.getLong(1), array(relations), wanted, patient);
+  }
+
+  private static List<Long> relations(List<Found> tables) {
+    return tables.stream().map(Found::relation).toList();
   }
 
   private static long[] array(List<Long> relations) {
