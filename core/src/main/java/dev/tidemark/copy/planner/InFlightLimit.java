@@ -27,6 +27,9 @@ final class InFlightLimit {
    */
   private static final double LONGEST_WAY_MILLIS = 1000;
 
+  /** Short enough to go unnoticed after an outage, which makes every chunk wait. */
+  private static final long LONGEST_REST_MILLIS = 2000;
+
   private final int addedLagMillis;
   private double chunks = AT_FIRST;
   private int ceiling = AT_FIRST;
@@ -36,6 +39,7 @@ final class InFlightLimit {
   private double share = 1;
   private int used = Integer.MAX_VALUE;
   private boolean met;
+  private long restMillis;
 
   InFlightLimit(int addedLagMillis) {
     this.addedLagMillis = addedLagMillis;
@@ -57,6 +61,16 @@ final class InFlightLimit {
   }
 
   /**
+   * How long no task should be issued, for the chunks since the last call. The allowance takes
+   * several rounds to fall and never reaches zero, so it cannot answer a sudden slowing of Kafka.
+   */
+  long takeRestMillis() {
+    long taken = restMillis;
+    restMillis = 0;
+    return taken;
+  }
+
+  /**
    * A chunk was stored this long after its read had finished. Its commit takes about as long again,
    * as each of its writes waits behind the same batches in the brokers.
    */
@@ -74,6 +88,8 @@ final class InFlightLimit {
       unqueuedMillis =
           Math.min(recentMillis, chunks <= FEWEST ? LONGEST_WAY_MILLIS : unqueuedMillis);
     }
+    double excessMillis = waitedMillis - LONGEST_WAY_MILLIS - 1.5 * addedLagMillis;
+    restMillis = Math.clamp((long) excessMillis, restMillis, LONGEST_REST_MILLIS);
     double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / (share * addedLagMillis), -1, 1);
     met |= room < 0;
     if (room > 0 && chunks > 2.0 * used) {

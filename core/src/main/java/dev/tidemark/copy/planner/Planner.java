@@ -57,6 +57,7 @@ public final class Planner implements Planning {
   private OptionalLong startedMillis = OptionalLong.empty();
   private InFlightLimit pace;
   private long passMillis;
+  private long restEndMillis = Long.MIN_VALUE;
   private long nextShareMillis = Long.MIN_VALUE;
   private boolean mayHoldRuns = true;
 
@@ -106,7 +107,8 @@ public final class Planner implements Planning {
       pace.setShare(LagShare.share(progress, shard, dispatcher.shards()));
     }
     Optional<TablePlan> scanner = scanner();
-    if (dispatcher.readerCount() > 0) {
+    restEndMillis = Math.max(restEndMillis, nowMillis + pace.takeRestMillis());
+    if (dispatcher.readerCount() > 0 && nowMillis >= restEndMillis) {
       issue(scanner);
     }
     if (scanner.isPresent()) {

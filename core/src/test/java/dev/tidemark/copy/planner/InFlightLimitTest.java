@@ -100,6 +100,21 @@ class InFlightLimitTest {
     assertThat(pace.chunks(MOST)).isBetween(40, 50);
   }
 
+  @Test
+  void restsForAsLongAsAChunkWaitedFarTooLong() {
+    InFlightLimit pace = new InFlightLimit(1_000);
+    pace.merged(2_400);
+    assertThat(pace.takeRestMillis()).isZero();
+
+    pace.merged(3_300);
+    pace.merged(100);
+    assertThat(pace.takeRestMillis()).isEqualTo(800);
+    assertThat(pace.takeRestMillis()).isZero();
+
+    pace.merged(60_000);
+    assertThat(pace.takeRestMillis()).isEqualTo(2_000);
+  }
+
   /** Each chunk waits for all the others that are allowed. */
   private static int settle(InFlightLimit pace, int mergedPerSecond, long unqueuedMillis) {
     for (int chunk = 0; chunk < 20_000; chunk++) {
