@@ -61,8 +61,8 @@ final class InFlightLimit {
   }
 
   /**
-   * How long no task should be issued, for the chunks since the last call. The allowance takes
-   * several rounds to fall and never reaches zero, so it cannot answer a sudden slowing of Kafka.
+   * How long no task should be issued, for the chunks since the last call. The allowance never
+   * reaches zero, so by itself it cannot answer a Kafka that is slow even with the fewest chunks.
    */
   long takeRestMillis() {
     long taken = restMillis;
@@ -90,7 +90,8 @@ final class InFlightLimit {
     }
     double excessMillis = waitedMillis - LONGEST_WAY_MILLIS - 1.5 * addedLagMillis;
     restMillis = Math.clamp((long) excessMillis, restMillis, LONGEST_REST_MILLIS);
-    double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / (share * addedLagMillis), -1, 1);
+    // It may fall three times as fast as it rises, so a wait far over the aim ends within a round.
+    double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / (share * addedLagMillis), -3, 1);
     met |= room < 0;
     if (room > 0 && chunks > 2.0 * used) {
       // Something else holds the copy back, and an allowance that it never used is not known to be

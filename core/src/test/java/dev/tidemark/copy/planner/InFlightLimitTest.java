@@ -101,6 +101,15 @@ class InFlightLimitTest {
   }
 
   @Test
+  void givesUpALargeAllowanceWithinARound() {
+    InFlightLimit pace = new InFlightLimit(1_000);
+    for (int left = settle(pace, 10_000, 50); left > 0; left--) {
+      pace.merged(5_000);
+    }
+    assertThat(pace.chunks(MOST)).isEqualTo(1);
+  }
+
+  @Test
   void restsForAsLongAsAChunkWaitedFarTooLong() {
     InFlightLimit pace = new InFlightLimit(1_000);
     pace.merged(2_400);
