@@ -93,6 +93,20 @@ class ArchitectureTest {
     slices().matching("dev.tidemark.(**)").should().beFreeOfCycles().check(CODE);
   }
 
+  /** These would form no cycle, but would tie the simpler side to the one that changes more. */
+  @Test
+  void commandsValuesAndReadersDoNotReachUpwards() {
+    onlyUsedBy(own("node", "status", "cli", "local"), own("node"));
+    usesOnly(own("model"), own("model", "bytes", "failure"));
+    noClasses()
+        .that()
+        .resideInAnyPackage(own("copy.reader"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(own("copy.planner"))
+        .check(CODE);
+  }
+
   @Test
   void onlyThePostgresSourceAndTheToolsKnowJdbc() {
     onlyUsedBy(own("source.postgres", "load", "checker"), "java.sql..", "org.postgresql..");

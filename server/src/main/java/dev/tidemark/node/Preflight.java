@@ -4,6 +4,7 @@ import com.github.luben.zstd.util.Native;
 import dev.tidemark.config.Addresses;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.ConfigException;
+import dev.tidemark.kafka.FixedSettings;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;

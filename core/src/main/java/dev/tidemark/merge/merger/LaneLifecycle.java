@@ -92,10 +92,9 @@ final class LaneLifecycle {
     LaneCopy copy = lane.copy();
     // Only a read shows that the shape was still right when the generation began.
     boolean confirmed =
-        copy == null ? lane.state() == TableState.LIVE : !copy.repair() && lane.written;
+        copy == null ? lane.state() == TableState.LIVE : !copy.repair() && lane.isWritten();
     if (lane.canTruncate()) {
-      lane.emitter.truncate(lane.lane(), true);
-      lane.written = confirmed;
+      lane.emitSourceTruncate(confirmed);
     }
     lane.move(confirmed && lane.canTruncate() ? Transition.EMPTY : Transition.FREEZE);
   }
@@ -118,7 +117,7 @@ final class LaneLifecycle {
       case Description.Dropped _ -> {
         if (!lane.capture().settings().keepOnDrop()) {
           lane.tryToEmpty();
-        } else if (lane.written && !lane.canTruncate()) {
+        } else if (lane.isWritten() && !lane.canTruncate()) {
           // Otherwise a table that took the name would be repaired against these rows.
           lane.abandonOutput();
         }
@@ -149,8 +148,7 @@ final class LaneLifecycle {
         lane.emitter.jump(lane.shard.wallMillis.getAsLong());
       }
       // Even an empty table needs the record, as only a truncate may move seq or pos like this.
-      lane.written = true;
-      lane.tryToEmpty();
+      lane.forceTruncate();
     }
     lane.healed();
   }
@@ -164,7 +162,7 @@ final class LaneLifecycle {
       lane.unfollow();
       lane.freeze();
     }
-    if (!lane.written && lane.copy() == null && !lane.awaitsOperator()) {
+    if (!lane.isWritten() && lane.copy() == null && !lane.awaitsOperator()) {
       lane.followCreated(created.capture(), !created.late());
       lane.emitter.schema(lane.lane());
     }
@@ -181,12 +179,12 @@ final class LaneLifecycle {
     Capture next = start.capture();
     // A truncate is needed in every lane if any has rows. Without truncates, only a lane with rows
     // of its own has any to delete. So this lane's own answer is kept.
-    boolean hadRows = lane.written;
+    boolean hadRows = lane.isWritten();
     lane.agreeOnWritten(start.written());
-    if (lane.written) {
+    if (lane.isWritten()) {
       Capture old = lane.capture();
       boolean sameRows = next.shape().continues(old.shape());
-      if (!sameRows && next.settings().stopOnSchemaChange() && !lane.approved) {
+      if (!sameRows && next.settings().stopOnSchemaChange() && !lane.isApproved()) {
         lane.fail(SHAPE_CHANGED, false);
         return;
       }
@@ -200,13 +198,13 @@ final class LaneLifecycle {
     }
     boolean inherited = lane.hasInheritedRows();
     lane.follow(next, !start.late());
-    lane.approved = false;
+    lane.useApproval();
     lane.emitter.schema(lane.lane());
     if (inherited && lane.canTruncate()) {
       lane.emitter.truncate(lane.lane(), false);
     }
     lane.beginCopy(
-        lane.written ? LaneCopy.Mode.REPAIR : LaneCopy.Mode.FRESH,
+        lane.isWritten() ? LaneCopy.Mode.REPAIR : LaneCopy.Mode.FRESH,
         start.estimatedBytes(),
         start.estimatedRows());
   }
@@ -239,7 +237,7 @@ final class LaneLifecycle {
     }
     // With no rows in the old shape, the new one can serve early changes until the next start.
     lane.clearNext();
-    if (!sameRows && lane.written) {
+    if (!sameRows && lane.isWritten()) {
       lane.setNext(shape);
     } else if (!shape.equals(old.shape())) {
       List<Integer> chunkColumns = lane.copy() == null ? List.of() : old.chunkColumns();
@@ -264,7 +262,7 @@ final class LaneLifecycle {
 
   /** The rows that were emitted are no longer this table's rows. */
   private static void invalidate(LaneState lane) {
-    if (lane.isKnown() && lane.capture().settings().stopOnSchemaChange() && !lane.approved) {
+    if (lane.isKnown() && lane.capture().settings().stopOnSchemaChange() && !lane.isApproved()) {
       lane.fail(SHAPE_CHANGED, false);
     } else {
       lane.tryToEmpty();
@@ -276,7 +274,7 @@ final class LaneLifecycle {
   private static boolean empty(LaneState lane) {
     LaneRestarter.resume(lane);
     lane.tryToEmpty();
-    if (lane.written) {
+    if (lane.isWritten()) {
       Capture old = lane.capture();
       lane.dropCopy();
       lane.setCapture(new Capture(old.shape(), lane.placement, old.settings(), List.of()));
@@ -285,7 +283,7 @@ final class LaneLifecycle {
       }
       lane.beginCopy(LaneCopy.Mode.RETRACT, 0, lane.emitter.save().digest().rows());
     }
-    return !lane.written;
+    return !lane.isWritten();
   }
 
   private static boolean heeds(LaneState lane, long basis) {

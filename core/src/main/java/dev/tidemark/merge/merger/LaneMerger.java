@@ -144,8 +144,7 @@ final class LaneMerger {
       // table must start again.
       lane.freeze();
       if (lane.emitter.save().digest().equals(Digest.EMPTY)) {
-        lane.emitter.emptied();
-        lane.written = false;
+        lane.noteEmpty();
       }
       return;
     }
@@ -156,7 +155,7 @@ final class LaneMerger {
       lane.interrupt(lane.shard.pos() - 1, LaneState.Damage.LOST);
       return;
     }
-    lane.written = true;
+    lane.noteWritten();
     lane.passBarrier();
     KeyedRepairEmitter corrections =
         high.repair() && KeyedRepairEmitter.appliesTo(lane) ? new KeyedRepairEmitter(lane) : null;
@@ -180,8 +179,7 @@ final class LaneMerger {
       corrections.finish();
     }
     if (copy.isComplete() && copy.retracting()) {
-      lane.emitter.emptied();
-      lane.written = false;
+      lane.noteEmpty();
       lane.move(Transition.FREEZE);
     } else if (copy.isComplete()) {
       lane.move(Transition.COMPLETE);

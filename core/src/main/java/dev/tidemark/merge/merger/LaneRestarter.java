@@ -22,8 +22,7 @@ final class LaneRestarter {
     if (lane.refusedMillis != 0) {
       lane.emitter.jump(lane.refusedMillis);
       lane.refusedMillis = 0;
-      lane.written = true;
-      lane.tryToEmpty();
+      lane.forceTruncate();
     }
   }
 
@@ -32,11 +31,11 @@ final class LaneRestarter {
       return;
     }
     lane.move(Transition.RESNAPSHOT);
-    lane.approved = true;
+    lane.approveNextStart();
     resume(lane);
     if (fresh && lane.isKnown() && lane.canTruncate()) {
       truncate(lane);
-    } else if (fresh && lane.written) {
+    } else if (fresh && lane.isWritten()) {
       lane.abandonOutput();
     }
   }
@@ -65,7 +64,6 @@ final class LaneRestarter {
 
   private static void truncate(LaneState lane) {
     lane.emitter.skipStrays();
-    lane.written = true;
-    lane.tryToEmpty();
+    lane.forceTruncate();
   }
 }

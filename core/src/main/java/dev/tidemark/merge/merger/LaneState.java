@@ -93,10 +93,10 @@ final class LaneState {
   private final EventContinuity following;
 
   /** Whether any lane may have emitted rows. Set by marks alone, so that lanes agree on it. */
-  boolean written;
+  private boolean written;
 
   /** Whether an operator has asked for the next start, and so accepts a change of shape. */
-  boolean approved;
+  private boolean approved;
 
   boolean paused;
 
@@ -420,6 +420,46 @@ final class LaneState {
     LaneCopy.Terms terms =
         new LaneCopy.Terms(generation, mode, frozen, estimatedBytes, estimatedRows);
     setCopy(LaneCopy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
+  }
+
+  boolean isWritten() {
+    return written;
+  }
+
+  /** A chunk counts, so this lane or another may have rows from now on. */
+  void noteWritten() {
+    written = true;
+  }
+
+  /** The records so far add up to nothing, although no truncate has said so. */
+  void noteEmpty() {
+    emitter.emptied();
+    written = false;
+  }
+
+  /** Passes the source's own truncate on. If the table {@code goesOn}, rows may follow at once. */
+  void emitSourceTruncate(boolean goesOn) {
+    emitter.truncate(lane(), true);
+    written = goesOn;
+  }
+
+  /** As {@link #tryToEmpty}, even with no rows, for when seq or pos is about to break its run. */
+  void forceTruncate() {
+    written = true;
+    tryToEmpty();
+  }
+
+  boolean isApproved() {
+    return approved;
+  }
+
+  void approveNextStart() {
+    approved = true;
+  }
+
+  /** An approval holds for one start only. */
+  void useApproval() {
+    approved = false;
   }
 
   /** Empties the output with a truncate record, if it has rows and its format has one. */

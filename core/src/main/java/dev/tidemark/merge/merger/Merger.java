@@ -370,7 +370,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     touch(lane);
     TableState before = lane.state();
-    boolean hadRows = lane.written;
+    boolean hadRows = lane.isWritten();
     Capture described = merging instanceof Entry.Altered && lane.isKnown() ? lane.capture() : null;
     try {
       step.accept(lane);

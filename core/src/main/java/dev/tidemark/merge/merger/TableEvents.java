@@ -43,7 +43,7 @@ final class TableEvents {
 
   /** The lane has left the state {@code before} on account of {@code entry}. */
   void moved(LaneState lane, TableState before, boolean hadRows, @Nullable Entry entry) {
-    String truncated = hadRows && !lane.written ? ", and its output is truncated" : "";
+    String truncated = hadRows && !lane.isWritten() ? ", and its output is truncated" : "";
     String text =
         switch (lane.state()) {
           case PENDING ->

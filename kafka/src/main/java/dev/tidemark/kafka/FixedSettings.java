@@ -1,9 +1,8 @@
-package dev.tidemark.node;
+package dev.tidemark.kafka;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.config.TopicNaming;
 import dev.tidemark.follow.journal.Catalog;
-import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
