@@ -75,3 +75,19 @@ Wrong guesses and failures:
 Reading the link for this turned up a worse fault. A topic counted as missing whenever metadata lacked it,
 also when the answer was late or was for an earlier request. A fence passes over missing topics, so it could
 have overlooked a [lost marker](lost-markers.md). Only a broker's word counts now; `ClusterMapTest` pins that.
+
+## A broker that is cut off from its peers only
+On nine machines, one broker lost the other two for 60 s while its clients could still reach it, and the relay's node lost
+power meanwhile. That node was found silent only after 64 s, once the cut had healed, and all output waited.
+
+The control topics are written with `acks=1`. The deposed leader acknowledged those writes and never showed them, as its followers
+were gone. It also answered every request for metadata, and a stock client asks the broker that it is connected to. So no client
+saw an error, and no node heard its own beats, which rightly stops the clock by which others are found silent.
+
+| option | |
+|---|---|
+| Reconnect when the cluster states stop | It misses the case in which only `_beats` is on that broker. The coordinator would then reconnect alone, and take all others for dead. |
+| `acks=all`, so that writes time out | With one request in flight, a slow follower of any control partition would hold up the beats. Readers would still stay. |
+| Ask two brokers every 2 s which brokers live, and replace a client that uses another (chosen) | It costs each node one small request a second. |
+
+Only the last was built. `CutOffBrokerIT` cuts a broker off from the controller.

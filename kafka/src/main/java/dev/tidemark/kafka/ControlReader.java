@@ -15,6 +15,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
@@ -24,11 +25,12 @@ import org.slf4j.LoggerFactory;
 final class ControlReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlReader.class);
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Map<String, Object> settings;
   private final Set<TopicPartition> followed = new HashSet<>();
+  private volatile KafkaConsumer<byte[], byte[]> consumer;
 
   ControlReader(Pipeline pipeline) {
-    Map<String, Object> settings = connectionSettings(pipeline);
+    settings = connectionSettings(pipeline);
     settings.put("enable.auto.commit", false);
     settings.put("allow.auto.create.topics", false);
     settings.put("auto.offset.reset", "latest");
@@ -38,8 +40,11 @@ final class ControlReader implements AutoCloseable {
     // After a break, old cluster states must arrive together with the ones that overrule them.
     settings.put("max.poll.records", 100_000);
     settings.remove("group.id");
-    consumer =
-        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    consumer = connect(settings);
+  }
+
+  private static KafkaConsumer<byte[], byte[]> connect(Map<String, Object> settings) {
+    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
   /** Control clients give up on a broker, and find it again, much sooner than by default. */
@@ -57,6 +62,37 @@ final class ControlReader implements AutoCloseable {
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     return settings;
+  }
+
+  /**
+   * If it reads from a broker that Kafka has given up, goes on with a new client. Does not wait.
+   */
+  void keepTo(LivingBrokers living) {
+    if (followed.stream().noneMatch(partition -> hasLostLeader(partition, living))) {
+      return;
+    }
+    LOG.info("a broker of the control topics is gone; connecting to the others");
+    KafkaConsumer<byte[], byte[]> next = connect(living.asBootstrap(settings));
+    next.assign(followed);
+    for (TopicPartition partition : followed) {
+      try {
+        next.seek(partition, consumer.position(partition, Duration.ZERO));
+      } catch (TimeoutException | WakeupException e) {
+        // It starts at the end, as any control message may be lost.
+      }
+    }
+    close();
+    consumer = next;
+  }
+
+  private boolean hasLostLeader(TopicPartition partition, LivingBrokers living) {
+    try {
+      return consumer.partitionsFor(partition.topic(), Duration.ZERO).stream()
+          .anyMatch(
+              known -> known.partition() == partition.partition() && living.lackLeader(known));
+    } catch (TimeoutException | WakeupException e) {
+      return false;
+    }
   }
 
   /** Starts at the partition's end, or stops. Does not wait. */

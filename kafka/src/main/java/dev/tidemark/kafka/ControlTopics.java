@@ -11,21 +11,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One node's end of the control topics: {@code _lead} for cluster states and elections, {@code
- * _beats}, and {@code _mail}. They are written outside transactions, so nothing can hide a record,
- * and without retries, as a late message is worth less than none. Any thread may write; one reads.
+ * _beats}, and {@code _mail}. They are written outside transactions, so nothing can hide a record.
+ * Any thread may write; one reads.
  */
 public final class ControlTopics implements AutoCloseable {
   static final String LEAD = "lead";
@@ -39,7 +38,6 @@ public final class ControlTopics implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlTopics.class);
   private static final int MAIL_PARTITIONS = 16;
   private static final int BACKLOG_RECORDS = 50;
-  private static final int LARGEST_LETTER_BYTES = 2 << 20;
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SEEK_TIMEOUT = Duration.ofMillis(150);
 
@@ -53,21 +51,25 @@ public final class ControlTopics implements AutoCloseable {
           "segment.ms", "300000",
           "segment.bytes", Integer.toString(16 << 20),
           "segment.index.bytes", Integer.toString(64 << 10),
-          "max.message.bytes", Integer.toString(LARGEST_LETTER_BYTES),
+          "max.message.bytes", Integer.toString(ControlWriter.LARGEST_MESSAGE_BYTES),
           "flush.messages", Long.toString(Long.MAX_VALUE));
 
   private final byte[] self;
   private final TopicPartition lead;
   private final TopicPartition beats;
   private final TopicPartition mail;
-  private final KafkaProducer<byte[], byte[]> producer;
-  private final Metric throttleMillis;
+  private final List<String> topics;
   private final ControlReader reader;
   private final Pipeline pipeline;
 
   /** When the topics may next be looked for. The maximum while that is being done. */
   private final AtomicLong lookAtNanos = new AtomicLong(System.nanoTime());
 
+  private final AtomicReference<@Nullable LivingBrokers> unheededBrokers = new AtomicReference<>();
+  private final Thread brokerWatch =
+      Thread.ofPlatform().name("control-brokers").daemon().unstarted(this::leaveLostBrokers);
+
+  private volatile ControlWriter writer;
   private volatile boolean closed;
   private boolean readingMail;
   private long nextMailOffset;
@@ -88,35 +90,18 @@ public final class ControlTopics implements AutoCloseable {
     mail =
         new TopicPartition(
             pipeline.createInternal(MAIL, MAIL_PARTITIONS, EXPIRING), mailPartition(node));
-    Map<String, Object> settings = ControlReader.connectionSettings(pipeline);
-    settings.put("acks", "1");
-    settings.put("enable.idempotence", false);
-    settings.put("retries", 0);
-    settings.put("linger.ms", 0);
-    // A node that no longer hears Kafka then falls silent at once, and not five beats later.
-    settings.put("max.in.flight.requests.per.connection", 1);
-    settings.put("delivery.timeout.ms", 3000);
-    settings.put("max.block.ms", 0);
-    settings.put("compression.type", "none");
-    settings.put("buffer.memory", 4 * LARGEST_LETTER_BYTES);
-    settings.put("max.request.size", LARGEST_LETTER_BYTES);
-    settings.put("metadata.max.idle.ms", Long.MAX_VALUE / 2);
-    producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-    throttleMillis =
-        producer.metrics().values().stream()
-            .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
-            .findFirst()
-            .orElseThrow();
+    topics = List.of(lead.topic(), beats.topic(), mail.topic());
+    writer = new ControlWriter(ControlReader.connectionSettings(pipeline), topics);
     reader = new ControlReader(pipeline);
   }
 
   /** Finds the brokers, and hears the latest cluster states. Call it once, before anything else. */
   public void join(Listener listener) {
+    brokerWatch.start();
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     try {
       long end = reader.followFromBehind(lead, BACKLOG_RECORDS, 0, START_TIMEOUT);
-      while (!(knows(lead) && knows(beats) && knows(mail))
-          || reader.position(lead, START_TIMEOUT) < end) {
+      while (!writer.isReady() || reader.position(lead, START_TIMEOUT) < end) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new TimeoutException("no answer in " + START_TIMEOUT.toSeconds() + " s");
         }
@@ -127,42 +112,61 @@ public final class ControlTopics implements AutoCloseable {
     }
   }
 
-  /** Sends never wait, so the producer must have learnt where a topic is beforehand. */
-  private boolean knows(TopicPartition partition) {
-    try {
-      return !producer.partitionsFor(partition.topic()).isEmpty();
-    } catch (TimeoutException e) {
-      return false;
-    }
-  }
-
   public void say(ClusterMessage message) {
     String topic = (message instanceof ClusterMessage.Beat ? beats : lead).topic();
     var record = new ProducerRecord<byte[], byte[]>(topic, 0, null, message.encode());
-    if (throttleMillis.metricValue() instanceof Double millis && millis > 0) {
+    if (writer.isThrottled()) {
       record.headers().add(THROTTLED, null);
     }
-    send(record);
+    writer.send(record, this::lookForTopics);
   }
 
   public void post(String node, MailboxMessage letter) {
-    send(
+    writer.send(
         new ProducerRecord<>(
-            mail.topic(), mailPartition(node), node.getBytes(UTF_8), letter.encode()));
+            mail.topic(), mailPartition(node), node.getBytes(UTF_8), letter.encode()),
+        this::lookForTopics);
   }
 
-  private void send(ProducerRecord<byte[], byte[]> record) {
+  /** See {@link LivingBrokers} for why the clients cannot be left to find that out themselves. */
+  private void leaveLostBrokers() {
     try {
-      var _ =
-          producer.send(
-              record,
-              (_, failure) -> {
-                if (failure != null) {
-                  lookForTopics();
-                }
-              });
-    } catch (KafkaException | IllegalStateException e) {
-      LOG.debug("a control message was lost: {}", e.getMessage());
+      while (!closed) {
+        Thread.sleep(LOOK_INTERVAL);
+        try {
+          LivingBrokers living = pipeline.livingBrokers(lead.topic());
+          if (!living.brokers().isEmpty()) {
+            unheededBrokers.set(living);
+            if (writer.usesOtherThan(living)) {
+              replaceWriter(living);
+            }
+          }
+        } catch (PipelineException | KafkaException | IllegalStateException e) {
+          LOG.debug("the living brokers were not found: {}", e.getMessage());
+        }
+      }
+    } catch (InterruptedException e) {
+      // The node is stopping.
+    }
+  }
+
+  private void replaceWriter(LivingBrokers living) throws InterruptedException {
+    ControlWriter unused =
+        new ControlWriter(living.asBootstrap(ControlReader.connectionSettings(pipeline)), topics);
+    try {
+      long deadlineNanos = System.nanoTime() + LOOK_INTERVAL.toNanos();
+      while (!unused.isReady() && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(10);
+      }
+      synchronized (this) {
+        if (unused.isReady() && !closed) {
+          ControlWriter old = writer;
+          writer = unused;
+          unused = old;
+        }
+      }
+    } finally {
+      unused.close();
     }
   }
 
@@ -177,8 +181,7 @@ public final class ControlTopics implements AutoCloseable {
           .daemon()
           .start(() -> {
             try {
-              List.of(lead, beats, mail)
-                  .forEach(partition -> pipeline.restoreInternal(partition.topic()));
+              topics.forEach(pipeline::restoreInternal);
             } catch (PipelineException e) {
               LOG.debug("the control topics were not found: {}", e.getMessage());
             } finally {
@@ -205,6 +208,10 @@ public final class ControlTopics implements AutoCloseable {
 
   public void poll(long waitMillis, Listener listener) {
     try {
+      LivingBrokers living = unheededBrokers.getAndSet(null);
+      if (living != null) {
+        reader.keepTo(living);
+      }
       reader.poll(waitMillis, record -> dispatch(record, listener));
     } catch (KafkaException e) {
       throw new PipelineException("cannot read the control topics: " + e.getMessage(), e);
@@ -232,10 +239,11 @@ public final class ControlTopics implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     closed = true;
+    brokerWatch.interrupt();
     try (reader) {
-      producer.close(Duration.ofMillis(300));
+      writer.close();
     }
   }
 }

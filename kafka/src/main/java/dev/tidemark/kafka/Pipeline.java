@@ -13,6 +13,7 @@ import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.QuotaProbe;
+import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.readback.KafkaOutputReader;
 import dev.tidemark.kafka.readback.KafkaProgress;
@@ -233,6 +234,11 @@ public final class Pipeline implements AutoCloseable {
   /** Makes a topic of {@link #createInternal} again, if it has been deleted. */
   void restoreInternal(String topic) {
     topics.restore(topic);
+  }
+
+  LivingBrokers livingBrokers(String anyTopic) {
+    return new LivingBrokers(
+        clients.brokerClients().use(client -> TopicMetadata.brokers(client, anyTopic)));
   }
 
   /** Whether the leader of one of these is holding back this Kafka user's writes. */

@@ -54,6 +54,14 @@ public final class TopicMetadata {
     return missing;
   }
 
+  /** The brokers that two of them agree on. One that is cut off still lists itself. */
+  public static List<Node> brokers(BrokerClient brokerClient, String anyTopic) {
+    List<MetadataResponse> answers = ofTwo(brokerClient, List.of(anyTopic));
+    return answers.getFirst().brokers().stream()
+        .filter(answers.getLast().brokers()::contains)
+        .toList();
+  }
+
   /** Two brokers', or the only one's. A broker that is cut off with this node is not enough. */
   static List<MetadataResponse> ofTwo(BrokerClient brokerClient, List<String> topics) {
     Retries retries = brokerClient.retries("ask two brokers about " + topics.getFirst());

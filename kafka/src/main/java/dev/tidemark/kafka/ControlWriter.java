@@ -1,0 +1,95 @@
+package dev.tidemark.kafka;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes control messages, from any thread. It never waits and never retries, as a late message is
+ * worth less than none.
+ */
+final class ControlWriter implements AutoCloseable {
+  static final int LARGEST_MESSAGE_BYTES = 2 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ControlWriter.class);
+
+  private final List<String> topics;
+  private final KafkaProducer<byte[], byte[]> producer;
+  private final Metric throttleMillis;
+
+  ControlWriter(Map<String, Object> settings, List<String> topics) {
+    this.topics = topics;
+    settings.put("acks", "1");
+    settings.put("enable.idempotence", false);
+    settings.put("retries", 0);
+    settings.put("linger.ms", 0);
+    // A node that no longer hears Kafka then falls silent at once, and not five beats later.
+    settings.put("max.in.flight.requests.per.connection", 1);
+    settings.put("delivery.timeout.ms", 3000);
+    settings.put("max.block.ms", 0);
+    settings.put("compression.type", "none");
+    settings.put("buffer.memory", 4 * LARGEST_MESSAGE_BYTES);
+    settings.put("max.request.size", LARGEST_MESSAGE_BYTES);
+    settings.put("metadata.max.idle.ms", Long.MAX_VALUE / 2);
+    producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    throttleMillis =
+        producer.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  /** Sends never wait, so it must have learnt where the topics are. Asking sets that going. */
+  boolean isReady() {
+    return topics.stream().filter(topic -> partitions(topic).isEmpty()).toList().isEmpty();
+  }
+
+  /** Whether it would send any message to a broker that is not among these. */
+  boolean usesOtherThan(LivingBrokers living) {
+    return topics.stream()
+        .flatMap(topic -> partitions(topic).stream())
+        .anyMatch(living::lackLeader);
+  }
+
+  /** Whether a quota has lately held it back. */
+  boolean isThrottled() {
+    return throttleMillis.metricValue() instanceof Double millis && millis > 0;
+  }
+
+  void send(ProducerRecord<byte[], byte[]> record, Runnable ifLost) {
+    try {
+      var _ =
+          producer.send(
+              record,
+              (_, failure) -> {
+                if (failure != null) {
+                  ifLost.run();
+                }
+              });
+    } catch (KafkaException | IllegalStateException e) {
+      LOG.debug("a control message was lost: {}", e.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ofMillis(300));
+  }
+
+  private List<PartitionInfo> partitions(String topic) {
+    try {
+      return producer.partitionsFor(topic);
+    } catch (TimeoutException e) {
+      return List.of();
+    }
+  }
+}
