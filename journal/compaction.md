@@ -35,5 +35,6 @@ Setting `min.compaction.lag.ms` to an hour would have hidden most of these, but 
 
 ## What is left
 - One reader reads a lane's whole output for a repair. For other tables several share that work.
-- After `resnapshot --fresh`, rows that were deleted while the table had failed get no tombstone.
+- After `resnapshot --fresh`, rows that were deleted while the table had failed get no tombstone. A repair could
+  find them, but its deletes would take rows out of a digest that never counted them. Deleting the older records instead would take events from consumers that are behind.
 - The simulator does not compact. `CompactionIT` runs a broker that compacts several times a second.

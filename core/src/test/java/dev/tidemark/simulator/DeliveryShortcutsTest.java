@@ -33,11 +33,7 @@ class DeliveryShortcutsTest {
         "!recent || !known.entrySet().containsAll(leaders.entrySet())",
         "false"),
     TRUST_AN_OLD_ANSWER("REGAIN_REPLICA", "merge/delivery/Lease", "!recent || ", ""),
-    RESEND_TO_ANY_REPLICA(
-        "DELETE_TAIL DELETE_BEFORE_A_BATCH",
-        "merge/delivery/Lease",
-        "!now.equals(before)",
-        "false"),
+    RESEND_TO_ANY_REPLICA("DELETE_TAIL", "merge/delivery/Lease", "!now.equals(before)", "false"),
     PLAIN_TO_AN_UNNAMED_TOPIC("DELETE_TAIL", "merge/delivery/Delivery", "nameTopics(turn) || ", ""),
     PLAIN_IN_THE_LAST_EPOCHS(
         "RUN_OUT_OF_EPOCHS LOSE_CHECKPOINTS",

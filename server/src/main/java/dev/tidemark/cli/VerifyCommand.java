@@ -60,12 +60,7 @@ final class VerifyCommand implements Callable<Integer> {
         case Finding.Exact table -> {
           exact++;
           rows += table.rows();
-          if (table.leftOut() > 0) {
-            out.println(
-                Units.printable(
-                    "%s: %s changed while Kafka was compacting, and could not be compared"
-                        .formatted(table.table(), Units.count(table.leftOut(), "row"))));
-          }
+          table.notes().forEach(note -> out.println(Units.printable(table.table() + ": " + note)));
           if (table.byDigest()) {
             out.println(
                 Units.printable(

@@ -8,6 +8,7 @@ import dev.tidemark.output.TopicReader;
 import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.output.encoding.CompactedReplay;
 import dev.tidemark.output.encoding.LatestByKey;
+import dev.tidemark.status.Units;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,11 +27,15 @@ final class CompactedAudit implements AutoCloseable {
   /** Ranks rise with offsets up to here. From the top they fall, for the unseen records. */
   private static final long UNSEEN = Long.MAX_VALUE / 2;
 
+  /** Stands for a record from before a fresh copy. No row with a key is empty. */
+  private static final Slice LEFT_BEHIND = Slice.utf8("");
+
   private final Capture capture;
   private final LatestByKey rows;
   private final UnaryOperator<Slice> keys;
   private final List<Lane> lanes = new ArrayList<>();
   private long leftOut;
+  private long leftBehind;
 
   CompactedAudit(Capture capture, LatestByKey rows) {
     this.capture = capture;
@@ -42,6 +47,7 @@ final class CompactedAudit implements AutoCloseable {
   final class Lane {
     private final CompactedReplay replay;
     private final Predicate<OutputRow> seen;
+    private final long firstSeq;
     private final long startSeq;
     private long seq;
     private int holes;
@@ -49,13 +55,21 @@ final class CompactedAudit implements AutoCloseable {
     Lane(LaneProgress start, Predicate<OutputRow> seen) {
       this.seen = seen;
       replay = new CompactedReplay(capture, start.firstSeq(), this::put);
+      firstSeq = start.firstSeq();
       startSeq = start.seq();
       seq = startSeq;
       lanes.add(this);
     }
 
-    CompactedReplay replay() {
-      return replay;
+    void accept(TopicReader.Stored record) {
+      if (record.key() != null && record.lastSeq() >= 0 && record.lastSeq() < firstSeq) {
+        rows.put(record.key(), record.offset(), record.value() == null ? null : LEFT_BEHIND);
+      }
+      replay.accept(record);
+    }
+
+    List<String> flaws() {
+      return replay.flaws();
     }
 
     /** How often it has found records removed that are newer than the round. */
@@ -90,16 +104,30 @@ final class CompactedAudit implements AutoCloseable {
           return;
         }
         key.expected().forEach(row -> sum.add(row, -1));
-        if (key.row() != null) {
+        if (LEFT_BEHIND.equals(key.row())) {
+          leftBehind++;
+        } else if (key.row() != null) {
           sum.add(key.row(), 1);
         }
       });
     }
   }
 
-  /** How many of the source's rows could not be compared. */
-  long leftOut() {
-    return leftOut;
+  /** What an operator must know even if nothing differs. */
+  List<String> notes() {
+    List<String> notes = new ArrayList<>();
+    if (leftOut > 0) {
+      notes.add(
+          Units.count(leftOut, "row")
+              + " changed while Kafka was compacting, and could not be compared");
+    }
+    if (leftBehind > 0) {
+      notes.add(
+          "its topic still has "
+              + Units.count(leftBehind, "key")
+              + " from before its latest copy, which consumers must drop by fresh_seq");
+    }
+    return notes;
   }
 
   @Override

@@ -11,10 +11,9 @@ public sealed interface Finding {
 
   /**
    * The output equals the source. {@code byDigest} if its old records were not there to be read.
-   *
-   * @param leftOut of the rows, those whose records were compacted away while it was verified
    */
-  record Exact(TableName table, long rows, boolean byDigest, long leftOut) implements Finding {}
+  record Exact(TableName table, long rows, boolean byDigest, List<String> notes)
+      implements Finding {}
 
   /**
    * The output is wrong.

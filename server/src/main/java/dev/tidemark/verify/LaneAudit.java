@@ -46,7 +46,7 @@ final class LaneAudit {
     if (byKey == null) {
       replay.accept(record);
     } else {
-      byKey.replay().accept(record);
+      byKey.accept(record);
     }
   }
 
@@ -66,7 +66,7 @@ final class LaneAudit {
     if (byKey == null) {
       replay.expect(lastSeq);
     }
-    List<String> flaws = byKey == null ? replay.flaws() : byKey.replay().flaws();
+    List<String> flaws = byKey == null ? replay.flaws() : byKey.flaws();
     String lane = start.placement().lanes() > 1 ? "lane " + start.lane() + ": " : "";
     return flaws.stream().map(flaw -> lane + flaw).toList();
   }

@@ -125,8 +125,8 @@ final class TableAudit implements AutoCloseable {
     return token != null && token.seesAllBelow(txid);
   }
 
-  long rowsLeftOut() {
-    return compacted == null ? 0 : compacted.leftOut();
+  List<String> notes() {
+    return compacted == null ? List.of() : compacted.notes();
   }
 
   /** A compacted topic does not show why a row is missing. */

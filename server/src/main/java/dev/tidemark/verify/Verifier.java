@@ -207,7 +207,7 @@ public final class Verifier {
     if (audit.obstacle().isPresent()) {
       retry(table, audit.obstacle().get());
     } else if (audit.isExact()) {
-      conclude(new Finding.Exact(name, audit.sourceRows(), table.byDigest, audit.rowsLeftOut()));
+      conclude(new Finding.Exact(name, audit.sourceRows(), table.byDigest, audit.notes()));
     } else if (!table.byDigest && audit.lacksRecords() && access.expires().test(table.placement)) {
       table.byDigest = true;
       table.buckets = 1;

@@ -92,13 +92,30 @@ class CompactionIT extends OnGuardedKafka {
     operator.ok("status", "--wait-live=60");
     assertThat(lastSeq("many")).as("a repair emits only what differs").isEqualTo(end);
 
-    sql("TRUNCATE few; INSERT INTO few VALUES (7, 'seven')");
-    assertThat(operator.ok("verify", "few")).contains("1 row");
-    assertThat(late("few")).isEqualTo(Map.of(7, "seven"));
+    sql("TRUNCATE few; INSERT INTO few VALUES (7, 'seven'), (8, 'eight')");
+    assertThat(operator.ok("verify", "few")).contains("2 rows");
+    assertThat(late("few")).isEqualTo(Map.of(7, "seven", 8, "eight"));
     removeBehindItsBack("few");
     CommandResult verdict = operator.run("verify", "few");
     assertThat(verdict.code()).isEqualTo(1);
     assertThat(verdict.out()).contains("1 row missing", "seven");
+
+    operator.run("resnapshot", "few");
+    assertThat(await("few", "failed")).contains("--fresh");
+    sql("DELETE FROM few WHERE id = 8");
+    operator.ok("resnapshot", "--fresh", "few");
+    operator.ok("status", "--wait-live=60");
+    assertThat(operator.ok("verify", "few")).contains("still has 1 key from before", "fresh_seq");
+    var records = kafka.read(topic("few"));
+    long freshSeq = Long.parseLong(header(records.getLast(), "fresh_seq"));
+    records.removeIf(one -> Long.parseLong(header(one, "seq")) < freshSeq);
+    assertThat(latest(records)).isEqualTo(rows("few"));
+
+    kafka.delete(topic("few"));
+    operator.ok("resnapshot", "--fresh", "few");
+    operator.ok("status", "--wait-live=60");
+    assertThat(late("few")).isEqualTo(rows("few"));
+    assertThat(kafka.setting(topic("few"), "cleanup.policy")).isEqualTo("compact");
   }
 
   @Test
@@ -182,8 +199,12 @@ class CompactionIT extends OnGuardedKafka {
 
   /** What a stock consumer that starts now and goes by Kafka's keys ends up with. */
   private Map<Integer, String> late(String table) {
+    return latest(kafka.read(topic(table)));
+  }
+
+  private static Map<Integer, String> latest(List<ConsumerRecord<String, String>> records) {
     Map<String, String> latest = new HashMap<>();
-    kafka.read(topic(table)).forEach(one -> latest.compute(one.key(), (_, _) -> one.value()));
+    records.forEach(one -> latest.compute(one.key(), (_, _) -> one.value()));
     Map<Integer, String> rows = new HashMap<>();
     for (String value : latest.values()) {
       JsonNode row = JsonMapper.shared().readTree(value).findValue("after");
