@@ -44,13 +44,15 @@ kafka = { bootstrap = "$kafka", embedded = true }
 output.format = "$format"
 [source]
 url = "postgresql://capture@127.0.0.1:$port/postgres"
-max_read_mb_s = 2
+max_read_mb_s = 1
 END
 "$old" check --config config.toml --sql | sql
 "$new" load "${tables[@]}" --rate 1000 --seed 2 &>load.log &
 load=$!
 "$old" up --config config.toml --dir run --nodes 2 --heap-mb 512
-until "$old" status --config config.toml | grep -E '[0-9]{2} live, [0-9]+ copying'; do sleep 1; done
+until state=$("$old" status --config config.toml | grep -E '\([0-9]{2} live'); do sleep 1; done
+echo "$state"
+[[ $state == *copying* ]] || { echo 'the copy ended before the upgrade could begin'; exit 1; }
 
 "$old" down --dir run --keep-broker
 "$new" check --config config.toml --sql | sql
