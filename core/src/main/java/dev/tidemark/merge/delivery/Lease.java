@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * coordinator can make.
  */
 public final class Lease {
-  /** One broker's copy of a partition, in the topic that has this id. */
+  /**
+   * One broker's copy of a partition, in the topic that has this id, of which offsets hold the
+   * hash.
+   */
   public record Replica(Object topicId, int broker) {}
 
   /** This owner must send no more. */
@@ -72,8 +75,10 @@ public final class Lease {
    * @param start gives the partition's first offset
    */
   public void requireResendable(Destination to, Replica before, Replica now, LongSupplier start) {
+    // The offset that was saved may be in an earlier topic of that name.
+    long tail = saved(to).topicId() == now.topicId().hashCode() ? saved(to).offset() : 0;
     if (!now.equals(before)
-        && (!now.topicId().equals(before.topicId()) || start.getAsLong() > saved(to).offset())) {
+        && (!now.topicId().equals(before.topicId()) || start.getAsLong() > tail)) {
       throw new LostException("records that may have been stored were deleted from " + to.topic());
     }
   }

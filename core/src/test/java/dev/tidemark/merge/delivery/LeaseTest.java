@@ -22,7 +22,10 @@ class LeaseTest {
 
   @BeforeEach
   void commit() {
-    lease.prove(0, new Offsets(List.of(1L), new TreeMap<>(Map.of(TOPIC, new Offsets.Next(1, 10)))));
+    lease.prove(
+        0,
+        new Offsets(
+            List.of(1L), new TreeMap<>(Map.of(TOPIC, new Offsets.Next("id".hashCode(), 10)))));
   }
 
   @Test
@@ -43,6 +46,9 @@ class LeaseTest {
     assertThatThrownBy(() -> lease.requireResendable(TOPIC, FIRST, MOVED, () -> 11))
         .isInstanceOf(Lease.LostException.class);
     assertThatThrownBy(() -> lease.requireResendable(TOPIC, FIRST, MADE_AGAIN, () -> 0))
+        .isInstanceOf(Lease.LostException.class);
+    assertThatThrownBy(
+            () -> lease.requireResendable(TOPIC, MADE_AGAIN, new Replica("other id", 2), () -> 1))
         .isInstanceOf(Lease.LostException.class);
   }
 
