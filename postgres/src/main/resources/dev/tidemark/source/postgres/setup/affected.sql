@@ -68,7 +68,8 @@ EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
 END $$;
 
 -- Those of these tables that have got a new file since the counter stood at "since". It wraps
--- around. If it could not be read, that is every table which has ever got one.
+-- around. If it could not be read, that is every table which has ever got one. Reading it ends a
+-- subtransaction, which is slow after a large command, so the next 2^18 ids count without asking.
 CREATE OR REPLACE FUNCTION @name@.rewritten(relations oid[], since bigint) RETURNS oid[]
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off SET enable_bitmapscan = off AS $$
@@ -76,8 +77,9 @@ BEGIN
   RETURN ARRAY(
     SELECT oid FROM pg_class
     WHERE oid = ANY (relations) AND relkind = 'r' AND relfilenode <> oid AND age(xmin) <= 0
-      AND ((relfilenode::bigint - since) & 4294967295
-           <= (SELECT (@name@.next_oid() - since) & 4294967295)) IS NOT FALSE);
+      AND CASE WHEN (relfilenode::bigint - since) & 4294967295 < 262144 THEN true
+          ELSE (relfilenode::bigint - since) & 4294967295
+            <= (SELECT (@name@.next_oid() - since) & 4294967295) END IS NOT FALSE);
 END $$;
 
 -- The triggers of one command pass on what they found in settings that last for the transaction.

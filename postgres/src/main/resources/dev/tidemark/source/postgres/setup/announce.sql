@@ -30,14 +30,20 @@ BEGIN
     SELECT array_agg(oid) FROM pg_class WHERE oid = ANY (relations)
     GROUP BY relnamespace, relkind, relpersistence, relreplident),
   present AS MATERIALIZED (SELECT ARRAY(SELECT unnest(tables) FROM existing) AS ids),
+  columns (tables, place, generated) AS (
+    SELECT array_agg(attrelid), attnum, attgenerated <> '' FROM pg_attribute
+    WHERE attrelid = ANY ((SELECT ids FROM present)::oid[]) AND attnum > 0 AND NOT attisdropped
+    GROUP BY attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attgenerated,
+      atthasmissing, age(xmin) <= 0),
   traits (tables) AS (
     SELECT tables FROM existing
     UNION ALL
-    SELECT array_agg(attrelid) FROM pg_attribute
-    WHERE attrelid = ANY ((SELECT ids FROM present)::oid[]) AND attnum > 0 AND NOT attisdropped
-    GROUP BY attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attgenerated,
-      atthasmissing, age(xmin) <= 0, CASE WHEN attgenerated <> '' THEN (
-        SELECT adbin::text FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum) END
+    SELECT tables FROM columns
+    UNION ALL
+    SELECT expression.* FROM columns, LATERAL (
+      SELECT array_agg(adrelid) FROM pg_attrdef WHERE adrelid = ANY (tables) AND adnum = place
+      GROUP BY adbin::text) expression
+    WHERE generated
     UNION ALL
     SELECT array_agg(indrelid) FROM (
       SELECT DISTINCT indrelid, indisprimary, indimmediate, indnkeyatts, indkey::int2[],
