@@ -27,7 +27,7 @@ class LongScanIT {
   void theSuccessorDoesNotNeedTheJournalOfTheWholeScan() {
     try (Rig rig = scanning(0.3)) {
       long firstOffset = offset(rig, "_journal", OffsetSpec.latest());
-      write(rig, 40_000, 2000);
+      write(rig, 50_000, 2000);
 
       rig.watch()
           .await(
@@ -84,8 +84,7 @@ class LongScanIT {
             server(rig)
                 .execute(
                     "CREATE TABLE scanned AS SELECT n, repeat('x', 1000) FROM generate_series(1, 60000) n",
-                    "CREATE TABLE busy (n int PRIMARY KEY, filler text) WITH (fillfactor = 30)",
-                    "INSERT INTO busy SELECT generate_series(1, " + BATCH_ROWS * 9 / 20 + ")",
+                    "CREATE TABLE busy (n int, filler text)",
                     "ALTER TABLE scanned REPLICA IDENTITY FULL",
                     "ALTER TABLE busy REPLICA IDENTITY FULL",
                     "ANALYZE"));
@@ -97,15 +96,15 @@ class LongScanIT {
 
   /** A tenth of the changes go to the table that is being scanned. */
   private static void write(Rig rig, int changes, int width) {
-    String filler = "rpad(md5(random()::text), %d, 'x')".formatted(width);
+    String insert =
+        "INSERT INTO %s SELECT n, rpad(md5(random()::text), %d, 'x') FROM generate_series(1, %d) n";
     for (int done = 0; done < changes; done += BATCH_ROWS) {
       server(rig)
           .execute(
-              "UPDATE busy SET filler = " + filler,
-              "UPDATE busy SET filler = " + filler,
-              "INSERT INTO scanned SELECT n, %s FROM generate_series(1, %d) n"
-                  .formatted(filler, BATCH_ROWS / 10));
+              insert.formatted("busy", width, BATCH_ROWS * 9 / 10),
+              insert.formatted("scanned", width, BATCH_ROWS / 10));
       if (done % (100 * BATCH_ROWS) == 0) {
+        server(rig).execute("TRUNCATE busy");
         rig.watch().awaitCaughtUp();
       }
     }
