@@ -97,6 +97,10 @@ back and must not reuse a `seq`, and a consumer that is behind needs to hear how
 So what is saved, reported, routed or walked each second is flat. A lane whose rows still stand goes the same way. Its tombstone says so, and
 a later table of that name begins with a truncate, or in `debezium` with `fresh_seq`.
 
+The client library of 0.3.0 knows a table only while the reports list it. One that was stopped while a table was updated and dropped missed all 100
+changes and the `truncate`, with no error. No report can be both flat and complete for it, and a pipeline cannot see who reads it. So one that
+an earlier release began forgets nothing until `output.forget_dropped_tables` is set. The same library then got all 100.
+
 ## A catalog that stays flat
 The catalog's log, and every node's copy of it, still grew by a route, a tombstone and a topic's id for each name. Something must remember each
 name, as a returning one must not reuse a `seq`. But `schemas` already does, for consumers.

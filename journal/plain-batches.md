@@ -93,6 +93,9 @@ a partition asks the coordinator about each transaction's first batch. The simul
 | The epochs run out while the checkpoints are lost, so nobody knows of the old id. | The last 64 owners of an id fence as usual, but keep to transactions, for a minute each. |
 | A `debezium` table's tail is deleted. It had its records written again, as it has no `truncate`. | It is given up like any other, and needs `resnapshot --fresh`. |
 
+The rule for resends first compared the new replica's start with the saved offset alone. Once the simulator deleted tails just as their acknowledgements
+were lost, 4 of 4,000 seeds had a repeat, as that offset could be from an earlier topic of the name.
+
 A write can name a topic's id only from Kafka 4.1 on, so 3.7 to 4.0 went back to transactions, and to their lag. On those, a request that is
 held up while its topic is made again would be stored. A limit on the age of records' timestamps would have the broker enforce the lease,
 but it needs `CreateTime` on every topic and clocks that agree, and it stops nothing within the limit. It was not built.
