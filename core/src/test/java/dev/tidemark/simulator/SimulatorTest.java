@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
@@ -13,47 +14,56 @@ class SimulatorTest {
   /** Thousands on a large machine, in about the same time as a few hundred on a small one. */
   private static final int SEEDS = 100 * Runtime.getRuntime().availableProcessors();
 
+  /** A few hundred seeds can miss a rare branch, so a small machine goes on, up to this many. */
+  private static final int MOST_SEEDS = 3200;
+
+  private static final List<String> RARE_BRANCHES =
+      List.of(
+          "append lost",
+          "batch of tables",
+          "BOUNDARY DELETE",
+          "BOUNDARY INSERT",
+          "change in a gap",
+          "commit inside a transaction",
+          "early",
+          "fenced",
+          "gap",
+          "late start",
+          "refused before its start",
+          "lease waited out",
+          "left out",
+          "marker lost",
+          "plain batch came again",
+          "plain batch fenced",
+          "REPAIR DELETE",
+          "REPAIR READ",
+          "REPAIR TRUNCATE",
+          "resend",
+          "retraction in a later lane",
+          "scan by key",
+          "seq jump",
+          "state FAILED",
+          "state RETIRED",
+          "stray read",
+          "TRUNCATE",
+          "archived window fetched",
+          "window spilled");
+
   @TempDir Path spills;
 
   @Test
   void keepsThePromisesAndReachesTheRareBranches() {
     Map<String, Long> counters = new ConcurrentSkipListMap<>();
-    LongStream.range(0, SEEDS)
-        .parallel()
-        .mapToObj(seed -> Simulation.run(seed, spills))
-        .forEach(run -> run.forEach((what, count) -> counters.merge(what, count, Long::sum)));
+    int next = 0;
+    while (next < MOST_SEEDS && !counters.keySet().containsAll(RARE_BRANCHES)) {
+      LongStream.range(next, next + SEEDS)
+          .parallel()
+          .mapToObj(seed -> Simulation.run(seed, spills))
+          .forEach(run -> run.forEach((what, count) -> counters.merge(what, count, Long::sum)));
+      next += SEEDS;
+    }
 
-    assertThat(counters)
-        .containsKeys(
-            "append lost",
-            "batch of tables",
-            "BOUNDARY DELETE",
-            "BOUNDARY INSERT",
-            "change in a gap",
-            "commit inside a transaction",
-            "early",
-            "fenced",
-            "gap",
-            "late start",
-            "refused before its start",
-            "lease waited out",
-            "left out",
-            "marker lost",
-            "plain batch came again",
-            "plain batch fenced",
-            "REPAIR DELETE",
-            "REPAIR READ",
-            "REPAIR TRUNCATE",
-            "resend",
-            "retraction in a later lane",
-            "scan by key",
-            "seq jump",
-            "state FAILED",
-            "state RETIRED",
-            "stray read",
-            "TRUNCATE",
-            "archived window fetched",
-            "window spilled");
+    assertThat(counters.keySet()).containsAll(RARE_BRANCHES);
   }
 
   @Test

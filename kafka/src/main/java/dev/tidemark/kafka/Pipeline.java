@@ -5,6 +5,7 @@ import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;
@@ -24,7 +25,7 @@ import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
 import dev.tidemark.kafka.staging.KafkaRuns;
 import dev.tidemark.kafka.staging.KafkaStaging;
-import dev.tidemark.kafka.topics.BrokerCapacity;
+import dev.tidemark.kafka.topics.CapacityCheck;
 import dev.tidemark.kafka.topics.CatalogRecovery;
 import dev.tidemark.kafka.topics.KafkaCatalog;
 import dev.tidemark.kafka.topics.SettingsCheck;
@@ -303,7 +304,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   public BrokerCapacity capacity() {
-    return BrokerCapacity.of(clients, topics);
+    return CapacityCheck.of(clients, topics);
   }
 
   /** Changes nothing. Throws if Kafka cannot be reached. */

@@ -1,7 +1,7 @@
 package dev.tidemark.control;
 
 import dev.tidemark.config.Config;
-import dev.tidemark.kafka.topics.BrokerCapacity;
+import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
 import java.util.Comparator;

@@ -1,22 +1,19 @@
 package dev.tidemark.kafka.topics;
 
+import dev.tidemark.kafka.common.BrokerCapacity;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * What a Kafka has to carry a copy with.
- *
- * @param advice broker settings that would speed its replication up, as {@code name=value}
- */
-public record BrokerCapacity(int brokers, int replicas, List<String> advice) {
-  public static final BrokerCapacity EMBEDDED = new BrokerCapacity(1, 1, List.of());
-
+/** Asks the brokers what they have to carry a copy with. */
+public final class CapacityCheck {
   /** A follower gets no more than its receive buffer holds in each round trip to a leader. */
   private static final String RECEIVE_BUFFER = "replica.socket.receive.buffer.bytes";
 
   private static final long AMPLE_BUFFER_BYTES = 1 << 20;
   private static final String FETCHERS = "num.replica.fetchers";
+
+  private CapacityCheck() {}
 
   /** Advises nothing on a setting that it may not read. */
   public static BrokerCapacity of(Clients clients, Topics topics) {
