@@ -1,63 +1,83 @@
 # One controller for the source's room
 
 ## The problem
-Beside 15,000 writes/s the [main trial](../docs/trial.md) stayed at 25 to 40 MB/s, at or under the brake's floor,
-and the writers' p99 still went from 13 to 2,275 ms. Three things were wrong.
+Beside 15,000 writes/s the [main trial](../docs/trial.md) read at 15 to 40 MB/s, at or under the brake's floor, and the
+writers' p99 during the copy was still 60 to 3,500 ms, against 3 to 13 with no node. Two controllers, a brake and a throttle, watched the
+source with different baselines and levers, and one of those levers ended reads. They became one. That alone did not help: the trial
+then took 219 to 372 s, with a p99 of 62 to 884 ms.
 
-- The brake took every bad moment for the copy's doing, and learnt otherwise only after six cuts. On a
-  source whose p99 wanders between 6 and 90 ms by itself, it lived at its floor.
-- It also withheld connections, one for each 64 MB/s. On a real network a connection spends most of its time
-  waiting for Kafka, so one connection did not reach even the floor.
-- The throttle watched the same source for the same aim, with another baseline and another lever. That
-  lever ended reads, scans included.
+## What slows the writers
+We sampled `pg_stat_activity` 50 times a second, and each process's CPU time, beside the writers' latency. The source had 8 virtual cores.
+
+| suspect | finding |
+|---|---|
+| Checkpoints | **The main cause, with no node running too.** Full-page images make 40 to 140 MB/s of log, so a checkpoint ends every 30 to 50 s. It syncs over 10,000 files for 2 to 6 s. If the recycled log segments run out meanwhile, every commit waits while a new one is filled with zeros, for 60 to 200 ms. |
+| The trial | **Unfair.** Its control period of 25 s began just after a forced checkpoint, and so never held the end of one. Every copy held several. |
+| The brake | **It blamed the copy for those stalls**, as each ended during a control period. In one run it was at its floor after a minute, and stayed there. |
+| CPU | **The real limit.** Writers take 1 to 3 cores, following takes 1 with its network, and each 60 MB/s of reading takes 1 more. At 5.5 busy cores, whoever holds the lock on the log waits for a core, and the writers fall behind. |
+| Hint bits | Real. The first read of a changed page logs it whole. With no brake the log grew from about 60 to 100 MB/s, and checkpoints came every 20 s. No reader can avoid that on a primary. |
+| Publishing tables | Real. Each writer searches all its cached plans once for each table. With 3,000 plans, a commit of 50 tables stalled it for 24 to 59 ms, and one of 5 for 6 to 13. |
+| Autovacuum | The source's own. While it analyses hundreds of tables, the writers plan their statements again, and took up to twice the CPU. With no copy that put them over a second behind on the busier hosts. |
+| Snapshots that paused reads hold | A wrong guess. Holding one for 10 s did not change the writers' CPU time. |
+
+With no node at all, the writers' median moved between 0.9 and 3.8 ms within minutes. That is many times the margin that the brake is to keep.
+
+| how the copy ran, one run each | seconds | p99 in ms while copying | while following |
+|---|---|---|---|
+| No brake, about 90 MB/s | over 142 | up to 5,000 for 5 s | |
+| A fixed 55 MiB/s, which was reached | 194 | 1,475 | 16 |
+| Cut only if the strain returns (9bca73c5) | 297 | 125 | 21 |
+| And step aside for a checkpoint's syncs (211484f9), with a usual that was too high | 148 | 77 | 55 |
+
+So no fixed rate will do. Between the bad moments the source bears 60 MB/s or more, and in them it bears nothing.
+[Benchmarks](../docs/benchmarks.md#the-main-trial) has the present figures.
 
 ## Telling the copy's harm from the source's own
-| | |
+| option | verdict |
 |---|---|
-| Cut at once, and regrow fast | The old brake. Every checkpoint costs the rate. |
-| Stop the copy for a moment, and cut if that helps | Not built alone: a bad moment that ends by itself during the stop looks the same as relief. |
-| The same, but cut only at the second finding (chosen) | A bad moment costs one control period of about 3 s. Real harm lasts some seconds longer. |
+| Cut at once, and regrow fast | The first brake. Every checkpoint costs the rate. |
+| Stop the copy for a moment, and cut if that helps | A bad moment that ends by itself during the stop looks the same as relief. |
+| The same, but cut at the second finding in a minute, or the first if it is gross (0356b14) | Two checkpoints are two findings, and each is gross. |
+| Judge the 3 s after a control period, as those were not picked for being bad | In the model it settled at up to 276 MB/s, where 200 is the margin. |
+| Stop, go on at the same rate, and cut only if the strain comes back (chosen) | A bad moment costs its own length. Real harm lasts about a second longer. |
 
-A control period is also the only way to learn what the source does without the copy in the middle of a
-long one. So there is one each minute while writers are seen, which costs the copy 4%.
+Stopping is right in either case, as the copy makes the source's own bad moments worse. So the brake reacts in three rounds of 250 ms,
+where it took three of 500. A checkpoint's syncs can be seen before they hurt, so for those it does not wait for strain at all.
 
-The first version never cut at all. The round in which the copy was being stopped lowered the evidence
-again, so the verdict found nothing to judge. The evidence now stands still once it is proof.
+A control period is also the only way to learn the usual in the middle of a long copy. There is one each minute, which costs 4%.
+Three faults were found only in real runs, and each now has a case in `BrakeTest`.
 
-`BrakeTest` holds the controller to a model with sampling noise and a delay of 300 ms, over ten seeds. At a cliff it uses
-over 65% of the room and is above it for under 10% of the time. With checkpoints for 30 s in every 100 it keeps over 80% of the rate.
+- Writers that are behind stay busy until they have caught up, so their strain became the usual. A control period now waits for that.
+- With few writers, three rounds often dipped by chance, and passed for relief. In the model, asking for a standard error more raised the rate from 410 to 517 of 600 MB/s.
+- Each short stop put off the control period that was due. A usual from the start of the pipeline then lasted for the whole copy.
 
-A third option judged the 3 s after the control period instead of waiting for a second finding, as those rounds are not
-picked for being bad. It was built and dropped: in the model it settled at up to 276 MB/s, where 200 is the margin.
+`BrakeTest` holds the controller to a model with sampling noise and a delay of 300 ms, over ten seeds. Its bounds are tight: over 100 seeds,
+up to 9 fail a case, by a needless cut or a rate that settles too high. The constants were chosen among nine settings with those tests in view.
 
 ## The mean and the tail
 The margin is on the p99, and only the mean can be seen. The first rule, that the mean may lose half the margin, came from pgbench,
-whose p99 was twice its mean. In the trial it is about five times. There that rule kept the copy near 20 MB/s for 300 s, while under a
-fixed cap of 60 MiB/s the p99 between the source's own stalls was 9 to 10 ms, against 7 to 13 with no copy. So the mean
-may also lose the margin of the tail that marks' commits show during control periods. Unbounded, that let the p99 reach
-100 to 300 ms, so the tail counts for at most twice the mean.
+whose p99 was twice its mean. Where the source's own stalls make the p99, a delay to every write is a far smaller part of it. So the mean
+may also lose the margin of the tail that marks' commits show without the copy, counted up to three times the mean. That is up to 35% at the
+default margin. The price is that the p99 of a calm second can double or triple while that of the whole copy hardly moves, so the trial reports both.
 
 ## Starting tables
-For the 30 s in which tables are added to the publication, writers' p99 was 70 to 400 ms, and in one run about 10 ms afterwards at the same rate of
-reading. That work goes on through control periods, so it passed for the source's own. The copy now stays at its least rate meanwhile,
-which gave 28 to 44 ms in four of five samples, and costs about 20 s.
-
-## A backlog is no acquittal
-With all of the above the trial beside writers took 213, 190 and 190 s, and the writers' p99 during it was 221, 3,512 and 988 ms: worse than with 0.3.0. In
-the second run the copy went on at 60 to 70 MB/s for 35 s with the writers seconds behind. The wrong guess was that relief shows within 2 s.
-Writers that are behind stay busy until they have caught up, so their strain became the usual. The model had no queue, and with one it fell 220 s behind.
-
-A control period now lasts until writes are back to the usual, for up to 10 s, and gross strain cuts at the first finding. [Benchmarks](../docs/benchmarks.md#the-main-trial)
-has the result.
+Publishing goes on through control periods, so it would pass for the source's own strain. The copy therefore stays at its least rate meanwhile,
+which costs about 20 s for 4,000 tables. On a source with little room, publishing alone put the writers 0.9 s behind, so it also waits between
+batches while writes take twice the usual. Making it wait in every control period was not built, as a start would then take over twice as long.
 
 ## The lever
 Only the rate. [The first brake](postgresql-writers-latency.md) found that a cap alone left the tail high, as eleven reads filled
-their sockets at once. Reads that share a rate evenly stay in step, so they now take turns of about a chunk.
+their sockets at once. Reads that share a rate evenly stay in step, so they take turns of about a chunk.
 
 A cap was divided among all connections, so a copy that used one of eleven got an eleventh of it. A node's
 readers now share one cap, and the coordinator gives what some nodes leave to those that are held back.
 
+## One brake for each server
+With one brake for all, the primary's checkpoints stopped reads on a standby, and nothing watched the standby itself. A brake inside each
+node would need no messages, but its control periods would not coincide with the other nodes'. So the coordinator runs one for each server. Its sign on a standby is how long
+received log waits for replay. The age of the last replayed commit was turned down, as it includes the difference between two clocks.
+
 ## What it cannot see
-Writers are sampled 20 times a second. With three in a transaction on average, a round of half a second is
-uncertain by a fifth, and a rise of the mean by less than about 15% is seldom proved. Tidemark's own marks
-count as transactions, which hides some more on a source with few writes.
+Writers are sampled 20 times a second. With three in a transaction on average, a round is uncertain by a quarter, and a rise of the mean by less than
+about 15% is seldom proved. Time that writers spend queued in the application is not seen at all, so a source that is overloaded by itself
+still gets reads at the least rate. Tidemark's own marks count as transactions, which hides some more on a source with few writes.
