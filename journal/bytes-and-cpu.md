@@ -2,7 +2,7 @@
 
 ## The problem
 In [the main trial](../docs/trial.md), nodes and brokers received about 1,200 bytes for each row, and the nodes took 13 s of CPU for each
-million rows. The aims were 650 bytes and 6 s, and at best 450 and 3. **The first is met, with 600. CPU is not: it is 8.6 to 9.0 s.**
+million rows. The aims were 650 bytes and 6 s, and at best 450 and 3. **The first is met. CPU is not**, and [the benchmarks](../docs/benchmarks.md#the-main-trial) have both figures.
 
 ## Compression and layout
 One thread, a chunk of 4 MB, the best of twelve passes on a shared machine. `order` and `prose` are the load's rows. `timed` is an
@@ -31,7 +31,8 @@ values follow the key. It was not built, as the merge walks a chunk in hash orde
 
 Of 600 bytes, about 180 come from the source, 255 are three replicas of the output, and 160 are staging, by the ratios above. So 450 needs staging gone altogether.
 A node reads a third of its own shards' chunks, which saves about 20 bytes. Steering all reads to the merger's node would save 40
-more, and leave other nodes' connections idle. It was not built.
+more, and leave other nodes' connections idle. It was built later, with
+other nodes taking what the merger's node has no room for (8fdf49cc), and brought 594 bytes down to 562.
 
 ## CPU
 async-profiler on three nodes, in seconds. Its timer saw about four fifths of what the system counted.
@@ -57,6 +58,39 @@ table grows with time and shards, not with rows, and no item in it is over a ten
 | Writing what a chunk's `json` records share only once (7be9890) | Not measured alone. | Yes |
 
 **A wrong guess:** that the nodes' CPU went into rows. Nearly two thirds went into compiling and coordinating.
+
+## A second round
+The same profile of 43.7 million rows, in seconds. The machines differed: one of the first run's three was about twice as fast as the others,
+and it was gone by the second. So compare shares, not seconds.
+
+| threads | d131773, in 147 s | about 52cb872e, in 125 s |
+|---|---|---|
+| Encoding | 88, of which Zstandard 57 | 101, of which Zstandard 62 |
+| Reading, ordering and staging | 148, of which Zstandard 32 | 147, of which Zstandard 30 |
+| Fetching chunks | 23 | 5 |
+| Compilers | 48 | 50 |
+| Mergers and planners | 70 | 71 |
+| Commits, sending and progress | 48 | 64 |
+| Messages between nodes, and start-up | 40 | 30 |
+| The coordinator's tables | 18 | 8 |
+| The collector, the relay and the rest | 44 | 38 |
+| Of all that, the first touch of memory | 39 | 9 |
+
+The rows alone cost 5.8 s a million on the second set, of which the two compressions are 2.1. Compiling is 1.1 s. The other 4.8 s go
+with time and not with rows: three nodes that copy 4,000 tables spend one to one and a half cores on commits, polls and plans, however slow
+the brokers are. So 6 s needs a faster processor or faster brokers, and 3 s needs one of the compressions gone as well.
+
+| attempt | result | kept |
+|---|---|---|
+| A young generation of 768 MB, and then of an eighth of the heap | 10.1 s a million to 8.7, 8.0 and 7.6 on the same machines. | Yes |
+| Read on the merger's own node | Fetching 23 s to 5, and messages 40 to 30. | Yes |
+| No matches under 7 bytes in staging | Its Zstandard 0.62 to 0.56 µs a row, for 1% more bytes; for `prose` 0.99 to 0.82, for 3%. | Yes |
+| Fewer passes over waiting tables | The coordinator 18 s to 8, and planners 22 to 18. | Yes |
+| Huge pages | Within the noise between two runs. | No |
+| One call to Zstandard for a batch, in place of a stream | 0.90 against 0.95 µs a row. | No |
+| LZ4 for staging | Not built. It would save about 0.5 s, and bring a row to 700 bytes. | No |
+
+**A wrong guess:** that most of the CPU was overhead which could simply be removed. Half of it is rows, and the rest has no item over 4%, but for the compilers.
 
 ## On one machine
 `tidemark bench` on 8 cores, 0.3.0 and 78f9ad8 alternately, each checked exact. Fewer bytes pay for Zstandard even here.

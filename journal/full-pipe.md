@@ -37,11 +37,43 @@ the pace of the slowest broker.
 **The allowance.** It grows while chunks wait no longer than with nothing queued, plus the allowed lag. Three things made
 that estimate too high: each new table measured it afresh behind its neighbours' chunks, it was measured again under
 the other shards' queues, and an allowance that the brake left unused kept growing. It is now one for each shard,
-presumed to be at most 1 s, never taken to be over 3 s, and grows only while it is used.
+and grows only while it is used. [lag-under-load.md](lag-under-load.md) tells how its limits were set.
 
-## Open
-One partition took 11 to 16 MB/s here, about half of a connection. A sender's turn begins with one batch alone and ends with an
-empty pipe. Overlapping turns should nearly double that, but the first batch is what makes the order of the rest safe.
-The largest table alone needs about 70 s at that rate.
+## One partition
+A follower's connection has a window of 126 KB. With a round trip of 5 ms, one TCP stream with those buffers carried 16 to 25 MB/s
+between the brokers, and 50 to 153 MB/s with the system's own. That is the roofline of one partition: about 240,000 rows of 104 bytes a second.
 
-The worst lag beside writers still passes 5 s for moments, mostly while thousands of small tables go out. Its cause was not traced.
+The partition got 13 MB/s. A sender's turn began with one batch alone and ended with an empty pipe, and other partitions' batches
+waited for all of it.
+
+| option | |
+|---|---|
+| `acks=1` for all but a turn's last batch | Not built. Upload and validation would no longer overlap, and a new leader would cost a takeover. |
+| Join a backlog's batches across commits | Not built. A saved offset would then lie inside a batch. |
+| **Write a backlog in the background, and let up to four turns be unfinished** (fab4e458) | One table of 8.7 million rows took 46.8 s instead of 77.6 and 72.7, at 25 MB/s. |
+
+A later run of it took 62 s, when the hosts were busier and the connection slower. `Overlap` was not timed against one batch in
+flight by itself. Alone, a batch of 1.75 MB took 140 to 200 ms, which is about 10 MB/s.
+
+Only fewer bytes could now make one partition faster, and Zstandard has few to give. These are bytes and µs for an `order` row as `json`:
+
+| level 1 | its best window, hash table and match length | level 5 | level 9 | level 13 | level 16 | level 19 |
+|---|---|---|---|---|---|---|
+| 104, 0.9 | 102, 0.9 | 112, 10 | 106, 27 | 103, 148 | 95, 329 | 91, 684 |
+
+## Counting a chunk until it is stored
+In the trial that change gained nothing at first: 126 and 114 s, against 107. Logging every chunk showed why. The largest table's batches took 250 ms,
+its partition was empty half of the time, and yet each chunk "waited" 1.7 s. Most of that was the commit, whose five replicated
+writes pass through the other, busy leaders. With a lower floor for the allowance that table fell to one chunk, and the trial took 227 s.
+
+So a chunk now counts only until Kafka has stored it (3b76725b). The largest table's partition then never ran empty, and the trial
+took 133, 125 and 112 s. The first of these had 12 to 19 MB/s between brokers. One run in between is of no use: one broker's host was overloaded,
+and its connections carried 4 to 8 MB/s.
+
+The trial's output is about 3.9 GB. Three leaders at 16 to 25 MB/s need 52 to 81 s for it, after 8 s of start-up. For the first 25 s
+the brokers are also making 4,000 topics, and each batch of new tables puts a shard's turn into a transaction.
+
+## Many brokers
+On 24 stock brokers, 48 tables went at 580 MB/s with a third of the cores idle. `ss` showed that each leader replicated over exactly two
+of its 23 possible connections, because Kafka gives all of a leader's partitions the same followers. Three brokers led nothing, and one led five tables.
+So the choice of leaders became a choice of all replicas (13793ea7). [scale-runs.md](scale-runs.md#on-disks-and-stock-brokers) has the runs.

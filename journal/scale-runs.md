@@ -160,3 +160,23 @@ one node were up to 4.3 s, and the worst was 10.3 s.
 ## The load beside the store's benchmark
 
 The [store's figures](../docs/store.md#speed) were taken at a load average of 15 to 19, and its 120,000 writes/s at one of 50.
+
+## On disks and stock brokers
+
+These are of 0.4.0, with generated rows as `arrow`, no writes, and machines of 4 cores. Rates are in MB/s of rows, while nearly all tables were being copied.
+
+| build | machines | brokers | tables × lanes | rate | for each node | worst lag, s | checked |
+|---|---|---|---|---|---|---|---|
+| fab4e458 | 24, each with a node and a broker | stock | 6 × 8 | 500 | 21 | 3.5 | No |
+| fab4e458 | the same | stock | 48 × 1 | 560 | 23 | 12.8 | No |
+| fab4e458 | the same | tuned | 48 × 1 | 730 | 30 | 13.1 | No |
+| 52cb872e | 24 nodes and 24 brokers | stock | 48 × 1 | 1,340 | 56 | 7.8 | Exact |
+| 9f62ff46 | the same | stock | 48 × 1 | 1,170 | 49 | 8.5 | No |
+| 9f62ff46 | the same | stock | 72 × 1 | 1,570 | 65 | 8.7 | Exact |
+
+The first three runs led to the [choice of replicas](full-pipe.md#many-brokers). Its gain was not measured apart from that of the
+added machines. A machine with both a node and a broker used three cores at 30 MB/s, of which the network's tunnel took one, so 55 MB/s was out of its reach.
+With 48 tables, nodes and brokers used two to three cores each, and each table went at the pace of its slowest pair of brokers.
+
+Every node that copies reads all shards' progress. With 48 shards that was a sixth of one node's CPU, and it is now polled less often (9f62ff46).
+That did not show in the next run's rate, which was lower: by then some brokers' hosts were short of CPU.

@@ -58,3 +58,14 @@ The simulator's tables were too small to reach the check for cancelling. `BatchJ
 Topics come at 250 a second, so tables are now started from the largest down. Strict priority for the
 table with the most left would keep small tables waiting for days on a large source, so it gets every
 other turn. The gain of the order by itself was not measured.
+
+## The coordinator's pace
+
+With later checks at a table's start, the first copy took 40.6 s, and start marks came at 130 a second. Three things held them back.
+
+- The wait for one batch's leaders kept the next batch from being asked for.
+- A review of all topics ran every five seconds on the same thread. With both mended (db7b29c0), a profiled run took 31.9 s.
+- Tables are published five at a time, to spare the writers. Those that were published already went the same way, twice in a
+  copy and twice more in a repair. That took 19 of the coordinator's 41 busy seconds (0b42f581).
+
+`tidemark trial --repair` now times the repair before the check, so the repairs are checked too.
