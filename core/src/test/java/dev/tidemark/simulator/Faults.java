@@ -123,6 +123,7 @@ final class Faults {
       case RESTORE -> restore();
       case LOSE_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
+        broker.oracle.journalWasLost = true;
         broker.oracle.kafkaLostData = true;
       }
       case LOSE_CHECKPOINTS -> {
@@ -132,6 +133,7 @@ final class Faults {
       }
       case LOSE_CHECKPOINTS_AND_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
+        broker.oracle.journalWasLost = true;
         shard.state = null;
         broker.oracle.kafkaLostData = true;
         inject(Kind.KILL_ALL);
@@ -221,6 +223,7 @@ final class Faults {
   }
 
   private void deleteTail(OutputPartition partition) {
+    broker.oracle.outputWasDeleted = true;
     broker.oracle.kafkaLostData = true;
     if (world.chance(0.3)) {
       partition.recreate();

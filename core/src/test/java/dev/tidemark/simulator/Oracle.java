@@ -63,6 +63,8 @@ final class Oracle {
   private final EventOracle events;
 
   boolean kafkaLostData;
+  boolean outputWasDeleted;
+  boolean journalWasLost;
 
   Oracle(World world, Database database) {
     this.world = world;
@@ -104,7 +106,8 @@ final class Oracle {
         (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
             || (truncate && restored)
             // The rest of a transaction that was committed in part has been given up after a loss.
-            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData)),
+            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData))
+            || (jump && fallsWithinALostTail(sent, mirror)),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
@@ -119,6 +122,18 @@ final class Oracle {
     if (sent.ending() == RecordFlags.EXACT) {
       compare(sent.id(), mirror, sent.lanes(), row.pos(), true);
     }
+  }
+
+  /**
+   * Only the topic and the journal show how far the records since the last report went. If both are
+   * gone, the truncate may fall among those records, but never among the reported ones.
+   */
+  private boolean fallsWithinALostTail(Sent truncate, Mirror mirror) {
+    Mirror reported = counted.getOrDefault(truncate.id(), new Mirror());
+    return outputWasDeleted
+        && journalWasLost
+        && mirror.seq > reported.seq
+        && truncate.row().pos() > reported.pos;
   }
 
   /** P1 and P2: a report vouches for every lane of its shard, changed or not. */
