@@ -146,3 +146,35 @@ limit after every tick. It found three faults in the first version:
   node at a time make a test connection.
 - A timeout on the log's connection: a huge transaction is as silent as a broken network, and
   restarting the relay would begin that transaction again, for ever.
+
+## The times of 0.3.0
+These were taken with `FailoverBenchmark` on 16 cores of a shared machine, before plain batches. A cell gives the store first and PostgreSQL second.
+
+This table gives the worst time from a commit to a `read_committed` consumer, in seconds. Four nodes with 1 GB heaps followed 4,000
+tables into the shared topic. With no fault, the figure was 0.1 to 0.2 on the store and 0.2 to 0.3 on PostgreSQL 18.
+Each cell spans all of its runs, of which there were at least two.
+
+| fault | relay | coordinator | merger |
+|---|---|---|---|
+| `kill -9` | 1.0 to 1.2 / 1.2 to 1.4 | 1.0 to 1.3 / 1.2 to 1.3 | 0.8 to 1.2 / 1.1 to 1.7 |
+| Frozen | 1.0 to 1.2 / 1.3 to 1.5 | 1.0 to 1.1 / 1.1 to 1.3 | 1.0 to 1.1 / 1.1 to 1.3 |
+| Stopped with `SIGTERM` | 0.2 to 0.4 / 0.4 to 0.7 | 0.3 to 0.4 / 0.5 to 0.6 | 0.2 to 0.3 / 0.4 to 0.5 |
+| Cut off from Kafka, both ways or from its replies | 1.0 to 1.2 / 1.1 to 1.7 | 0.9 to 1.1 / 1.1 to 1.4 | 0.9 to 1.4 / 1.0 to 1.4 |
+| Cut off from the source | 1.6 to 1.8 / 2.1 to 2.4 | 0.2 to 0.3 / 0.3 | not run |
+
+The shards on other nodes stayed under 0.4 / 0.7 s, unless the relay had failed. When the failed node
+returned and took its share again, lag stayed under 0.7 / 1.1 s.
+
+**One fault misses the target of 3 s.** If only what the relay sends to PostgreSQL is lost, lag reaches 3.6 to 3.8 s, because the
+successor must send again all that was not confirmed. The proxy that makes this partition also slows that down.
+
+A new relay makes PostgreSQL decode its log again from a restart point. Tidemark has one logged each
+second, which needs PostgreSQL 16 or later. Without that, the failure of a relay can cost
+[over 3 s](#after-detection).
+
+A copy adds to these times. While 64 tables of the store were copied at 100 to 400 MB/s, the worst lag was 1.0 to 1.2 s with no fault,
+1.0 to 1.6 s after a clean stop, and 1.6 to 2.4 s after a death or a freeze.
+
+A machine that dies closes no connection, so Kafka has to notice the silence. In six freezes of one broker among three, at 10,000 writes/s,
+Kafka took 8.0 to 11.1 s to give the broker up. The worst lag was 9.5 to 15.1 s, which is 1.1 to 4.1 s more, and no role
+moved. After that, lag stayed under 0.8 s while the broker was away, and under 1.3 s at its return.
