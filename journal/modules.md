@@ -46,7 +46,7 @@ very large, and says so, since only it knows that moment.
 ## Size
 
 We wanted the service without `lab` to be no larger than in 0.3.0. **It is 46% larger.** The table counts all lines of Java, SQL and the status page under
-`src/main`, at 89ef74f and at 46d2304. The packages of 0.3.0 are counted under the modules that they went to.
+`src/main`, at 89ef74f and at 72d581e. The packages of 0.3.0 are counted under the modules that they went to.
 
 | module | 0.3.0 | 0.4.0 |
 |---|---|---|
@@ -66,15 +66,15 @@ We wanted the service without `lab` to be no larger than in 0.3.0. **It is 46% l
 | PostgreSQL: set-up, triggers and catalog | 1,804 | New partitions with no operator, other publications, upgrades to 18, set-up without a superuser |
 | The merge | 1,749 | Gaps for every lost event, lane states, dropped tables, scans by key, archived windows |
 | Config, commands and status | 1,529 | Misspelt exclusions, templates, the forecast, `--wait-live`, `verify` of compacted topics |
-| Values, formats and the relay | 1,418 | New marks, timelines, keyed repairs |
+| Values, formats and the relay | 1,418 | New marks, timelines, keys for compacted topics |
 | Copying | 1,417 | Batches of small tables, scans of random keys, columnar staging |
 | Cluster and coordinator | 1,085 | A brake for each server, checks of exclusions and start marks |
 
 We had hoped to pay for that with deletions, and found few. [Rehearsal](failure-detection.md#cold-jvms) and
 [the connection gates](connection-limit.md#do-the-gates-still-earn-their-lines) both still gain what they were built for. Only two pieces of code served
 old programs alone: an hourly repeat of fingerprints, and a test for a function that 0.1.0 lacked. A search for methods with no caller found none. A search
-for repeated runs of six lines found 244 pairs, but of the 115 that were not boilerplate, those in the service were fields, constructors and the methods
-of a shared interface. Five small pieces of logic that did exist twice were found by reading, and merged.
+for repeated runs of six lines found 244 pairs, of which 218 were alike only in shape. The three likeliest in the service turned out to be two classes
+with one interface. Seven small pieces of logic that did exist twice were found by reading, and merged.
 
 ## Names
 
