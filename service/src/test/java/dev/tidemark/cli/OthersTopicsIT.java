@@ -72,6 +72,30 @@ class OthersTopicsIT extends OnGuardedKafka {
   }
 
   @Test
+  void aNamedTopicOutsideTheAclsFailsOnlyItsTableUntilItIsGranted() throws Exception {
+    table("named", 10);
+    table("free", 10);
+    String named = "outside-" + name;
+    kafka.create("secret._catalog", 1, 1, Map.of());
+    kafka.allow(
+        new ResourcePattern(ResourceType.TOPIC, "secret.", PatternType.PREFIXED),
+        AclOperation.DESCRIBE);
+    kafka.create(named, 1, 1, Map.of());
+    configure(NODE, "[tables.\"public.named\"]", "topic = '" + named + "'");
+    assertThat(operator.run("check").out()).contains(named, "grant");
+
+    up();
+    await("free", "live");
+    assertThat(await("named", "failed")).contains(named);
+    assertThat(operator.ok("destroy")).contains(topic("free")).doesNotContain(named);
+
+    kafka.allow(
+        new ResourcePattern(ResourceType.TOPIC, named, PatternType.LITERAL), AclOperation.ALL);
+    await("named", "live");
+    operator.ok("verify");
+  }
+
+  @Test
   void aPipelineDoesNotStartOnOthersProgress() throws Exception {
     String progress = name + ".progress";
     kafka.write(progress);

@@ -139,7 +139,7 @@ public final class TableTopicSet {
         });
   }
 
-  /** A problem if any of these topics exists and is another program's. */
+  /** A problem if any of these topics is another program's, or is denied to this user. */
   public List<Problem> check(Collection<String> names) {
     Map<Boolean, List<TopicDescription>> byFixed =
         topics.maker().describe(names).values().stream()
@@ -147,12 +147,21 @@ public final class TableTopicSet {
     Set<String> foreign =
         new TreeSet<>(foreign(requireNonNull(byFixed.get(false)), archivedTopics()));
     foreign.addAll(foreignTopicCheck.begunByOthers(requireNonNull(byFixed.get(true))));
-    return foreign.isEmpty()
-        ? List.of()
-        : List.of(
-            new Problem(
-                SettingsCheck.listed(List.copyOf(foreign)) + ": written to by another program",
-                REMEDY));
+    List<Problem> problems = new ArrayList<>();
+    if (!foreign.isEmpty()) {
+      problems.add(
+          new Problem(
+              SettingsCheck.listed(List.copyOf(foreign)) + ": written to by another program",
+              REMEDY));
+    }
+    List<String> denied = topics.maker().denied(names);
+    if (!denied.isEmpty()) {
+      problems.add(
+          new Problem(
+              SettingsCheck.listed(denied) + ": denied to this Kafka user",
+              "grant it all operations on each"));
+    }
+    return problems;
   }
 
   /** Those of these topics that hold, as far as can be seen, no record of another program. */

@@ -116,6 +116,22 @@ public final class TopicMaker {
     return known(admin.describeTopics(names).topicNameValues(), name -> name);
   }
 
+  /** The topics that this client may not see, whether or not they exist. */
+  List<String> denied(Collection<String> names) {
+    List<String> denied = new ArrayList<>();
+    new TreeMap<>(admin.describeTopics(names).topicNameValues())
+        .forEach((name, result) -> {
+          if (result
+              .toCompletionStage()
+              .handle((_, failure) -> failure instanceof TopicAuthorizationException)
+              .toCompletableFuture()
+              .join()) {
+            denied.add(name);
+          }
+        });
+    return denied;
+  }
+
   /** Leaves out what {@link #describe} does. */
   Map<String, Config> configs(Collection<String> names) {
     return known(
