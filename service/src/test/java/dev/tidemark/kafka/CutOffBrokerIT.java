@@ -15,7 +15,6 @@ import dev.tidemark.testing.TcpProxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Broker 2 loses the controller, which is broker 0, while its clients can still reach it. */
+/** Broker 1 loses the controller, which is broker 0, while its clients can still reach it. */
 class CutOffBrokerIT implements ControlTopics.Listener {
   private static final TopicPartition LEAD = new TopicPartition("p._lead", 0);
 
@@ -36,30 +35,20 @@ class CutOffBrokerIT implements ControlTopics.Listener {
   @Test
   void nodesHearEachOtherAgainOnceKafkaHasReplacedIt(@TempDir Path directory) {
     List<InetSocketAddress> addresses =
-        Stream.generate(CutOffBrokerIT::freeAddress).limit(3).toList();
+        Stream.generate(CutOffBrokerIT::freeAddress).limit(2).toList();
     InetSocketAddress controller = freeAddress();
     List<Broker> brokers = new ArrayList<>();
     try (TcpProxy proxy = new TcpProxy(controller.getPort())) {
-      for (int index = 0; index < 3; index++) {
-        Map<String, String> overrides = new HashMap<>();
-        int port = index == 2 ? proxy.port() : controller.getPort();
-        overrides.put("controller.quorum.voters", "0@127.0.0.1:" + port);
-        if (index > 0) {
-          String listener = "CLIENT://127.0.0.1:" + addresses.get(index).getPort();
-          overrides.putAll(
-              Map.of(
-                  "process.roles",
-                  "broker",
-                  "listeners",
-                  listener,
-                  "advertised.listeners",
-                  listener));
-        }
-        List<InetSocketAddress> controllers = List.of(controller, controller, controller);
-        brokers.add(
-            new Broker(
-                new BrokerSettings(
-                    directory.resolve("b" + index), addresses, controllers, index, overrides)));
+      String first = "CLIENT://" + Addresses.format(addresses.getFirst());
+      String second = "CLIENT://" + Addresses.format(addresses.getLast());
+      String proxied = "127.0.0.1:" + proxy.port();
+      // A broker goes on to the address that the controller advertises, so that is the proxy's too.
+      List<Map<String, String>> overrides =
+          List.of(
+              Map.of("controller.quorum.voters", "0@" + Addresses.format(controller), "advertised.listeners", first + ",CONTROLLER://" + proxied),
+              Map.of("controller.quorum.voters", "0@" + proxied, "process.roles", "broker", "listeners", second, "advertised.listeners", second));
+      for (int index = 0; index < 2; index++) {
+        brokers.add(new Broker(new BrokerSettings(directory.resolve("b" + index), addresses, List.of(controller, controller), index, overrides.get(index))));
       }
       brokers.forEach(Broker::launch);
       brokers.forEach(Broker::awaitReady);
@@ -69,7 +58,7 @@ class CutOffBrokerIT implements ControlTopics.Listener {
               Admin.create(
                   Map.of("bootstrap.servers", "127.0.0.1:" + addresses.getFirst().getPort()));
           ControlTopics control = new ControlTopics(pipeline, "node")) {
-        for (List<Integer> replicas : List.of(List.of(2), List.of(2, 0, 1))) {
+        for (List<Integer> replicas : List.of(List.of(1), List.of(1, 0))) {
           var move = Map.of(LEAD, Optional.of(new NewPartitionReassignment(replicas)));
           Futures.await("move", admin.alterPartitionReassignments(move).all());
           Observe.await(() ->
@@ -81,7 +70,7 @@ class CutOffBrokerIT implements ControlTopics.Listener {
         proxy.cut(TcpProxy.Cut.BOTH);
         Observe.await(() -> {
           ping(control);
-          return Futures.await("look", admin.describeCluster().nodes()).size() == 2;
+          return pipeline.livingBrokers(LEAD.topic()).brokers().size() == 1;
         });
 
         awaitEcho(control);
