@@ -45,10 +45,29 @@ class CutOffBrokerIT implements ControlTopics.Listener {
       // A broker goes on to the address that the controller advertises, so that is the proxy's too.
       List<Map<String, String>> overrides =
           List.of(
-              Map.of("controller.quorum.voters", "0@" + Addresses.format(controller), "advertised.listeners", first + ",CONTROLLER://" + proxied),
-              Map.of("controller.quorum.voters", "0@" + proxied, "process.roles", "broker", "listeners", second, "advertised.listeners", second));
+              Map.of(
+                  "controller.quorum.voters",
+                  "0@" + Addresses.format(controller),
+                  "advertised.listeners",
+                  first + ",CONTROLLER://" + proxied),
+              Map.of(
+                  "controller.quorum.voters",
+                  "0@" + proxied,
+                  "process.roles",
+                  "broker",
+                  "listeners",
+                  second,
+                  "advertised.listeners",
+                  second));
       for (int index = 0; index < 2; index++) {
-        brokers.add(new Broker(new BrokerSettings(directory.resolve("b" + index), addresses, List.of(controller, controller), index, overrides.get(index))));
+        brokers.add(
+            new Broker(
+                new BrokerSettings(
+                    directory.resolve("b" + index),
+                    addresses,
+                    List.of(controller, controller),
+                    index,
+                    overrides.get(index))));
       }
       brokers.forEach(Broker::launch);
       brokers.forEach(Broker::awaitReady);
