@@ -56,7 +56,8 @@ public final class Transactions {
 
   private static final Duration SHORT_RUN = Duration.ofMinutes(1);
   private static final long MAX_MARKER_MILLIS = 20;
-  private static final String SPARE = "-spare";
+  private static final long MAX_LOOK_MILLIS = 50;
+ private static final String SPARE = "-spare";
   private static final int STUCK_LOOKS = 3;
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
 
@@ -79,6 +80,12 @@ public final class Transactions {
 
   /** How long markers have lately taken. Asking for them sooner only loads the brokers. */
   private long markerMillis;
+
+  /**
+   * The least time between two looks at a commit. Its markers and its completion are replicated
+   * writes as its request was, so this is a part of what that took.
+   */
+  private long lookMillis;
 
   /** Fences earlier owners, and returns once their last transaction is settled everywhere. */
   public Transactions(
@@ -180,6 +187,7 @@ public final class Transactions {
             .setProducerEpoch(own.producerEpoch())
             .setCommitted(true);
     Retries retries = brokerClient.retries("commit for " + id());
+ long startNanos = System.nanoTime();
     while (!joined.isEmpty()) {
       AbstractResponse response =
           own.coordinator().ask(new EndTxnRequest.Builder(request, false), retries);
@@ -189,6 +197,7 @@ public final class Transactions {
       } else if (error == Errors.NONE) {
         unsettled = List.copyOf(joined);
         committedNanos = System.nanoTime();
+ lookMillis = Math.min(MAX_LOOK_MILLIS, (committedNanos - startNanos) / 6_000_000);
         lastWasCommit = true;
         overdueLooks = 0;
         joined.clear();
@@ -203,7 +212,8 @@ public final class Transactions {
     settle();
     Retries retries = brokerClient.retries("complete a commit for " + id());
     while (isCompleting()) {
-      retries.failed(Errors.CONCURRENT_TRANSACTIONS);
+ brokerClient.pause(lookMillis);
+ retries.failed(Errors.CONCURRENT_TRANSACTIONS);
       if (isStuck()) {
         changeOver(Set.of());
       }
@@ -225,7 +235,8 @@ public final class Transactions {
       if (!open.isEmpty()) {
         markerMillis =
             Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
-        retries.failed(Errors.CONCURRENT_TRANSACTIONS);
+ brokerClient.pause(lookMillis);
+ retries.failed(Errors.CONCURRENT_TRANSACTIONS);
         if (System.nanoTime() - startNanos > OVERDUE_NANOS && areLost(open)) {
           throw new PipelineException("Kafka lost part of a commit for " + id());
         } else if (isStuck()) {
