@@ -49,7 +49,7 @@ final class FoldJob implements Job {
 
   private boolean add(RunAddress run) {
     RunStore runs = context.ports().runs();
-    Optional<byte[]> index = runs.get(run);
+    Optional<byte[]> index = runs.getIndex(run);
     if (index.isEmpty()) {
       return false;
     }

@@ -16,6 +16,11 @@ public interface RunStore {
   /** Empty if the block is gone for good or damaged. */
   Optional<byte[]> get(RunAddress address);
 
+  /** As {@link #get}, for a block that is small and will be asked for again. */
+  default Optional<byte[]> getIndex(RunAddress address) {
+    return get(address);
+  }
+
   /** Begins to delete all of the shard's blocks. */
   CompletableFuture<Void> clear(int shard);
 }

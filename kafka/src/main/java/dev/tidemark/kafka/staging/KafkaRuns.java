@@ -38,6 +38,7 @@ public final class KafkaRuns implements RunStore {
           TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(Topic.STAGING.segmentBytes()),
           TopicConfig.FILE_DELETE_DELAY_MS_CONFIG, "5000");
 
+  private final RunIndexCache indexes = new RunIndexCache(Runtime.getRuntime().maxMemory() / 256);
   private final Clients clients;
   private final Topics topics;
   private final String topic;
@@ -78,6 +79,11 @@ public final class KafkaRuns implements RunStore {
     return block(clients, partition, address.offset(), this::create)
         .filter(block -> StagingCodec.hash(block) == address.hash())
         .map(Slice::toArray);
+  }
+
+  @Override
+  public Optional<byte[]> getIndex(RunAddress address) {
+    return indexes.get(address, this::get);
   }
 
   /** Empty if it is gone or damaged. */

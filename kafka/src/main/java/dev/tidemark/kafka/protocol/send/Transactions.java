@@ -57,7 +57,7 @@ public final class Transactions {
   private static final Duration SHORT_RUN = Duration.ofMinutes(1);
   private static final long MAX_MARKER_MILLIS = 20;
   private static final long MAX_LOOK_MILLIS = 50;
- private static final String SPARE = "-spare";
+  private static final String SPARE = "-spare";
   private static final int STUCK_LOOKS = 3;
   private static final Logger LOG = LoggerFactory.getLogger(Transactions.class);
 
@@ -187,7 +187,7 @@ public final class Transactions {
             .setProducerEpoch(own.producerEpoch())
             .setCommitted(true);
     Retries retries = brokerClient.retries("commit for " + id());
- long startNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
     while (!joined.isEmpty()) {
       AbstractResponse response =
           own.coordinator().ask(new EndTxnRequest.Builder(request, false), retries);
@@ -197,7 +197,7 @@ public final class Transactions {
       } else if (error == Errors.NONE) {
         unsettled = List.copyOf(joined);
         committedNanos = System.nanoTime();
- lookMillis = Math.min(MAX_LOOK_MILLIS, (committedNanos - startNanos) / 6_000_000);
+        lookMillis = Math.min(MAX_LOOK_MILLIS, (committedNanos - startNanos) / 6_000_000);
         lastWasCommit = true;
         overdueLooks = 0;
         joined.clear();
@@ -212,8 +212,8 @@ public final class Transactions {
     settle();
     Retries retries = brokerClient.retries("complete a commit for " + id());
     while (isCompleting()) {
- brokerClient.pause(lookMillis);
- retries.failed(Errors.CONCURRENT_TRANSACTIONS);
+      brokerClient.pause(lookMillis);
+      retries.failed(Errors.CONCURRENT_TRANSACTIONS);
       if (isStuck()) {
         changeOver(Set.of());
       }
@@ -235,8 +235,8 @@ public final class Transactions {
       if (!open.isEmpty()) {
         markerMillis =
             Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
- brokerClient.pause(lookMillis);
- retries.failed(Errors.CONCURRENT_TRANSACTIONS);
+        brokerClient.pause(lookMillis);
+        retries.failed(Errors.CONCURRENT_TRANSACTIONS);
         if (System.nanoTime() - startNanos > OVERDUE_NANOS && areLost(open)) {
           throw new PipelineException("Kafka lost part of a commit for " + id());
         } else if (isStuck()) {
