@@ -53,7 +53,7 @@ at once, which would slow a copy from a slow or distant source. That case was no
 
 Those figures say more about the machine's load than about the cap. On 16 cores of their own, 1f0da5d gave the giant's shard a p50 of 557 to 647 ms
 and a p99 of 790 to 1,015. [Steering by added lag](scale.md#steering-by-the-lag-that-is-added) makes that wait a setting;
-the [sizing guide](../docs/sizing.md#neighbours) has it at the default.
+[scale-runs.md](scale-runs.md#neighbours) has it at the default.
 
 ## Why a table moves only with its shard
 Moving one table to another shard would free its neighbours altogether. It was designed, and not built: a mark at which the old

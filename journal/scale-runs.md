@@ -2,8 +2,17 @@
 
 These are the full results behind [Sizing](../docs/sizing.md) and [Faults](../docs/faults.md#separate-machines).
 [Running on separate machines](scale.md) tells what was learned from them. The thousand nodes ran a build from just before
-0.1.0, and the other sizing runs builds between 0.1.0 and 0.2.0. So all of them predate Zstandard, the staging that bypasses
-replication, and plain batches. [Sizing](../docs/sizing.md#what-was-measured) describes the machines.
+0.1.0, and the other sizing runs builds between 0.1.0 and 0.2.0. So they predate Zstandard, the staging that bypasses
+replication, and plain batches. Only [the last section](#on-disks-and-stock-brokers) is of 0.4.0.
+
+The trials ran on separate AMD EPYC virtual machines, joined by tunnels that use their cores. With all of them sending at
+once, plain TCP gave each machine 210 to 450 MB/s, and 45 to 140 MB/s between any two. The speed of such machines varies up to
+twofold, and each figure is one run.
+
+Unless a section says otherwise, each machine had 4 cores and 16 GB, and ran a broker and a node with a 4 GB heap. Kafka had three
+replicas, of which two had to be in sync, and **kept its data in memory**. The store and its replicas had further machines. The copied rows
+were [generated](../docs/store.md#generated-tables), so **no source disk was read**. They count as 200 bytes each, and went out as `arrow`.
+"Lag" is the age of the latest commit that a `read_committed` consumer of `progress` had seen for a shard, at its highest in each second.
 
 ## Copy rate against machines
 

@@ -97,7 +97,7 @@ The 58 machines were not timed without writes. For each machine they gave 83% of
 
 ## The curve
 Before these changes, on 4-core machines that also ran the replicas, 3, 8 and 16 gave 68, 161 and 338 MB/s, from a colder start. The
-[present curve](../docs/sizing.md#copy-rate-against-machines) is of 009f8db, its lanes of eb53ba3 (42 lanes: just before it), and the long run of dd50fc0.
+[later curve](scale-runs.md#copy-rate-against-machines) is of 009f8db, its lanes of eb53ba3 (42 lanes: just before it), and the long run of dd50fc0.
 The four smaller clusters ran at the same time, on different machines. In the largest, five times a node was taken for dead and came back.
 
 Why each of 68 machines gave 78% of what each of 12 did was not traced. Its rate was still rising when it was stopped.
