@@ -9,6 +9,7 @@ import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
+import dev.tidemark.kafka.topics.Compaction;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
@@ -177,6 +178,8 @@ public final class Purge {
   }
 
   public void delete() {
+    Compaction.requireDeletable(
+        topics, cuts.keySet().stream().map(TopicPartition::topic).distinct().toList());
     Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
     cuts.forEach(
         (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));

@@ -157,6 +157,28 @@ class CompactionIT extends OnGuardedKafka {
     assertThat(operator.fails(2, "check")).contains("compact", "debezium");
   }
 
+  @Test
+  void anExcludedColumnCanBePurged() throws Exception {
+    table("people", 10);
+    String unhurried = COMPACT.replace("'200'", "'3600000'");
+    configure(GuardedKafka.ADMIN, unhurried);
+    up();
+    operator.ok("status", "--wait-live=60");
+    operator.ok("down");
+    configure(
+        GuardedKafka.ADMIN, unhurried, "[tables.'public.people']\nexclude_columns = ['phone']");
+    up();
+    operator.ok("status", "--wait-live=60");
+
+    assertThat(operator.fails(1, "purge", "--yes")).contains(topic("people"), "[compact,delete]");
+    kafka.set(topic("people"), "cleanup.policy", "compact,delete");
+    operator.ok("purge", "--yes");
+    assertThat(kafka.read(topic("people")))
+        .hasSize(10)
+        .noneMatch(one -> one.value().contains("phone"));
+    assertThat(operator.ok("verify")).isEqualToIgnoringNewLines("Exact: 1 table, 10 rows.");
+  }
+
   private void upTwo() {
     operator.ok("up", "--nodes=2", "--heap-mb=384", "--jvm-option=-XX:TieredStopAtLevel=1");
   }

@@ -3,6 +3,7 @@ package dev.tidemark.kafka.topics;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.model.table.Capture;
 import java.util.Collection;
 import java.util.HashMap;
@@ -56,9 +57,27 @@ public final class Compaction {
                 ::formatted);
   }
 
+  /** Kafka deletes no records from a topic that is only compacted, and does not say why. */
+  public static void requireDeletable(Topics topics, Collection<String> names) {
+    topics
+        .maker()
+        .configs(names)
+        .forEach((topic, config) -> {
+          if (policy(config).equals(CLEANUP_POLICY_COMPACT)) {
+            throw new PipelineException(
+                "cannot delete records from the compacted topic %s; set its cleanup.policy to [compact,delete] first"
+                    .formatted(topic));
+          }
+        });
+  }
+
   static boolean isOn(Config config) {
+    return policy(config).contains(CLEANUP_POLICY_COMPACT);
+  }
+
+  private static String policy(Config config) {
     ConfigEntry policy = config.get(CLEANUP_POLICY_CONFIG);
-    return policy != null && String.valueOf(policy.value()).contains(CLEANUP_POLICY_COMPACT);
+    return policy == null ? "" : String.valueOf(policy.value());
   }
 
   private static void include(Set<String> topics, String topic, boolean member) {
