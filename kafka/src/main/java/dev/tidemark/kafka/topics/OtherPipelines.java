@@ -35,13 +35,12 @@ final class OtherPipelines {
 
   /**
    * A pipeline records a table's placement before it makes the topic, and the topic's id only
-   * afterwards, so a placement is enough to claim a topic that this pipeline has never {@code
-   * used}.
+   * afterwards, so a placement is enough to own a topic that this pipeline has never {@code used}.
    */
-  synchronized Set<String> claimed(Collection<TopicDescription> found, Set<String> used) {
+  synchronized Set<String> owned(Collection<TopicDescription> found, Set<String> used) {
     String own = topics.names().pipeline();
     var named = found.stream().filter(topic -> !topic.name().startsWith(own + ".")).toList();
-    Set<String> claimed = new HashSet<>();
+    Set<String> owned = new HashSet<>();
     for (String name : named.isEmpty() ? Set.<String>of() : topics.list()) {
       if (!name.endsWith(CATALOG_SUFFIX) || name.equals(own + CATALOG_SUFFIX)) {
         continue;
@@ -55,13 +54,13 @@ final class OtherPipelines {
         wanted.removeAll(used);
         named.stream()
             .filter(one -> wanted.contains(one.name()) || one.topicId().equals(ids.get(one.name())))
-            .forEach(one -> claimed.add(one.name()));
+            .forEach(one -> owned.add(one.name()));
       } catch (PipelineException | DamagedDataException | IllegalStateException unreadable) {
         // It is denied to this user, damaged or newer. Its topics' records still speak for them.
         LOG.debug("{} was not read", name, unreadable);
       }
     }
-    return claimed;
+    return owned;
   }
 
   /** It is only read, through this pipeline's clients, so nothing but the name matters. */

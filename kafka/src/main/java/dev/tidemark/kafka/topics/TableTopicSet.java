@@ -242,7 +242,7 @@ public final class TableTopicSet {
             .toList();
     plausible.forEach(topic -> foreign.remove(topic.name()));
     foreign.addAll(foreignTopicCheck.begunByOthers(plausible));
-    foreign.addAll(otherPipelines.claimed(unknown, ownedTopics.keySet()));
+    foreign.addAll(otherPipelines.owned(unknown, ownedTopics.keySet()));
     return foreign;
   }
 
