@@ -39,6 +39,7 @@ final class InFlightLimit {
   private double share = 1;
   private int used = Integer.MAX_VALUE;
   private boolean met;
+  private boolean alone;
   private long restMillis;
 
   InFlightLimit(int addedLagMillis) {
@@ -48,6 +49,11 @@ final class InFlightLimit {
   /** Sets the part of the allowed lag that it aims for. */
   void setShare(double share) {
     this.share = share;
+  }
+
+  /** Sets whether this is the only shard that copies. */
+  void setAlone(boolean alone) {
+    this.alone = alone;
   }
 
   /** Sets how much of the allowance is in use. */
@@ -72,10 +78,11 @@ final class InFlightLimit {
 
   /**
    * A chunk was stored this long after its read had finished. Its commit takes about as long again,
-   * as each of its writes waits behind the same batches in the brokers.
+   * as each of its writes waits behind the same batches in the brokers. A shard that copies alone
+   * keeps one leader busy, which at most a third of those writes pass.
    */
   void stored(long waitedMillis) {
-    merged(2 * waitedMillis);
+    merged(waitedMillis + (alone ? waitedMillis / 3 : waitedMillis));
   }
 
   /** A chunk was committed in every lane this long after its read had finished. */

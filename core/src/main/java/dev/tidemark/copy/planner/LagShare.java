@@ -22,6 +22,10 @@ final class LagShare {
     return most == 0 ? 1 : Math.clamp((double) rowsLeft(progress, shard) / most, LEAST_SHARE, 1);
   }
 
+  static boolean isAlone(ProgressView progress, int shard, int shards) {
+    return IntStream.range(0, shards).allMatch(one -> one == shard || rowsLeft(progress, one) == 0);
+  }
+
   /** Of the shard's lane that has the most. */
   private static long rowsLeft(ProgressView progress, int shard) {
     return progress.shard(shard).stream()

@@ -105,6 +105,7 @@ public final class Planner implements Planning {
     if (!tables.isEmpty() && nowMillis >= nextShareMillis) {
       nextShareMillis = nowMillis + SHARE_MILLIS;
       pace.setShare(LagShare.share(progress, shard, dispatcher.shards()));
+      pace.setAlone(LagShare.isAlone(progress, shard, dispatcher.shards()));
     }
     Optional<TablePlan> scanner = scanner();
     restEndMillis = Math.max(restEndMillis, nowMillis + pace.takeRestMillis());

@@ -69,6 +69,19 @@ class InFlightLimitTest {
   }
 
   @Test
+  void aShardThatCopiesAloneMayKeepItsPartitionBusier() {
+    InFlightLimit among = new InFlightLimit(1_000);
+    InFlightLimit alone = new InFlightLimit(1_000);
+    alone.setAlone(true);
+    for (int chunk = 0; chunk < 2_000; chunk++) {
+      among.stored(300 + 70L * among.chunks(MOST));
+      alone.stored(300 + 70L * alone.chunks(MOST));
+    }
+    assertThat(among.chunks(MOST)).isBetween(9, 11);
+    assertThat(alone.chunks(MOST)).isBetween(15, 18);
+  }
+
+  @Test
   void anAllowanceThatIsNotUsedDoesNotGrow() {
     InFlightLimit pace = new InFlightLimit(300);
     pace.setUsed(5);
