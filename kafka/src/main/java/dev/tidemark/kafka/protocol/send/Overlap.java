@@ -2,6 +2,8 @@ package dev.tidemark.kafka.protocol.send;
 
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -13,9 +15,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a run of one partition's batches in the background, two at a time. A broker takes one
- * request at a time from a connection, so a second connection lets the next batch travel while the
- * last is being replicated. One thread adds to it.
+ * Writes a run of one partition's batches in the background, two or three at a time. A broker takes
+ * one request at a time from a connection, so a second connection lets the next batch travel while
+ * the last is being replicated. One thread adds to it.
  *
  * <p>The batches are numbered, and the first goes alone. Once the broker holds that one, it refuses
  * a batch that overtakes another, so the order is safe whatever the timing. A refused batch is sent
@@ -27,6 +29,15 @@ final class Overlap {
   private record Flight(
       CompletableFuture<Departure> departure, CompletableFuture<Writes.Stored> stored) {}
 
+  /**
+   * A batch that is slower than this spends its time on the network: to the leader, and then to the
+   * followers. A third batch keeps both stretches busy. A faster one mostly waits for the
+   * partition's lock, where batches do not keep their order.
+   */
+  private static final long SLOW_KILOBYTE_NANOS = 40_000;
+
+  private static final int MOST_IN_FLIGHT = 3;
+
   private final Function<EncodedBatch, MemoryRecords> number;
   private final Function<MemoryRecords, Writes.Stored> append;
   private final Executor threads;
@@ -34,8 +45,8 @@ final class Overlap {
   /** The least that a kilobyte has taken, which is about what it takes with none ahead of it. */
   private final AtomicLong kilobyteNanos = new AtomicLong(Long.MAX_VALUE);
 
-  /** The next batch may leave once this is complete. */
-  private CompletableFuture<?> room = CompletableFuture.completedFuture(null);
+  /** The results of the last batches, the newest first. */
+  private final List<CompletableFuture<?>> recent = new ArrayList<>();
 
   private @Nullable Flight last;
 
@@ -53,13 +64,16 @@ final class Overlap {
     Flight before = last;
     CompletableFuture<Departure> departure = new CompletableFuture<>();
     CompletableFuture<Writes.Stored> stored =
-        room.thenApplyAsync(_ -> write(batch, departure, before, release), threads);
+        room().thenApplyAsync(_ -> write(batch, departure, before, release), threads);
     var _ =
         stored.exceptionally(failure -> {
           departure.completeExceptionally(failure);
           return null;
         });
-    room = before == null ? stored : before.stored();
+    recent.addFirst(stored);
+    if (recent.size() > MOST_IN_FLIGHT) {
+      recent.removeLast();
+    }
     last = new Flight(departure, stored);
     return stored;
   }
@@ -67,6 +81,14 @@ final class Overlap {
   /** Whether all that was added is stored. */
   boolean isIdle() {
     return last == null || (last.stored().isDone() && !last.stored().isCompletedExceptionally());
+  }
+
+  /** The next batch may leave once this is complete. Early in a run, that is the first batch. */
+  private CompletableFuture<?> room() {
+    int inFlight = kilobyteNanos.get() > SLOW_KILOBYTE_NANOS ? MOST_IN_FLIGHT : 2;
+    return recent.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : recent.get(Math.min(inFlight, recent.size()) - 1);
   }
 
   private Writes.Stored write(
