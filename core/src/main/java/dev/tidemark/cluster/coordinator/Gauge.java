@@ -31,6 +31,7 @@ final class Gauge {
   private final double ratio;
   private final Deque<Double> quiet = new ArrayDeque<>();
   private double slack;
+  private double resolution = Double.MIN_NORMAL;
   private Mean usual = Mean.NONE;
   private Mean recent = Mean.NONE;
   private Mean suspect = Mean.NONE;
@@ -62,6 +63,11 @@ final class Gauge {
 
   void setSlack(double slack) {
     this.slack = slack;
+  }
+
+  /** A sign that comes from counting moves in steps, and is no surer than one of them. */
+  void setResolution(double resolution) {
+    this.resolution = resolution;
   }
 
   void read(double value, boolean copying) {
@@ -115,7 +121,7 @@ final class Gauge {
 
   /** A copy makes nothing faster, so then the usual value dates from a bad time that is over. */
   boolean low() {
-    return recent.rounds() == CONTROL_ROUNDS && recent.value() * FAR < usual.value();
+    return recent.rounds() == CONTROL_ROUNDS && recent.value() * FAR + resolution < usual.value();
   }
 
   /** Whether the usual value dates from a bad time, which must not excuse the copy for good. */
@@ -134,7 +140,7 @@ final class Gauge {
   boolean staysHigh() {
     double later = latest(CONTROL_ROUNDS / 2).value();
     double earlier = 2 * latest(CONTROL_ROUNDS).value() - later;
-    return Math.max(earlier, later) > FAR * usual.value();
+    return Math.max(earlier, later) > FAR * usual.value() + resolution;
   }
 
   /** Learns from the rounds without the copy. Returns whether it was high, and fell in them. */
@@ -180,6 +186,6 @@ final class Gauge {
   }
 
   private double noise() {
-    return Math.max(Double.MIN_NORMAL, DEVIATION_PER_STEP * step.value());
+    return Math.max(resolution, DEVIATION_PER_STEP * step.value());
   }
 }

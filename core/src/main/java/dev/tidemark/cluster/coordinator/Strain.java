@@ -91,6 +91,7 @@ public final class Strain {
   void endRound(boolean copying) {
     quietRounds = copying ? 0 : quietRounds + 1;
     if (writing.transactions() > 0) {
+      writes.setResolution(SourceGuard.INTERVAL_MILLIS / 1000.0 / writing.transactions());
       writes.read(writing.secondsEach(), copying);
     }
     behind = writing.transactions() > 0 && writes.doubled();

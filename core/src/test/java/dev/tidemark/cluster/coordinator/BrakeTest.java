@@ -33,6 +33,10 @@ class BrakeTest {
   /** In each step. */
   private double transactions = 100;
 
+  /** How many a sample finds, from their mean number. */
+  private DoubleUnaryOperator writers =
+      mean -> Math.max(0, mean + random.nextGaussian() * Math.sqrt(mean));
+
   private DoubleUnaryOperator writeMillis = _ -> 0;
   private DoubleUnaryOperator commitMillis = _ -> 1;
   private DoubleUnaryOperator working = _ -> 4;
@@ -199,6 +203,14 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
+  void writersThatAreSeldomSeenDoNotStarveTheCopy() {
+    transactions = 1;
+    writers = _ -> random.nextDouble() < 0.04 ? 1 : 0;
+    rest(5);
+    assertThat(mean(copy(600))).isGreaterThan(0.85 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
   void aBadTimeThatIsOverExcusesTheCopyNoLonger() {
     writeMillis = _ -> 2;
     rest(5);
@@ -321,8 +333,7 @@ class BrakeTest {
     for (int step = 0; step < rates.length; step++, nowMillis += STEP_MILLIS) {
       long cap = caps.remove() >> 20;
       double rate = cap == 0 ? demand : Math.min(demand, (double) cap);
-      double writers = transactions / 50 * writeMillis.applyAsDouble(rate);
-      double sampled = Math.max(0, writers + random.nextGaussian() * Math.sqrt(writers));
+      double sampled = writers.applyAsDouble(transactions / 50 * writeMillis.applyAsDouble(rate));
       strain.addWriting(new Writing(0.05, 0.05 * sampled, transactions, syncing.getAsBoolean()));
       if (nowMillis % 100 == 0) {
         strain.addCommit((long) (1000 * commitMillis.applyAsDouble(rate)));
