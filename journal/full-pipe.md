@@ -52,8 +52,13 @@ waited for all of it.
 | Join a backlog's batches across commits | Not built. A saved offset would then lie inside a batch. |
 | **Write a backlog in the background, and let up to four turns be unfinished** (fab4e458) | One table of 8.7 million rows took 46.8 s instead of 77.6 and 72.7, at 25 MB/s. |
 
-A later run of it took 62 s, when the hosts were busier and the connection slower. `Overlap` was not timed against one batch in
-flight by itself. Alone, a batch of 1.75 MB took 140 to 200 ms, which is about 10 MB/s.
+On other machines, whose connections carried 27 to 55 MB/s, it took 65 and 58 s, at 17 to 19 MB/s. Our guess was the allowance of chunks, and the
+log showed otherwise: two batches were nearly always in flight. A batch spends about 90 ms a megabyte on its way to the leader, in validation and
+in replication, and only a third of that on the followers' connections. With three in flight, and a larger allowance for a shard that copies alone (e2149597), it took 46 and 49 s.
+The two changes were not timed apart. In the first of those runs the broker refused a few batches that had overtaken another. Where a batch is fast, as on one machine,
+two stay the limit, since [a third was slower there](copy-speed.md).
+
+`Overlap` was not timed against one batch in flight. Alone, a batch of 1.75 MB took 140 to 200 ms, which is about 10 MB/s against 25.
 
 Only fewer bytes could now make one partition faster, and Zstandard has few to give. These are bytes and µs for an `order` row as `json`:
 
