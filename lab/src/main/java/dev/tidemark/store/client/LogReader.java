@@ -36,7 +36,7 @@ public final class LogReader {
   }
 
   /**
-   * Delivers a few hundred kilobytes of whole transactions, waiting at most {@code waitMillis} for
+   * Delivers about a megabyte of whole transactions, waiting at most {@code waitMillis} for
    * the first. Returns whether there were any.
    *
    * @throws StoreException with {@code EXPIRED} if the next commit is gone

@@ -29,8 +29,11 @@ import java.nio.file.Path;
 record LogFile(Path path, long start) {
   static final String SUFFIX = ".log";
 
-  /** Small enough to stay in a core's cache, and to be an ordinary object in a small heap. */
-  static final int READ_BYTES = 256 << 10;
+  /**
+   * A client gets this much for each round trip. 60,000 writes/s are 16 MB/s, so with less a relay
+   * whose round trips take over 15 ms would fall behind for good.
+   */
+  static final int READ_BYTES = 1 << 20;
 
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 21;
