@@ -12,10 +12,13 @@ package dev.tidemark.copy.planner;
  */
 final class InFlightLimit {
   /**
-   * Every shard has this many on their way whatever they wait for, and all shards share Kafka. More
+   * Every shard has this much on its way whatever it waits for, and all shards share Kafka. More
    * would be a queue of seconds in front of a broker that leads several busy tables.
    */
-  private static final int FEWEST = 1;
+  private static final long LEAST_BYTES = 4 << 20;
+
+  /** Tiny chunks cost the brokers by their number. */
+  private static final int MOST_OF_FEWEST = 8;
 
   private static final int AT_FIRST = 3;
   private static final int AVERAGED = 8;
@@ -31,8 +34,9 @@ final class InFlightLimit {
   private static final long LONGEST_REST_MILLIS = 2000;
 
   private final int addedLagMillis;
-  private double chunks = AT_FIRST;
-  private int ceiling = AT_FIRST;
+  private final int fewest;
+  private double chunks;
+  private int ceiling;
   private long merged;
   private double recentMillis;
   private double unqueuedMillis = LONGEST_WAY_MILLIS;
@@ -42,8 +46,11 @@ final class InFlightLimit {
   private boolean alone;
   private long restMillis;
 
-  InFlightLimit(int addedLagMillis) {
+  InFlightLimit(int addedLagMillis, long chunkBytes) {
     this.addedLagMillis = addedLagMillis;
+    fewest = Math.clamp(LEAST_BYTES / chunkBytes, 1, MOST_OF_FEWEST);
+    ceiling = Math.max(AT_FIRST, fewest);
+    chunks = ceiling;
   }
 
   /** Sets the part of the allowed lag that it aims for. */
@@ -71,7 +78,7 @@ final class InFlightLimit {
    * reaches zero, so by itself it cannot answer a Kafka that is slow even with the fewest chunks.
    */
   long takeRestMillis() {
-    long taken = restMillis;
+    long taken = restMillis / fewest;
     restMillis = 0;
     return taken;
   }
@@ -93,7 +100,7 @@ final class InFlightLimit {
     if (merged >= AVERAGED) {
       // The fewest chunks make no queue of their own, so the way is measured afresh.
       unqueuedMillis =
-          Math.min(recentMillis, chunks <= FEWEST ? LONGEST_WAY_MILLIS : unqueuedMillis);
+          Math.min(recentMillis, chunks <= fewest ? LONGEST_WAY_MILLIS : unqueuedMillis);
     }
     double excessMillis = waitedMillis - LONGEST_WAY_MILLIS - 1.5 * addedLagMillis;
     restMillis = Math.clamp((long) excessMillis, restMillis, LONGEST_REST_MILLIS);
@@ -106,6 +113,6 @@ final class InFlightLimit {
       return;
     }
     // The allowance can double in a round until the limit has been met, and is then eased.
-    chunks = Math.clamp(chunks + (met ? room / 3 : room), FEWEST, ceiling);
+    chunks = Math.clamp(chunks + (met ? room / 3 : room), fewest, ceiling);
   }
 }

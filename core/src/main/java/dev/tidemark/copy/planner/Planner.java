@@ -74,7 +74,7 @@ public final class Planner implements Planning {
     this.progress = progress;
     this.runs = runs;
     this.chunkBytes = chunkBytes;
-    pace = new InFlightLimit(addedLagMillis);
+    pace = new InFlightLimit(addedLagMillis, chunkBytes);
     mergedSmall = new UnstoredBytes(chunkBytes);
     dispatcher = new TaskDispatcher(shard, mailbox, random);
   }
@@ -125,7 +125,7 @@ public final class Planner implements Planning {
   private void see(List<CopyView> copies, long pos) {
     Map<TableName, TablePlan> gone = tables;
     if (gone.isEmpty()) {
-      pace = new InFlightLimit(addedLagMillis);
+      pace = new InFlightLimit(addedLagMillis, chunkBytes);
     }
     tables = new LinkedHashMap<>();
     for (CopyView view : copies) {

@@ -8,15 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class InFlightLimitTest {
   private static final int MOST = 128;
+  private static final long CHUNK_BYTES = 4 << 20;
 
   @Test
   void growsToTheCapWhileNothingWaits() {
-    assertThat(settle(new InFlightLimit(300), 10_000, 50)).isEqualTo(MOST);
+    assertThat(settle(new InFlightLimit(300, CHUNK_BYTES), 10_000, 50)).isEqualTo(MOST);
   }
 
   @Test
   void keepsUnderHalfASecondOfWorkInFrontOfSlowMergers() {
-    InFlightLimit pace = new InFlightLimit(300);
+    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
     assertThat(settle(pace, 40, 50)).isBetween(12, 20);
     assertThat(settle(pace, 10, 50)).isBetween(3, 5);
     assertThat(settle(pace, 10_000, 50)).isEqualTo(MOST);
@@ -24,36 +25,36 @@ class InFlightLimitTest {
 
   @Test
   void neverStopsTheCopy() {
-    assertThat(settle(new InFlightLimit(300), 1, 50)).isPositive();
+    assertThat(settle(new InFlightLimit(300, CHUNK_BYTES), 1, 50)).isPositive();
   }
 
   @Test
   void allowsForALongWayWithNothingQueued() {
-    assertThat(settle(new InFlightLimit(300), 10_000, 1_100)).isEqualTo(MOST);
+    assertThat(settle(new InFlightLimit(300, CHUNK_BYTES), 10_000, 1_100)).isEqualTo(MOST);
   }
 
   @Test
   void recoversFromLagThatTheCopyDoesNotCause() {
-    InFlightLimit pace = new InFlightLimit(300);
+    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
     settle(pace, 10_000, 50);
     assertThat(settle(pace, 10_000, 1_000)).isGreaterThan(MOST / 2);
   }
 
   @Test
   void aLargerAllowanceOfLagKeepsMoreInFlight() {
-    assertThat(settle(new InFlightLimit(2_000), 40, 50)).isBetween(80, 90);
+    assertThat(settle(new InFlightLimit(2_000, CHUNK_BYTES), 40, 50)).isBetween(80, 90);
   }
 
   @Test
   void aShardWithLessLeftKeepsFewerInFlight() {
-    InFlightLimit pace = new InFlightLimit(2_000);
+    InFlightLimit pace = new InFlightLimit(2_000, CHUNK_BYTES);
     pace.setShare(0.3);
     assertThat(settle(pace, 40, 50)).isBetween(24, 34);
   }
 
   @Test
   void doesNotTakeTheQueueThatItStartsBehindForTheLengthOfTheWay() {
-    InFlightLimit pace = new InFlightLimit(300);
+    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
     int atFirst = pace.chunks(MOST);
     for (int chunk = 0; chunk < atFirst; chunk++) {
       pace.merged(3_000);
@@ -63,15 +64,15 @@ class InFlightLimitTest {
 
   @Test
   void doesNotTakeAnEmptyFirstReadForTheLengthOfTheWay() {
-    InFlightLimit pace = new InFlightLimit(1_000);
+    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
     pace.merged(10);
     assertThat(settle(pace, 10, 600)).isGreaterThan(12);
   }
 
   @Test
   void aShardThatCopiesAloneMayKeepItsPartitionBusier() {
-    InFlightLimit among = new InFlightLimit(1_000);
-    InFlightLimit alone = new InFlightLimit(1_000);
+    InFlightLimit among = new InFlightLimit(1_000, CHUNK_BYTES);
+    InFlightLimit alone = new InFlightLimit(1_000, CHUNK_BYTES);
     alone.setAlone(true);
     for (int chunk = 0; chunk < 2_000; chunk++) {
       among.stored(300 + 70L * among.chunks(MOST));
@@ -83,19 +84,20 @@ class InFlightLimitTest {
 
   @Test
   void anAllowanceThatIsNotUsedDoesNotGrow() {
-    InFlightLimit pace = new InFlightLimit(300);
+    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
     pace.setUsed(5);
     assertThat(settle(pace, 10_000, 50)).isBetween(10, 11);
   }
 
   @Test
   void addsNothingToALagThatIsNearThePromise() {
-    assertThat(settle(new InFlightLimit(1_000), 10_000, 4_500)).isEqualTo(1);
+    assertThat(settle(new InFlightLimit(1_000, CHUNK_BYTES), 10_000, 4_500)).isEqualTo(1);
   }
 
   @Test
   void shardsThatShareASlowBrokerDoNotBuildOnEachOthersQueue() {
-    List<InFlightLimit> shards = Stream.generate(() -> new InFlightLimit(1_000)).limit(8).toList();
+    List<InFlightLimit> shards =
+        Stream.generate(() -> new InFlightLimit(1_000, CHUNK_BYTES)).limit(8).toList();
     long waitMillis = 0;
     for (int chunk = 0; chunk < 20_000; chunk++) {
       waitMillis = 500 + 125L * shards.stream().mapToInt(shard -> shard.chunks(MOST)).sum();
@@ -106,7 +108,7 @@ class InFlightLimitTest {
 
   @Test
   void leavesHalfOfTheAllowedLagToTheCommitThatFollowsAStoredChunk() {
-    InFlightLimit pace = new InFlightLimit(2_000);
+    InFlightLimit pace = new InFlightLimit(2_000, CHUNK_BYTES);
     for (int chunk = 0; chunk < 20_000; chunk++) {
       pace.stored(50 + 25L * pace.chunks(MOST));
     }
@@ -115,7 +117,7 @@ class InFlightLimitTest {
 
   @Test
   void givesUpALargeAllowanceWithinARound() {
-    InFlightLimit pace = new InFlightLimit(1_000);
+    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
     for (int left = settle(pace, 10_000, 50); left > 0; left--) {
       pace.merged(5_000);
     }
@@ -123,8 +125,15 @@ class InFlightLimitTest {
   }
 
   @Test
+  void smallChunksGetTheSameLeastBytes() {
+    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES / 8);
+    assertThat(settle(pace, 10_000, 4_500)).isEqualTo(8);
+    assertThat(pace.takeRestMillis()).isEqualTo(250);
+  }
+
+  @Test
   void restsForAsLongAsAChunkWaitedFarTooLong() {
-    InFlightLimit pace = new InFlightLimit(1_000);
+    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
     pace.merged(2_400);
     assertThat(pace.takeRestMillis()).isZero();
 

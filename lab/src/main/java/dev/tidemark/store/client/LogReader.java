@@ -36,8 +36,8 @@ public final class LogReader {
   }
 
   /**
-   * Delivers about a megabyte of whole transactions, waiting at most {@code waitMillis} for
-   * the first. Returns whether there were any.
+   * Delivers about a megabyte of whole transactions, waiting at most {@code waitMillis} for the
+   * first. Returns whether there were any.
    *
    * @throws StoreException with {@code EXPIRED} if the next commit is gone
    */
