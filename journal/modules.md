@@ -46,29 +46,29 @@ very large, and says so, since only it knows that moment.
 ## Size
 
 We wanted the service without `lab` to be no larger than in 0.3.0. **It is 46% larger.** The table counts all lines of Java, SQL and the status page under
-`src/main`, at 89ef74f and at 72d581e. The packages of 0.3.0 are counted under the modules that they went to.
+`src/main`, at 89ef74f and at 448cce8. The packages of 0.3.0 are counted under the modules that they went to.
 
 | module | 0.3.0 | 0.4.0 |
 |---|---|---|
-| `core` | 18,585 | 25,422 |
-| `kafka` | 7,258 | 12,430 |
+| `core` | 18,585 | 25,453 |
+| `kafka` | 7,258 | 12,557 |
 | `postgres` | 4,897 | 9,046 |
 | `server` | 6,934 | 8,007 |
-| **the service** | **37,674** | **54,905** |
-| the same without comments, imports and blank lines | 25,698 | 37,242 |
-| `lab` and `checker` | 15,833 | 18,480 |
+| **the service** | **37,674** | **55,063** |
+| the same without comments, imports and blank lines | 25,698 | 37,349 |
+| `lab` and `checker` | 15,833 | 18,483 |
 
 | area | lines added | mainly for |
 |---|---|---|
-| Delivery to Kafka | 3,497 | Plain batches with their fencing and tails, and staging that bypasses replication |
-| Topics | 2,387 | Topics of other programs, replicas, hosted Kafka, compaction, topic templates, `purge` |
+| Delivery to Kafka | 3,578 | Plain batches with their fencing and tails, and staging that bypasses replication |
+| Topics | 2,433 | Topics of other programs, replicas, hosted Kafka, compaction, topic templates, `purge` |
 | PostgreSQL: the rest | 2,345 | Reads from standbys, failover, URLs with several hosts, encrypted marks, small tables in one query |
 | PostgreSQL: set-up, triggers and catalog | 1,804 | New partitions with no operator, other publications, upgrades to 18, set-up without a superuser |
 | The merge | 1,749 | Gaps for every lost event, lane states, dropped tables, scans by key, archived windows |
 | Config, commands and status | 1,529 | Misspelt exclusions, templates, the forecast, `--wait-live`, `verify` of compacted topics |
+| Copying | 1,441 | Batches of small tables, scans of random keys, columnar staging |
 | Values, formats and the relay | 1,418 | New marks, timelines, keys for compacted topics |
-| Copying | 1,417 | Batches of small tables, scans of random keys, columnar staging |
-| Cluster and coordinator | 1,085 | A brake for each server, checks of exclusions and start marks |
+| Cluster and coordinator | 1,092 | A brake for each server, checks of exclusions and start marks |
 
 We had hoped to pay for that with deletions, and found few. [Rehearsal](failure-detection.md#cold-jvms) and
 [the connection gates](connection-limit.md#do-the-gates-still-earn-their-lines) both still gain what they were built for. Only two pieces of code served
