@@ -97,6 +97,7 @@ final class SimulatedProducer implements Takeover.Partitions {
       if (world.stormy && broker.oracle.kafkaLostData && world.chance(0.01)) {
         // A deletion at a random time would hardly ever meet a lost acknowledgement.
         partition.emptyAndMove();
+        broker.oracle.outputWasDeleted = true;
       } else if (answer[0] != null && !(world.stormy && world.chance(10 * world.failureRate))) {
         return answer[0];
       }
