@@ -91,3 +91,9 @@ saw an error, and no node heard its own beats, which rightly stops the clock by 
 | Ask two brokers every 2 s which brokers live, and replace a client that uses another (chosen) | It costs each node one small request a second. |
 
 Only the last was built. `CutOffBrokerIT` cuts a broker off from the controller.
+Its first version passed without the fix, as the broker learnt the controller's own address and went round the test's proxy.
+
+That mended half of it. On the same machines the dead node was then found in 4 to 7 s, but the worst lag was still 40, 64 and 68 s, against 69 to 77.
+The likely cause is that the stock consumers of the journal stay with the deposed leader in the same way, and get empty answers. That is neither
+proven nor fixed. Starting the shard over would be simple, but would also happen when a broker is merely silent, where a takeover can cost 30 s.
+The consumer should be replaced in place, as `ControlReader`'s is.
