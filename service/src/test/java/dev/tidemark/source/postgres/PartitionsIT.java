@@ -89,7 +89,7 @@ class PartitionsIT {
   void notesThatAUserHasWrittenCostNoCopy() {
     database.execute("CREATE TABLE t (id int)");
     Shape shape = database.capture("t");
-    String set = Names.of(database.name).sql("SET @name@.values0 = 'x 99999999999 %d '");
+    String set = Names.of(database.name).sql("SET @name@.values = 'x 99999999999 %d '");
 
     database
         .client()

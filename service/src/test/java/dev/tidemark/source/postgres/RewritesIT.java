@@ -115,6 +115,69 @@ class RewritesIT {
     assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
   }
 
+  @Test
+  void seeARewriteOfAPartitionThatIsNewerThanTheSnapshot() {
+    partition("whole", 1);
+    TestDatabase.Client old =
+        database.client().execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+    database.execute("CREATE TABLE late PARTITION OF whole DEFAULT", "INSERT INTO late VALUES (5)");
+    Shape late = database.capture("late");
+
+    old.execute("ALTER TABLE whole ALTER n TYPE int USING n * 100", "COMMIT");
+
+    assertThat(database.alterations(late)).anyMatch(Altered::imagesChanged);
+    assertThat(database.describe("late")).isInstanceOf(Description.Usable.class);
+  }
+
+  @Test
+  void seeARewriteThatCameThroughAForeignTable() {
+    database.execute(
+        "CREATE FOREIGN DATA WRAPPER nothing",
+        "CREATE SERVER nowhere FOREIGN DATA WRAPPER nothing",
+        "CREATE FOREIGN TABLE parent (n int) SERVER nowhere",
+        "CREATE TABLE t () INHERITS (parent)",
+        "INSERT INTO t VALUES (1)");
+    Shape shape = database.capture("t");
+
+    database.execute("ALTER FOREIGN TABLE parent ADD r float8 DEFAULT random()");
+
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
+  @Test
+  void seeARewriteWhateverAUserHasNoted() {
+    database.execute("CREATE TABLE t AS SELECT 7 AS n");
+    Shape shape = database.capture("t");
+    String note = "SELECT set_config('@name@.first_oid', (lo_create(0)::bigint + 3)::text, false)";
+
+    database.execute(Names.of(database.name).sql(note), "ALTER TABLE t ALTER n TYPE int USING 1");
+
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
+  @Test
+  void leaveAloneAPublicationThatIsNamedLikeASpare() {
+    Names names = Names.of(database.name);
+    partition("whole", 1);
+    String guard = database.query(names.sql("SELECT @name@.guard()"));
+
+    database.execute(
+        "CREATE TABLE theirs (id int)",
+        "ALTER TABLE theirs REPLICA IDENTITY FULL",
+        names.sql("CREATE PUBLICATION \"@name@$mine\" FOR TABLE theirs"),
+        names.sql("SET @name@.spare = '@name@$mine'"),
+        "CREATE TABLE late PARTITION OF whole DEFAULT");
+    Shape theirs = database.capture("theirs");
+    database.execute("INSERT INTO theirs VALUES (1)");
+
+    assertThat(database.query(names.sql("SELECT @name@.guard()"))).isNotNull().isEqualTo(guard);
+    assertThat(database.replay(theirs)).hasSize(1);
+    assertThat(
+            database.query(
+                "SELECT string_agg(tablename, ' ') FROM pg_publication_tables WHERE pubname ~ 'mine'"))
+        .isEqualTo("theirs");
+  }
+
   /** Returns the last partition. */
   private Shape partition(String table, int partitions) {
     database.execute(

@@ -36,13 +36,14 @@ public record ConflictingPublication(String publication, boolean listed) {
             SELECT oid, false FROM pg_publication WHERE puballtables) taken (oid, listed)
           JOIN pg_publication p USING (oid)
           WHERE (pubupdate OR pubdelete)
-            AND split_part(pubname, '$', 1) NOT IN (
-              SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tidemark_')
+            AND pubname::text NOT IN (
+              SELECT concat(nspname, suffix) FROM pg_namespace, %s WHERE nspname ^@ 'tidemark_')
             AND (listed OR EXISTS (
               SELECT FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
                 AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols'))
           ORDER BY listed DESC, pubname LIMIT 1)\
-      """;
+      """
+          .formatted(Names.PUBLICATION_SUFFIXES);
 
   public static Optional<ConflictingPublication> parse(@Nullable String json) {
     return Optional.ofNullable(json)

@@ -51,7 +51,7 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             SELECT concat('logged ', c.relreplident, a.virtual, ARRAY(
               SELECT oid FROM pg_publication_rel WHERE prrelid = c.oid
                 AND prpubid::bigint = ANY (ARRAY(
-                  SELECT oid::bigint FROM pg_publication WHERE split_part(pubname, '$', 1) = '@name@'))))
+                  SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}')))))
             UNION ALL
             SELECT concat('unlogged ', unnest(a.unlogged))
             UNION ALL

@@ -35,7 +35,9 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
   /** Whether {@code c} is in the publication that a parameter names, or in one of its spares. */
   public static final String PUBLISHED =
       "EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication b ON b.oid = prpubid"
-          + " WHERE prrelid = c.oid AND split_part(pubname, '$', 1) = ?)";
+          + " WHERE prrelid = c.oid AND pubname::text = ANY (ARRAY(SELECT concat(?::text, suffix) FROM "
+          + Names.PUBLICATION_SUFFIXES
+          + ")))";
 
   /** The columns of {@code c} that print other objects' names. */
   public static final String NAMING_COLUMNS = columnsOfType("reg[a-z]+|aclitem");

@@ -16,6 +16,12 @@ public record Names(String object) {
   /** How many open transactions can each have added partitions; see spares.sql. */
   public static final int SPARE_PUBLICATIONS = 32;
 
+  /** SQL that yields what follows an {@link #object} in each of its publications' names. */
+  public static final String PUBLICATION_SUFFIXES =
+      "(SELECT '$' || nullif(n, 0) AS suffix FROM generate_series(0, "
+          + SPARE_PUBLICATIONS
+          + ") n) suffixes";
+
   /** Leaves room for a suffix within PostgreSQL's 63 bytes. */
   private static final int PIPELINE_CHARACTERS = 30;
 
@@ -43,9 +49,9 @@ public record Names(String object) {
     return applicationPrefix() + fit(owner, printable, NAME_BYTES - applicationPrefix().length());
   }
 
-  /** Puts the pipeline's name into a statement. Users' text must be added afterwards. */
+  /** Puts the pipeline's names into a statement. Users' text must be added afterwards. */
   public String sql(String template) {
-    return template.replace("@name@", object);
+    return template.replace("@publications@", publications()).replace("@name@", object);
   }
 
   /** Control characters are escaped, so that a name cannot end a comment in a printed script. */

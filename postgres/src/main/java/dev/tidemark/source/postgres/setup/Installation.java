@@ -57,7 +57,8 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
                 UNION ALL SELECT 'publication ' || pubname FROM pg_publication
                 WHERE pubname = '@name@'
                 UNION ALL SELECT count(*) || ' spare publications, named @name@$ and a number'
-                FROM pg_publication WHERE pubname ^@ '@name@$' HAVING count(*) > 0
+                FROM pg_publication WHERE pubname = ANY ('{@publications@}') AND pubname <> '@name@'
+                HAVING count(*) > 0
                 UNION ALL SELECT 'event trigger ' || evtname FROM pg_event_trigger
                 JOIN pg_proc p ON p.oid = evtfoid WHERE pronamespace = to_regnamespace('@name@')
                 UNION ALL SELECT 'schema ' || nspname FROM pg_namespace WHERE nspname = '@name@'

@@ -64,7 +64,6 @@ final class InstallationScript {
             .replace("@parts@", parts)
             .replace("@version@", Integer.toString(VERSION))
             .replace("@spares@", Integer.toString(Names.SPARE_PUBLICATIONS))
-            .replace("@publications@", installation.names().publications())
             .replace("@clash@", ConflictingPublication.SQL)
             .replace(
                 "@first_clash_version@", Integer.toString(ConflictingPublication.FIRST_VERSION))

@@ -67,6 +67,27 @@ EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
   RETURN id;
 END $$;
 
+-- The counter as it stood at the transaction's first command, since commands can nest. Any user can
+-- write the setting, and a later value would hide a rewrite, so it is signed. Null if it is not ours.
+CREATE OR REPLACE FUNCTION @name@.signed(id bigint) RETURNS text LANGUAGE sql AS $$
+  SELECT id || ' ' || encode(sha256(sha256(
+    secret || int8send(pg_current_xact_id()::text::bigint) || int8send(id))), 'hex')
+  FROM @name@.tidemark_state $$;
+
+CREATE OR REPLACE FUNCTION @name@.first_oid() RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  note CONSTANT text := current_setting('@name@.first_oid', true);
+  id CONSTANT bigint := substring(note FROM '^[0-9]{1,10}');
+BEGIN
+  RETURN CASE WHEN note = @name@.signed(id) THEN id END;
+END $$;
+
+-- Above READ COMMITTED, this transaction does not see a child that a table got after its snapshot,
+-- though its commands reach that child. They have locked it, and pg_locks knows no snapshot.
+CREATE OR REPLACE FUNCTION @name@.locked_tables() RETURNS oid[] LANGUAGE sql AS $$
+  SELECT ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
+               AND locktype = 'relation' AND mode = 'AccessExclusiveLock') $$;
+
 -- Those of these tables that have got a new file since the counter stood at "since". It wraps
 -- around. If it could not be read, that is every table which has ever got one. Reading it ends a
 -- subtransaction, which is slow after a large command, so the next 2^18 ids count without asking.
@@ -88,21 +109,14 @@ CREATE OR REPLACE FUNCTION @name@.note(cause text, ids oid[]) RETURNS text LANGU
   FROM concat('@name@.', cause) setting
 $$;
 
--- Any user can write a setting, so this passes over what is no id.
-CREATE OR REPLACE FUNCTION @name@.notes(cause text) RETURNS oid[] LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN ARRAY(
-    SELECT least(note::bigint, 4294967295)::oid
-    FROM string_to_table(current_setting('@name@.' || cause, true), ' ') note
-    WHERE length(note) BETWEEN 1 AND 10 AND ltrim(note, '0123456789') = '');
-END $$;
-
+-- Empties the notes. Any user can write a setting, so this passes over what is no id.
 CREATE OR REPLACE FUNCTION @name@.take_notes(cause text) RETURNS oid[] LANGUAGE plpgsql AS $$
 DECLARE
-  ids CONSTANT oid[] := @name@.notes(cause);
+  notes CONSTANT text := current_setting('@name@.' || cause, true);
 BEGIN
   PERFORM set_config('@name@.' || cause, '', true);
-  RETURN ids;
+  RETURN ARRAY(SELECT least(note::bigint, 4294967295)::oid FROM string_to_table(notes, ' ') note
+               WHERE length(note) BETWEEN 1 AND 10 AND ltrim(note, '0123456789') = '');
 END $$;
 
 -- Each table that was noted, or that one of these objects is part of, and why it is announced.
@@ -128,6 +142,12 @@ BEGIN
   -- A forged note must not have somebody else's table read again, so it counts only if that was altered.
   altered := altered
     || @name@.touched(ARRAY(SELECT unnest(shortened || undefaulted) EXCEPT SELECT unnest(altered)));
+  IF current_setting('transaction_isolation') <> 'read committed' AND (tag = 'ALTER TYPE' OR EXISTS (
+    SELECT FROM pg_class WHERE oid = ANY (parents) AND (relhassubclass OR relkind IN ('p', 'f', 'c'))))
+  THEN
+    altered := altered
+      || @name@.touched(ARRAY(SELECT unnest(@name@.locked_tables()) EXCEPT SELECT unnest(altered)));
+  END IF;
   differing := @name@.dependants('pg_type'::regclass, @name@.row_types(described || altered));
   FOR given IN
     SELECT classid, differs, array_agg(objid) AS ids
@@ -145,9 +165,9 @@ BEGIN
     differing := @name@.family(differing);
     altered := altered || @name@.touched(@name@.family(described));
   END IF;
-  IF tag IN ('ALTER TABLE', 'ALTER TYPE') THEN
+  IF tag IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'ALTER TYPE') THEN
     -- A new file alone, as after SET TABLESPACE, holds the same values.
-    differing := differing || @name@.rewritten(altered, (@name@.notes('first_oid'))[1]::bigint);
+    differing := differing || @name@.rewritten(altered, @name@.first_oid());
   END IF;
   RETURN QUERY SELECT reason, array_agg(relation) FROM (
     SELECT relation, CASE WHEN bool_or(kind = 'differing') THEN 'VALUES'

@@ -10,7 +10,7 @@ BEGIN
       || 'ALTER EVENT TRIGGER %1$I ENABLE ALWAYS;',
     name, event, ' WHEN TAG IN (''' || replace(tags, ', ', ''', ''') || ''')', handler), E'\n')
   INTO missing FROM (VALUES
-    ('@name@_start', 'ddl_command_start', 'ALTER TABLE, ALTER TYPE', 'on_ddl'),
+    ('@name@_start', 'ddl_command_start', 'ALTER TABLE, ALTER FOREIGN TABLE, ALTER TYPE', 'on_ddl'),
     ('@name@_drop', 'sql_drop', NULL, 'on_ddl'),
     ('@name@_end', 'ddl_command_end', 'ALTER TABLE, ALTER TYPE, ALTER DOMAIN, ALTER SCHEMA, '
        'ALTER EXTENSION, ALTER INDEX, ALTER SEQUENCE, ALTER VIEW, CREATE VIEW, '

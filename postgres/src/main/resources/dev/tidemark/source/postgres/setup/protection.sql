@@ -14,7 +14,7 @@ BEGIN
   END IF;
   FOR theirs IN
     SELECT oid, puballtables, to_jsonb(p) ->> 'pubgencols' AS sent FROM pg_publication p
-    WHERE (pubupdate OR pubdelete) AND split_part(pubname, '$', 1) <> '@name@'
+    WHERE (pubupdate OR pubdelete) AND pubname <> ALL ('{@publications@}')
   LOOP
     listed := listed
       || ARRAY(SELECT prrelid FROM pg_publication_rel WHERE prpubid = theirs.oid AND prattrs IS NOT NULL);
@@ -91,7 +91,7 @@ BEGIN
   FOR publication IN
     SELECT pubname FROM (SELECT 's'::"char") older (pubgencols), LATERAL (
       SELECT pubname FROM pg_publication
-      WHERE split_part(pubname, '$', 1) = '@name@' AND pubgencols <> 's') ours
+      WHERE pubname = ANY ('{@publications@}') AND pubgencols <> 's') ours
   LOOP
     EXECUTE format('ALTER PUBLICATION %I SET (publish_generated_columns = stored)', publication);
   END LOOP;
@@ -111,7 +111,7 @@ SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
 BEGIN
   PERFORM @name@.publish_generated_columns();
-  IF NOT EXISTS (SELECT FROM pg_publication WHERE split_part(pubname, '$', 1) <> '@name@') THEN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> ALL ('{@publications@}')) THEN
     RETURN;
   END IF;
   IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands()

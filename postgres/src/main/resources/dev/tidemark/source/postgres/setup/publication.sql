@@ -22,7 +22,7 @@ LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   RETURN (SELECT to_jsonb(r) ->> 'prqual' IS NULL AND to_jsonb(r) ->> 'prattrs' IS NULL
           FROM pg_publication_rel r WHERE r.prrelid = relation
-            AND (SELECT split_part(pubname, '$', 1) FROM pg_publication WHERE oid = r.prpubid) = '@name@'
+            AND (SELECT pubname FROM pg_publication WHERE oid = r.prpubid) = ANY ('{@publications@}')
           LIMIT 1);
 END $$;
 
@@ -33,9 +33,9 @@ LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
   RETURN coalesce(
     (SELECT array_agg(pubname) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-     WHERE prrelid = relation AND split_part(pubname, '$', 1) = '@name@'),
+     WHERE prrelid = relation AND pubname = ANY ('{@publications@}')),
     (SELECT array_agg(pubname) FROM pg_publication
-     WHERE split_part(pubname, '$', 1) = '@name@' AND pg_partition_root(relation) IS NOT NULL
+     WHERE pubname = ANY ('{@publications@}') AND pg_partition_root(relation) IS NOT NULL
        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)),
     '{@name@}');
 END $$;

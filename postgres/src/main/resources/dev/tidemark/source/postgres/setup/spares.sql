@@ -23,7 +23,7 @@ BEGIN
   RETURN NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '@name@'
                        AND since BETWEEN 0 AND 2147483647 AND age(made::xid) <= age(catalog_xmin))
     OR EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-               WHERE pubname ^@ '@name@$');
+               WHERE pubname = ANY ('{@publications@}') AND pubname <> '@name@');
 END $$;
 
 -- False if no spare is free. A transaction with many partitions keeps to the one that it holds.
@@ -34,7 +34,7 @@ DECLARE
   spare name;
 BEGIN
   FOR spare IN
-    SELECT pubname FROM pg_publication WHERE pubname ^@ '@name@$' AND (SELECT @name@.spares_readable())
+    SELECT pubname FROM pg_publication WHERE pubname = ANY ('{@publications@}') AND pubname <> '@name@' AND (SELECT @name@.spares_readable())
     ORDER BY pubname IS DISTINCT FROM held, random()
   LOOP
     BEGIN

@@ -5,7 +5,7 @@ BEGIN
              WHERE NOT rolsuper AND rolname <> current_user
                AND oid IN (SELECT nspowner FROM pg_namespace WHERE nspname = '@name@' UNION ALL
                            SELECT pubowner FROM pg_publication
-                           WHERE split_part(pubname, '$', 1) = '@name@')) THEN
+                           WHERE pubname = ANY ('{@publications@}'))) THEN
     RAISE 'the schema or publication @name@ belongs to another user; drop it first';
   END IF;
 END $$;
@@ -97,7 +97,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.publications() RETURNS bigint[]
 LANGUAGE plpgsql STABLE SET jit = off AS $$
 BEGIN
-  RETURN ARRAY(SELECT oid::bigint FROM pg_publication WHERE split_part(pubname, '$', 1) = '@name@');
+  RETURN ARRAY(SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}'));
 END $$;
 
 -- Changes whenever an event trigger or a publication is touched; null while one is out of order.
@@ -111,7 +111,7 @@ BEGIN
     -- Before version 18 the catalog lacks this column, and the name then means the outer one.
     SELECT ours.* FROM (SELECT 's'::"char") older (pubgencols), LATERAL (
       SELECT oid, xmin FROM pg_publication
-      WHERE split_part(pubname, '$', 1) = '@name@'
+      WHERE pubname = ANY ('{@publications@}')
         AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubgencols = 's') ours) parts
     HAVING count(*) = 4 + @spares@ AND @name@.has_secret());
 END $$;

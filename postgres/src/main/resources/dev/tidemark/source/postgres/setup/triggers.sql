@@ -78,7 +78,7 @@ BEGIN
     FROM (SELECT *, address_names[1]::name AS namespace, address_names[2]::name AS table_name
           FROM pg_event_trigger_dropped_objects()) dropped
     WHERE NOT is_temporary AND (objsubid > 0 OR object_type IN ('table', 'default value', 'table constraint')
-      OR object_type = 'publication relation' AND split_part(address_args[1], '$', 1) = '@name@')
+      OR object_type = 'publication relation' AND address_args[1] = ANY ('{@publications@}'))
     GROUP BY namespace, table_name) tables;
   PERFORM @name@.announce(departed, 'VALUES'),
     @name@.note('values', shortened), @name@.note('default', undefaulted),
@@ -92,8 +92,9 @@ DECLARE
 BEGIN
   CASE event
   WHEN 'ddl_command_start' THEN
-    -- Commands can nest, so the transaction's first one counts for all.
-    PERFORM @name@.note('first_oid', ARRAY[@name@.next_oid()::oid]) WHERE @name@.notes('first_oid') = '{}';
+    IF @name@.first_oid() IS NULL THEN
+      PERFORM set_config('@name@.first_oid', coalesce(@name@.signed(@name@.next_oid()), ''), true);
+    END IF;
     PERFORM set_config('@name@.labels',
       (SELECT coalesce(jsonb_object_agg(oid::text, enumlabel), '{}')::text FROM pg_enum), true)
     WHERE tag = 'ALTER TYPE';
