@@ -18,4 +18,6 @@ again in the coordinator. Each checkpoint also named every column in JSON, and w
 ## Result
 The changes were measured only together, in one run, with no two columns sharing a name. All tables went
 live on two nodes of 256 MB. After a write to each table the histograms showed 97 and 113 MB. One node was
-then killed, and the other carried all of them in 127 MB. `WideTablesIT` repeats all but the kill.
+then killed, and the other carried all of them in 127 MB. `WideTablesIT` repeats that.
+
+The test at first left the kill out, and 0.3.0 then passed it in one run. In a run with the kill, both of its nodes ran out of heap.

@@ -63,6 +63,10 @@ changes too, before the shard emitted anything. The journal could not be trimmed
 - **Archive the window (chosen).** It is only a cache of the journal, so it cannot change the output, and the simulator
   runs it with steps as small as a byte. The others were not built.
 
+`LongScanIT` puts 13.5 million changes into one shard during a scan, which is an hour at a sixteenth of 60,000 writes/s, and a tenth of them go
+to the scanned table. From the kill of the merger until the shard had caught up took 8.0, 7.4 and 10.8 s without the archive, and 1.7, 1.8 and 2.2 s
+with it. The runs alternated, on four cores of a busy machine, and `verify` passed after each. A takeover during the folds was tested, but not timed.
+
 The archive has a topic of its own. `_staging` is trimmed behind the oldest chunk, and `_runs` is emptied by whichever shard plans a scan.
 
 A successor still fetches an index and a block of each part before its first chunk, and there is a part for every 32 MB of
