@@ -108,7 +108,7 @@ name, as a returning one must not reuse a `seq`. But `schemas` already does, for
 - **Let old tombstones expire.** A name that came back would start at 1, and consumers would skip its records as resends.
 - **Read `schemas` for every new table.** That is in the relay's path each day, and grows with the years.
 - **Keep a hash of each name.** It is far smaller, and still grows.
-- **A Bloom filter of 128 KiB, and `schemas` on a hit (chosen).** A false hit costs only a read. With 36,500 names, `NameFilterTest` finds fewer than 25 in 500,000.
+- **A Bloom filter of 128 KiB, and `schemas` on a hit (chosen).** A false hit costs only a read. With 36,500 names, `NameFilterTest` finds fewer than 25 in 500,000. A table takes two, as a review found that another table could otherwise be given its topic.
 
 The coordinator writes a snapshot once 200 tombstones have no lane, keeps the latest 100, and trims the log. The catalog has no fencing, so a snapshot
 counts only at the offset that its writer expected, and a route only if its writer had read the latest snapshot. In `CatalogArchiveIT`, 3,600 dropped names

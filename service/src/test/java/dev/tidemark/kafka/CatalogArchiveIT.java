@@ -1,13 +1,19 @@
 package dev.tidemark.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressJson;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.output.Samples;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +82,28 @@ class CatalogArchiveIT extends OnOneBroker {
         () -> offset(OffsetSpec.latest()) - offset(OffsetSpec.earliest()) < 20);
   }
 
+  @Test
+  void anArchivedTableKeepsItsTopicFromATableOfAnotherName() throws Exception {
+    Catalog catalog = pipeline.catalog();
+    List<Route> days = IntStream.rangeClosed(1, 200).mapToObj(day -> route("day", day)).toList();
+    Placement first = days.getFirst().placement();
+    catalog.add(days);
+    catalog.bury(
+        days.stream().map(day -> Tombstone.of(day.placement(), List.of(day.relation()))).toList());
+    LaneProgress lane = Samples.live(Samples.capture(first, Format.JSON), 5);
+    byte[] report = ProgressJson.encode(new ShardProgress(0, 3, 9, 1, 0, false, List.of(lane)));
+    send("schemas", ("{\"last_report\":" + new String(report, UTF_8) + "}").getBytes(UTF_8));
+    catalog.archive(Set.copyOf(catalog.tombstones().values()));
+    assertThat(catalog.tombstones()).doesNotContainKey(first.table());
+
+    Placement rival =
+        new Placement(new TableName("other", "day1"), first.topic(), false, List.of(0));
+
+    assertThat(catalog.add(List.of(new Route(901, rival))).getFirst().placement().topic())
+        .startsWith(first.topic() + "-");
+    assertThat(catalog.add(List.of(new Route(902, first))).getFirst().placement()).isEqualTo(first);
+  }
+
   /** The last of them is a route whose writer had not read the snapshot before it. */
   @Test
   void savedRecordsOfEachVersionAreRead() throws Exception {
@@ -100,10 +128,13 @@ class CatalogArchiveIT extends OnOneBroker {
   }
 
   private void write(String file) throws Exception {
-    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats", file));
+    send("_catalog", Files.readAllBytes(Path.of("src/test/resources/formats", file)));
+  }
+
+  private void send(String topic, byte[] value) throws Exception {
     var bytes = new ByteArraySerializer();
     try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
-      producer.send(new ProducerRecord<>(name + "._catalog", saved)).get();
+      producer.send(new ProducerRecord<>(name + "." + topic, 0, null, value)).get();
     }
   }
 

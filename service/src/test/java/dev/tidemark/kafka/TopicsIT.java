@@ -45,6 +45,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog, and the making, checking and removing of topics. */
 class TopicsIT extends OnOneBroker {
@@ -200,10 +202,12 @@ class TopicsIT extends OnOneBroker {
     assertThat(topics.get(1)).startsWith(name + ".a-").isEqualTo(topics.get(2));
   }
 
-  @Test
-  void anotherPipelinesEmptyTopicIsNeitherTakenNorDestroyed() {
+  /** The second name is the one that the second pipeline gives the table by default. */
+  @ParameterizedTest
+  @ValueSource(strings = {"named-%s", "%sb.public.t"})
+  void anotherPipelinesEmptyTopicIsNeitherTakenNorDestroyed(String topic) {
     Placement wanted =
-        new Placement(new TableName("public", "t"), "named-" + name, false, List.of(0));
+        new Placement(new TableName("public", "t"), topic.formatted(name), false, List.of(0));
     pipeline.catalog().add(List.of(new Catalog.Route(1, wanted)));
     pipeline.createTopics(List.of(wanted));
 

@@ -77,7 +77,14 @@ final class CatalogState {
   }
 
   boolean mayBeArchived(TableName name) {
-    return !isPlaced(name) && archived.mayHold(name);
+    return !isPlaced(name) && archived.mayHold(name.toString());
+  }
+
+  /**
+   * Whether an archived table may have left records in this topic, which is named as Kafka sees it.
+   */
+  boolean mayBeArchivedTopic(String topic) {
+    return !takenTopics.containsKey(topic) && archived.mayHold(topic);
   }
 
   void apply(CatalogRecord record) {
@@ -126,10 +133,11 @@ final class CatalogState {
     ownedTopics.forEach((topic, id) -> ids.put(topic, id.toString()));
     NameFilter names = new NameFilter(archived.save());
     for (TableName name : idle.subList(0, idle.size() - RECENT_TOMBSTONES)) {
-      names.add(name);
+      names.add(name.toString());
       Placement placement = requireNonNull(kept.remove(name)).placement();
       if (!placement.shared()) {
         ids.remove(placement.topic());
+        names.add(TopicTemplate.asKafkaSees(placement.topic()));
       }
     }
     return Optional.of(

@@ -2,6 +2,7 @@ package dev.tidemark.kafka.topics;
 
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.output.SchemaJson;
@@ -18,7 +19,7 @@ final class DroppedTables {
   private DroppedTables() {}
 
   /** Reads the whole topic. */
-  static Map<TableName, Tombstone> read(Topics topics, Predicate<TableName> wanted) {
+  static Map<TableName, Tombstone> read(Topics topics, Predicate<Placement> wanted) {
     Map<TableName, Tombstone> found = new TreeMap<>();
     for (int shard = 0; shard < topics.shards(); shard++) {
       topics.readAll(
@@ -27,7 +28,7 @@ final class DroppedTables {
           value ->
               SchemaJson.lastReport(value).stream()
                   .flatMap(report -> report.lanes().stream())
-                  .filter(lane -> wanted.test(lane.placement().table()))
+                  .filter(lane -> wanted.test(lane.placement()))
                   .forEach(
                       lane -> found.merge(lane.placement().table(), of(lane), Tombstone::and)));
     }

@@ -3,6 +3,7 @@ package dev.tidemark.kafka.topics;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Epochs;
@@ -125,7 +126,9 @@ public final class KafkaCatalog implements Catalog {
 
   /** Those that it holds no longer. */
   synchronized Map<TableName, Tombstone> archived() {
-    return catchUp().hasArchive() ? DroppedTables.read(topics, state::mayBeArchived) : Map.of();
+    return catchUp().hasArchive()
+        ? DroppedTables.read(topics, table -> state.mayBeArchived(table.table()))
+        : Map.of();
   }
 
   @Override
@@ -153,18 +156,35 @@ public final class KafkaCatalog implements Catalog {
         });
   }
 
-  /** The record that brings back the archived tables of these names, if there are any. */
+  /**
+   * The record that brings back the archived tables with these routes' names or topics, if there
+   * are any. One that is back holds its topic again, so that another table gets a suffix.
+   */
   private Optional<CatalogRecord> namesakes(List<Route> fresh) {
     Set<TableName> names =
         fresh.stream()
             .map(route -> route.placement().table())
             .filter(state::mayBeArchived)
             .collect(Collectors.toSet());
-    if (names.isEmpty()) {
+    Set<String> topicNames =
+        fresh.stream()
+            .map(Route::placement)
+            .filter(table -> !state.isPlaced(table.table()))
+            .map(table -> TopicTemplate.asKafkaSees(table.topic()))
+            .filter(state::mayBeArchivedTopic)
+            .collect(Collectors.toSet());
+    if (names.isEmpty() && topicNames.isEmpty()) {
       return Optional.empty();
     }
     List<Tombstone> found =
-        DroppedTables.read(topics, names::contains).values().stream()
+        DroppedTables.read(
+                topics,
+                table ->
+                    names.contains(table.table())
+                        || topicNames.contains(TopicTemplate.asKafkaSees(table.topic())))
+            .values()
+            .stream()
+            .filter(dead -> !state.isPlaced(dead.placement().table()))
             .map(dead -> dead.withRelations(List.of()))
             .toList();
     Map<String, String> written = new TreeMap<>();

@@ -3,14 +3,13 @@ package dev.tidemark.kafka.topics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.tidemark.model.table.TableName;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
- * A Bloom filter of table names, in 128 KiB. It errs about one name in 50,000 when it holds 36,000,
- * and one in 150 when it holds 100,000. Its bits and hashes are part of the catalog's stored
- * format.
+ * A Bloom filter of the names of tables and topics, in 128 KiB. It errs about one name in 50,000
+ * when it holds 36,000, and one in 150 when it holds 100,000. Its bits and hashes are part of the
+ * catalog's stored format.
  */
 final class NameFilter {
   private static final int BITS = 1 << 20;
@@ -22,11 +21,11 @@ final class NameFilter {
     bits = BitSet.valueOf(saved);
   }
 
-  void add(TableName name) {
+  void add(String name) {
     positions(name).forEach(bits::set);
   }
 
-  boolean mayHold(TableName name) {
+  boolean mayHold(String name) {
     return !isEmpty() && positions(name).allMatch(bits::get);
   }
 
@@ -38,8 +37,8 @@ final class NameFilter {
     return bits.toByteArray();
   }
 
-  private static IntStream positions(TableName name) {
-    byte[] bytes = name.toString().getBytes(UTF_8);
+  private static IntStream positions(String name) {
+    byte[] bytes = name.getBytes(UTF_8);
     return IntStream.range(0, HASHES)
         .map(seed -> Hashing.xxh3_64(seed).hashBytesToInt(bytes) & (BITS - 1));
   }

@@ -39,9 +39,8 @@ final class OtherPipelines {
    */
   synchronized Set<String> owned(Collection<TopicDescription> found, Set<String> used) {
     String own = topics.names().pipeline();
-    var named = found.stream().filter(topic -> !topic.name().startsWith(own + ".")).toList();
     Set<String> owned = new HashSet<>();
-    for (String name : named.isEmpty() ? Set.<String>of() : topics.list()) {
+    for (String name : found.isEmpty() ? Set.<String>of() : topics.list()) {
       if (!name.endsWith(CATALOG_SUFFIX) || name.equals(own + CATALOG_SUFFIX)) {
         continue;
       }
@@ -52,7 +51,7 @@ final class OtherPipelines {
         Set<String> wanted = new HashSet<>(new TopicNames(other).fixed());
         catalog.routes().forEach(route -> wanted.add(route.placement().topic()));
         wanted.removeAll(used);
-        named.stream()
+        found.stream()
             .filter(one -> wanted.contains(one.name()) || one.topicId().equals(ids.get(one.name())))
             .forEach(one -> owned.add(one.name()));
       } catch (PipelineException | DamagedDataException | IllegalStateException unreadable) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class NameFilterTest {
   @Test
-  void holdsTenYearsOfTenDailyTablesAndSeldomErrs() {
+  void holdsTensOfThousandsOfNamesAndSeldomErrs() {
     NameFilter filter = new NameFilter(new byte[0]);
     IntStream.range(0, 36_500).forEach(day -> filter.add(name(day)));
     NameFilter read = new NameFilter(filter.save());
@@ -31,7 +31,7 @@ class NameFilterTest {
     assertThat(filter.mayHold(name(2))).isFalse();
   }
 
-  private static TableName name(int day) {
-    return new TableName("public", "scans_" + day);
+  private static String name(int day) {
+    return new TableName("public", "scans_" + day).toString();
   }
 }
