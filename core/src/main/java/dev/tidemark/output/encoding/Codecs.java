@@ -24,7 +24,7 @@ public final class Codecs {
    * topic, although the rows are the same. A key's bytes can include its schema.
    */
   public static boolean changesCompactedKeys(Capture old, Capture next) {
-    return old.isCompacted() && !DebeziumCodec.haveSameKeys(old, next);
+    return (old.isCompacted() || next.isCompacted()) && !DebeziumCodec.haveSameKeys(old, next);
   }
 
   /** The codec of the early topic, whatever the table's format. */

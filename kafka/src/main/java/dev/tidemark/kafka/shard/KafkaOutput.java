@@ -175,8 +175,8 @@ final class KafkaOutput implements Output {
   }
 
   /** The tables that have been written to. */
-  List<Placement> placements() {
-    return writers.values().stream().map(writer -> writer.lane().capture().placement()).toList();
+  List<Capture> captures() {
+    return writers.values().stream().map(writer -> writer.lane().capture()).toList();
   }
 
   /** The partitions of the lanes that have had a schema since the last call. For any thread. */

@@ -34,6 +34,7 @@ import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.TopicReader.Stored;
@@ -367,7 +368,9 @@ public final class KafkaShardLog implements ShardLog {
 
   private void recreateTopics() {
     topics.createFixed();
-    tables.recreate(output.placements());
+    List<Capture> written = output.captures();
+    topics.compaction().expect(written);
+    tables.recreate(written.stream().map(Capture::placement).toList());
   }
 
   private TopicPartition partition(Topic topic) {
