@@ -30,7 +30,9 @@ With no node at all, the writers' median moved between 0.9 and 3.8 ms within min
 | And step aside for a checkpoint's syncs (211484f9), with a usual that was too high | 148 | 77 | 55 |
 
 So no fixed rate will do. Between the bad moments the source bears 60 MB/s or more, and in them it bears nothing.
-[Benchmarks](../docs/benchmarks.md#the-main-trial) has the present figures.
+[Benchmarks](../docs/benchmarks.md#beside-writers) has the present figures. The final code's two runs took 287 and 299 s, where builds an hour older took
+148 to 315. The hosts and the pacing of chunks had both changed, and we did not separate the two. At 5,000 writes/s, one run of 211484f9's brake took 232 s,
+with a p99 of 18 ms against 8 while following.
 
 ## Telling the copy's harm from the source's own
 | option | verdict |
@@ -45,14 +47,15 @@ Stopping is right in either case, as the copy makes the source's own bad moments
 where it took three of 500. A checkpoint's syncs can be seen before they hurt, so for those it does not wait for strain at all.
 
 A control period is also the only way to learn the usual in the middle of a long copy. There is one each minute, which costs 4%.
-Three faults were found only in real runs, and each now has a case in `BrakeTest`.
+Four faults were found only in real runs, and each now has a case in `BrakeTest`.
 
 - Writers that are behind stay busy until they have caught up, so their strain became the usual. A control period now waits for that.
 - With few writers, three rounds often dipped by chance, and passed for relief. In the model, asking for a standard error more raised the rate from 410 to 517 of 600 MB/s.
 - Each short stop put off the control period that was due. A usual from the start of the pipeline then lasted for the whole copy.
+- Where samples seldom met a writer, the usual and its noise were both zero, and any writer passed for strain. The noise is now at least one count.
 
 `BrakeTest` holds the controller to a model with sampling noise and a delay of 300 ms, over ten seeds. Its bounds are tight: over 100 seeds,
-up to 9 fail a case, by a needless cut or a rate that settles too high. The constants were chosen among nine settings with those tests in view.
+up to 9 fail a case, by a needless cut or a rate that settles too high. The constants were chosen with those tests in view.
 
 ## The mean and the tail
 The margin is on the p99, and only the mean can be seen. The first rule, that the mean may lose half the margin, came from pgbench,
@@ -71,6 +74,9 @@ their sockets at once. Reads that share a rate evenly stay in step, so they take
 
 A cap was divided among all connections, so a copy that used one of eleven got an eleventh of it. A node's
 readers now share one cap, and the coordinator gives what some nodes leave to those that are held back.
+
+Where the cap does not bind, reads still come in bursts. At about 35 MB/s a calm second's p99 was 13 to 20 ms then, and 7 to 12 in another run under a cap.
+Holding the cap closer to the mean rate is the next thing to try.
 
 ## One brake for each server
 With one brake for all, the primary's checkpoints stopped reads on a standby, and nothing watched the standby itself. A brake inside each

@@ -57,15 +57,18 @@ need a second budget. A reader keeps its own connection to the primary instead, 
   Each table is locked in a savepoint, so that a batch cannot fill the lock table that replay needs.
 
 ## Against the aims
-[The manual](../docs/standbys.md#figures) has every run. The trial's builds were fe9783b for the idle primary, and
-8870059 with the scan's fix for the rest.
+[The manual](../docs/standbys.md#figures) has the runs. The last pair was of 448cce8b.
 
 | aim | result |
 |---|---|
 | 75% in step from 1 to 4 standbys | 92% with two and 93% with four, by medians, for reads alone. The whole copy ran slower than one small standby can be read, so it could not show this. |
-| A tenth of the primary's CPU for a row | Missed: 18% for reads alone on four standbys, and 35% in the trial. There, the coordinator's connection for publishing and listing 4,000 tables took 10 of the 25 s. |
-| Beside writers, 80% of the idle rate | Missed: 75% and 73%, against 61% when reading the primary. |
-| Writers' p99 within 10% of following alone | Not met in either run, on hosts too noisy to say whether the copy was the cause. |
+| A tenth of the primary's CPU for a row | Missed: 25% in the trial, and 14% without the fixed cost of starting its tables. |
+| Beside writers, 80% of the idle rate | Missed. No brake held the reads in the two runs that were traced. One ran at 92% for 90 s, and then waited for the shards with the largest tables. The last read at 15 to 55 MB/s throughout, probably held by the limit on chunks in flight. |
+| Writers' p99 within 10% of following alone | Met in two runs of three, on a primary too busy for that to mean much. |
+
+The primary still does four commits for each chunk: two marks and two stamps. In a profile the marks' statements took ten times as long as the stamps',
+and each commit also wakes two WAL senders. Starting a table describes it three times. Describing alike tables once was turned down, as it would help
+the trial, whose tables have few shapes, far more than a real database.
 
 The next step for the primary's CPU is to write both stamps inside the marks' transactions, which would halve
 the commits for a chunk. It needs a read's proof to wait for the next low mark, and was not built.
