@@ -21,6 +21,12 @@ final class Outbox implements AutoCloseable {
   /** So many batches of a split transaction go straight out. */
   private static final int DIRECT_BATCHES = 16;
 
+  /**
+   * Other shards can keep the journal busy for good, so a batch from disk follows each time that
+   * they have sent this much, which is about its own size.
+   */
+  private static final int PASSING_BYTES = 512 << 10;
+
   private record Held(int shard, long offset) {}
 
   /** The appends from the first number on are all durable once the second many are. */
@@ -39,6 +45,7 @@ final class Outbox implements AutoCloseable {
   private long limitBytes;
   private long splitPos;
   private int splits;
+  private long passedBytes;
 
   Outbox(JournalWriter journal, Path spillDirectory) {
     this.journal = journal;
@@ -85,6 +92,10 @@ final class Outbox implements AutoCloseable {
       }
     } else {
       send(shard, batch);
+      passedBytes += batch.length;
+      if (file != null && passedBytes >= PASSING_BYTES) {
+        sendHeld();
+      }
     }
   }
 
@@ -124,6 +135,7 @@ final class Outbox implements AutoCloseable {
   private void sendHeld() {
     SpillFile source = requireNonNull(file);
     Held next = held.removeFirst();
+    passedBytes = 0;
     send(next.shard(), source.blocksFrom(next.offset()).next().toArray());
     if (held.isEmpty()) {
       source.close();

@@ -91,6 +91,19 @@ class OutboxTest {
   }
 
   @Test
+  void aShardThatKeepsTheJournalBusyDoesNotStarveIt() {
+    try (Outbox outbox = new Outbox(journal, spills)) {
+      appendHuge(outbox, 10, 0);
+      for (int pos = 11; pos < 11 + 2 * HUGE; pos++) {
+        outbox.append(1, new byte[256 << 10], Cursor.after(pos));
+        outbox.pump();
+      }
+
+      assertThat(journal.shards.get(0)).hasSize(HUGE).isSorted();
+    }
+  }
+
+  @Test
   void theDiskHoldsOneHugeTransactionAtATime() {
     try (Outbox outbox = new Outbox(journal, spills)) {
       appendHuge(outbox, 10, 0);
