@@ -33,6 +33,8 @@ a follower. A fetch that carries chunks takes 200 ms or more, against 20 ms.
 | The same with batches of 8 MB | 4.0 | 30 |
 | Other partitions' batches [pass a backlog](full-pipe.md) | 5.6, 5.0 | 26, 28 |
 | Chunks are timed until they are stored, and that wait is steered to 0.9 s | 3.4 | 38 |
+| The same with 1 s; the tables had grown | 3.7, 4.1, 5.0 | 39 in the first |
+| The allowance falls three times as fast, and the copy rests after a long wait | 4.0, 4.3, 4.7 | not taken |
 
 - **Our first guess was wrong.** A follower gets a batch of over 1 MB only if no partition before it in the fetch has data, so we
   expected such batches to starve beside live writes. They do take three to five times as long as small ones, but cutting
@@ -40,6 +42,9 @@ a follower. A fetch that carries chunks takes 200 ms or more, against 20 ms.
 - **Timing chunks until their commit starved the copy.** The commit takes over a second even when little is queued, so most shards
   sat at one chunk. Timing them until they are stored, with the same aim of 2 s, let lag reach 6 s instead. The wait until a chunk
   is stored now counts twice. A table with several lanes is still timed through `progress`.
+- **The allowance fell too slowly.** It doubled at the start, to 15 chunks, and took 15 s to come down. It may now fall within a round, and a wait far
+  over the aim stops new reads for up to 2 s. The two were measured together, and their gain is within the noise of these runs.
+- **The least allowance is 4 MB**, not one chunk, so that a small `chunk_mb` does not make a copy crawl.
 - **A read could put eight chunks in the queue**, while its planner counted one. It is now two. That was not measured by itself.
 - **The worst moments are in the first 25 s**, while topics are made. Each batch of new tables has schemas, so its turn goes into a
   transaction, with any chunks that it holds, and the next turn waits for the markers. Holding back only the new tables' partitions
@@ -50,7 +55,13 @@ On stock brokers one replicated write takes 35 ms with no traffic, as each fetch
 A typical change spends 165 ms in the journal, 125 ms being gathered and 140 ms being stored. The p99 was 744, 750 and 788 ms.
 
 Gathering for 150 ms instead of 250 gave 846 and 818 ms. It makes a third more batches, and every write slowed by what was saved. So the goal
-of 500 ms is out of reach by pacing. The runs of up to 11 s that [were seen before](plain-batches.md#measurements) did not come back, and remain unexplained.
+of 500 ms is out of reach by pacing. Runs while a host withheld CPU from a broker or a node gave 0.9 to 1.4 s.
+
+The runs of up to 11 s that [were seen before](plain-batches.md#measurements) did not come back without a fault. They may have had the cause that is
+described at the end of the next section.
+
+A broker's two cores with one table moving are its followers' fetches, which any replicated write sets off. Nodes' beats and idle shards' reports alone
+make dozens of those a second, so the goal of half a core was not attempted.
 
 ## A node's death
 | step, for a shard of 500 topics | s |
@@ -66,13 +77,27 @@ of 500 ms is out of reach by pacing. The runs of up to 11 s that [were seen befo
 The successor gathered for the full gap although it had seconds of changes at hand. The gap is now also over when the merged changes
 span that long by the source's clock, so the oldest leave at once, in a smaller turn.
 
+| build | worst lag after the relay's node was killed, s |
+|---|---|
+| Before that change | 3.0, 2.6; 3.4, 2.6 |
+| With it, while the hosts withheld CPU | 3.2, 3.1, 3.0 |
+| With it, on calmer hosts | 2.8; 2.6, 2.2 |
+| With it, when the relay moved to a machine that lacked 1.5 of its 4 cores | 10, 16, 12; 5.5 |
+| The store sends 1 MB for each request | 2.7, 2.1, 2.6 |
+
+Left out are a run in which the script killed two nodes, one in which the store stalled, and one of 4.4 s that held a cold node's return.
+
+In the slow runs lag stayed at seconds long after the takeover. The store sent 256 KB of its log for each round trip, and this load is 16 MB/s, so
+round trips of over 15 ms would leave a relay behind for good. That fits, but those runs were not traced, and no starved relay was seen again after the change.
+
 ## A huge commit
 `lag-huge` on 32 cores with one broker took 12.6 s in the commit's shard. The journal was the limit: it stood idle while the relay put
 the transaction on disk, and then took it in turns of 8 MB that each began with encoding. It is now fed meanwhile, in rounds that go on
 across turns, with the next batch encoded ahead. That brought the shard's own wait from 8.5 s to under 4 s. The journal and the table's partition now both
 take 750,000 to 900,000 rows a second, and the broker checks each partition's batches one after another.
 
-What remains before that is PostgreSQL's. Its decoding process ended 1.3 to 3.9 s behind the commit, and every table waits for it.
+What remains before that is PostgreSQL's. Its decoding process ended 1.3 to 3.9 s behind the commit, and every table waits for it. The totals
+were 5.8 to 8.7 s, so the target is missed.
 
 A first version made a new file whenever the journal had caught up with the disk. In one run the relay then needed 3.9 s for the transaction
 instead of 1.3 s, which held up every shard. The file now stays until the transaction has arrived.

@@ -113,7 +113,7 @@ left about 200 MB. Checkpoints and progress rise and fall because Kafka frees a 
 
 ## A thousand nodes
 
-Started by `up` on twelve machines, with three brokers and the store on four more. There were 4,003
+[Sizing](../docs/sizing.md#a-thousand-nodes) has the run of 0.4.0. These were started by `up` on twelve machines, with three brokers and the store on four more. There were 4,003
 tables in the shared topic, as `json`, and 60,000 writes/s.
 
 | nodes | 204 | 1,000 |
