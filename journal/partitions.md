@@ -41,14 +41,19 @@ A rewrite of 10,000 partitions still spent 987 ms in the triggers, on a shared m
 | A cursor over `pg_class`, opened before the command and read after it | not built | A user could swap the cursor, and have its query run as the triggers' owner. |
 | The new file's number, against the counter of object ids (chosen) | 46 ms | |
 
-The counter is read by making a large object in a subtransaction that is rolled back. If it cannot be read, or a user has
-spoilt the note, the triggers err towards a needless copy. A table's owner who forges the note can hide a rewrite from the
-triggers, but not from the fingerprints.
+The counter is read by making a large object in a subtransaction that is rolled back. If it cannot be read, the triggers err
+towards a needless copy.
+
+The trigger that we removed had seen every rewrite by construction, and a review found three that its replacement missed. One was of a partition
+newer than the transaction's snapshot, which is now found in `pg_locks`. One came through a foreign parent. And an owner could forge the
+note of the counter, which is now signed.
 
 `give_way` read every column of every partition to find generated ones. It now starts from the other publications and the
 parent's columns, and takes under 5 ms. `spread` made several index lookups for each partition, and now makes one scan for each step,
 which took it from about 120 ms to 60. What is left is mostly `alike`, at about 1.5 µs for each column of each partition. Only a message that
 gives the change instead of the new definition could avoid that, and the relay has no earlier definition to apply it to.
+
+On an idle machine every command then took under 0.5 s in three runs, but for a new generated column, at 0.55, 0.52 and 0.44 s. Those runs came before the review's changes.
 
 The work also showed that dropping a parent's primary key was announced for no partition, since it leaves no catalog row to find.
 

@@ -20,4 +20,5 @@ The changes were measured only together, in one run, with no two columns sharing
 live on two nodes of 256 MB. After a write to each table the histograms showed 97 and 113 MB. One node was
 then killed, and the other carried all of them in 127 MB. `WideTablesIT` repeats that.
 
-The test at first left the kill out, and 0.3.0 then passed it in one run. In a run with the kill, both of its nodes ran out of heap.
+0.3.0 is at the edge of this heap. In three runs it once passed the steps before the kill, once was too slow, and once ran out of heap
+on both nodes before the kill. The kill was added so that the test does not depend on that edge.

@@ -27,12 +27,15 @@ class LongScanIT {
   void theSuccessorDoesNotNeedTheJournalOfTheWholeScan() {
     try (Rig rig = scanning(0.3)) {
       long firstOffset = offset(rig, "_journal", OffsetSpec.latest());
-      write(rig, 50_000, 2000);
 
+      // A step is counted only at a checkpoint, so one burst of any size can be a single step.
       rig.watch()
           .await(
               "the journal is trimmed beyond the scan's start",
-              () -> offset(rig, "_journal", OffsetSpec.earliest()) > firstOffset);
+              () -> {
+                write(rig, BATCH_ROWS, 2000);
+                return offset(rig, "_journal", OffsetSpec.earliest()) > firstOffset;
+              });
       rig.watch().await("the scan shows progress", () -> scanned(rig).scanPercent() > 0);
       assertThat(rig.run("status").succeeded().out()).containsPattern("scanned [0-9]+%");
       try (Pipeline pipeline = Pipeline.open(rig.config());
