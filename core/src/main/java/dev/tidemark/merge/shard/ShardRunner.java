@@ -25,6 +25,12 @@ public final class ShardRunner implements AutoCloseable {
   private static final int PROGRESS_MILLIS = 200;
   private static final int PLAN_MILLIS = 20;
 
+  /**
+   * The journal arrives in lumps. Taking one for a backlog would cut every gap short, and more
+   * batches slow each of the brokers' writes.
+   */
+  private static final int BEHIND_MILLIS = 400;
+
   /** Bounds the replay after a takeover. A chunk takes far longer to replay than a change. */
   private static final int SAVE_MILLIS = 2000;
 
@@ -125,7 +131,7 @@ public final class ShardRunner implements AutoCloseable {
     // source's time.
     boolean sendIsDue =
         nowMillis >= sentMillis + gapMillis
-            || replayer.commitMillis() >= sentCommitMillis + gapMillis;
+            || replayer.commitMillis() >= sentCommitMillis + gapMillis + BEHIND_MILLIS;
     if (replayer.isAtRest()
         && !merger.isDamaged()
         && ((sendIsDue && nowMillis >= committedMillis + COMMIT_MILLIS) || replayer.awaitsSave())) {

@@ -77,12 +77,12 @@ class RecoveryTest {
     shard.step();
     shard.step();
 
-    shard.commitMicros += 100_000;
+    shard.commitMicros += 300_000;
     shard.insert("soon after");
     shard.hurry();
     assertThat(values()).endsWith("first");
 
-    shard.commitMicros += 200_000;
+    shard.commitMicros += 400_000;
     shard.insert("a gap after");
     shard.hurry();
     assertThat(values()).endsWith("soon after", "a gap after");
