@@ -55,7 +55,17 @@ On stock brokers one replicated write takes 35 ms with no traffic, as each fetch
 A typical change spends 165 ms in the journal, 125 ms being gathered and 140 ms being stored. The p99 was 744, 750 and 788 ms.
 
 Gathering for 150 ms instead of 250 gave 846 and 818 ms. It makes a third more batches, and every write slowed by what was saved. So the goal
-of 500 ms is out of reach by pacing. Runs while a host withheld CPU from a broker or a node gave 0.9 to 1.4 s.
+of 500 ms is out of reach by pacing. The same happened by mistake with the change for a takeover, below. The journal arrives in lumps, so the changes spanned a gap before the gap was over.
+We first blamed the hosts, which did withhold CPU at times. Running the older build on the same machines showed otherwise.
+
+| build, in the order of the runs | p99, ms |
+|---|---|
+| A gap ends when the changes span it | 1,097, 870, 912; 790, 748, 1,118; 1,372, 1,188, 783; 1,121, 1,022, 1,148 |
+| The build before all this work | 710, 801, 688 |
+| They must span 400 ms more (chosen) | 800, 841, 926 |
+
+The last two rows still differ by about 100 ms, and why was not looked into.
+
 
 The runs of up to 11 s that [were seen before](plain-batches.md#measurements) did not come back without a fault. They may have had the cause that is
 described at the end of the next section.
@@ -75,7 +85,7 @@ make dozens of those a second, so the goal of half a core was not attempted.
 | Storing the first turn | 0.3 to 0.45, now 0.15 to 0.25 |
 
 The successor gathered for the full gap although it had seconds of changes at hand. The gap is now also over when the merged changes
-span that long by the source's clock, so the oldest leave at once, in a smaller turn.
+span it, and 400 ms more, by the source's clock, so the oldest leave at once, in a smaller turn.
 
 | build | worst lag after the relay's node was killed, s |
 |---|---|
@@ -84,6 +94,7 @@ span that long by the source's clock, so the oldest leave at once, in a smaller 
 | With it, on calmer hosts | 2.8; 2.6, 2.2 |
 | With it, when the relay moved to a machine that lacked 1.5 of its 4 cores | 10, 16, 12; 5.5 |
 | The store sends 1 MB for each request | 2.7, 2.1, 2.6 |
+| The changes must span 400 ms more than the gap | 2.7, 2.4, 2.7 |
 
 Left out are a run in which the script killed two nodes, one in which the store stalled, and one of 4.4 s that held a cold node's return.
 
