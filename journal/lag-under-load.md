@@ -115,3 +115,7 @@ instead of 1.3 s, which held up every shard. The file now stays until the transa
 
 Letting the neighbours overtake was not built. A shard's journal is one chain, and its checkpoint is one place in it. The journal would need
 a second chain, and the merger a place in each, with both in the fencing and in the simulator.
+
+## A huge transaction beside a busy shard
+Feeding the journal only while it has no backlog let one busy shard starve a huge transaction, and hold the slot back with it. A review found that
+by reading. One batch from disk now follows each 512 KB that other shards send. The runs above were not repeated with that rule.

@@ -203,3 +203,8 @@ our script had renamed with its class.
 | `Uncommitted` | `UncommittedBytes` |
 | `Understudy` | `TakeoverWarmUp` |
 | `Vitals` | `NodeReport` |
+
+## A first reader
+A model that had not seen the project was given the README and the architecture page, and asked where it would add a format, change when a
+node counts as dead, and add a warning to `check`. It named the right classes for all three before it opened any code. The page's row for a
+new format lacked `ConfigParser`, and it did not tell the nodes' beats from heartbeat marks or define `seq` and `pos`. Those are mended.

@@ -45,3 +45,8 @@ the writer cannot notice by itself.
 
 Without `DESCRIBE` on the cluster, Kafka answers `ListGroups` with the groups that the caller may
 describe, and gives no error. So `purge` asks which rights it has, and refuses unless it can see all.
+
+## Two holes that templates opened
+Other pipelines' catalogs were read only for topics that do not begin with the pipeline's own name, to save the lookups. But another
+pipeline's template can give any name, so they are now read for every topic that exists and is not yet ours. Archiving a dropped table also freed
+its topic's name while the topic still held records. The archive's filter now has that name too, and its table is brought back first.
