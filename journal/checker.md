@@ -48,6 +48,9 @@ Each trial ends by withdrawing them and requiring findings, which shows that tho
 The faults that the short trial planted in its recorded output are now planted in written stories, which take three seconds
 and no servers. Those in the rest of its record are still planted there.
 
+The code is no shorter for it. With their tests and `audit`, the two came to 11,600 lines. They now come to 12,100, which includes
+new trials of compacted topics, named topics, default settings and a standby on another machine.
+
 Two things were given up. Findings of a trial no longer show a row's values. And a record marked `exact` used to make the
 checker compare all lanes of its table. That is not promised, as one shard can have a gap by itself. It now compares
 the record's own lane, as the trials did, and the whole table wherever all lanes are exact.

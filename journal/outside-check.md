@@ -5,6 +5,7 @@
 The checker and the simulator were written beside the service, and take the store's log or their own
 decoding as the truth. A misreading that they share with the service, or a doc that says something
 else than the code, would pass both. So the module `acceptance` was written from the docs alone.
+Its judge has since been [merged into the checker](checker.md#one-checker), which now takes the writers' record as the truth in a trial.
 
 ## Where the truth comes from
 
@@ -106,8 +107,73 @@ not, one seed in 4,000 failed, and f5dc1c5 fixed that.
 
 ## Results
 
-The whole check ran once, on 149452e, and did not pass whole. Later commits had only the parts below, and
-the last code that was checked is 0356b14. "One machine" is a virtual one of eight cores, with one or two trials.
+The code of 0.4.0 is that of bf34e8d3. **The whole check has not run on it.** On that code, five trials on nine machines passed. Of the 31 long
+trials on one machine, seven passed on 448cce8b or d74c1ff5, shortly before it. Two more were not judged, and 22 were not started.
+No trial that was judged found a wrong row, a lost or repeated event, a needless gap or a writer kept waiting.
+
+| commit | where | trials | passed |
+|---|---|---|---|
+| d131773 | One machine, 4 cores | A standby in `debezium` | **0 of 1**: a time-out |
+| 78f202f2 to 40f060a2 | One machine, 3 to 6 cores each | Compacted topics; lost topics; a meddling administrator; three brokers | **3 of 4**: a time-out |
+| 78f202f2 | Nine machines | Five pipelines | **4 of 5**: a fault of the late consumer |
+| f31459d6; 40f060a2 | Nine machines | Five pipelines each | 5 of 5; 5 of 5 |
+| 448cce8b | One machine, up to seven trials on 20 cores | A standby in `debezium`; lost topics on the store; compacted topics; default settings; everyday faults on PostgreSQL; a meddling administrator; storms beside a subscriber; storms on three brokers | **5 of 8**: the last three timed out |
+| 448cce8b | Nine machines | Ten pipelines, in two runs | 10 of 10 |
+| d74c1ff5 | One machine, three trials on 20 cores | The meddling administrator again; bulky `json`; storms on three brokers again | 2 of 2. The third was stopped in its last storm to free the machine. |
+| d74c1ff5 | Nine machines | Five pipelines | 5 of 5 |
+| **bf34e8d3** | Nine machines | PostgreSQL in `json` at default settings, in compacted `debezium`, in `arrow`, and in all formats with a failover; the store in all formats | **5 of 5** |
+
+The nine machines are one for the sources, a standby, three brokers, three with nodes and one for the trials. Five pipelines share them for
+about six minutes of power losses, freezes and cuts, some at once. In every run the sources' machine loses power, and one pipeline's standby is promoted.
+From f31459d6 on, each node's machine also kills or freezes one of its nodes at random, about every twelve seconds.
+
+| the five trials on bf34e8d3 | |
+|---|---|
+| Changes matched to their events | 1,834,026 |
+| Comparisons of a whole table or lane with the source | 474,292 |
+| Longest wait directly behind Tidemark | 69 ms |
+| Worst lag in the calm, at the broker and at the consumer | 425, 582 ms |
+| Worst lag with faults, at the broker and at the consumer | 22, 31 s |
+
+### The time-outs
+
+Each came while tables were being copied or repaired in chunks of 4 KB, and each of those runs is a failure, as its output was never judged.
+In all of them tables were still going live. A repair of one idle table of 10,000 rows took 15 s, and 21 of 22 samples of its busy readers were in
+a fold's fetches from `_runs`. A fold fetched an index and a block from every run for every stretch, one after another, which came to as many as 64 requests for a chunk.
+32c5df5a keeps the indexes, and so halves that. Sizing a scan's layout by at least 64 KB would cut it much further, but would change what the tests with small chunks cover, and was not built.
+
+Neither the chunks nor the 240 s that a trial waits were changed. The three time-outs on 448cce8b had under two cores each. Of those, the
+meddling administrator passed once it had four, and the storms on three brokers got past the step that had timed out. The storms beside a subscriber
+were not repeated. The standby in `debezium`, which had timed out on 149452e and d131773, passed on 448cce8b.
+
+A long trial takes 1,500 to 3,700 s of CPU, so all 31 need well over an hour of 20 cores if none is to starve.
+
+### What else was found
+
+- **A broker that is cut off from its peers alone still stops output until the cut heals.** With a cut of 60 s, and a node that lost power 8 s in, the node
+  was found silent after 64 s, and records reached the broker 69 to 77 s late. Since [343287af](silent-broker.md#a-broker-that-is-cut-off-from-its-peers-only)
+  it is found in 4 to 7 s, but the worst lag at the broker was still 18 to 68 s in 15 pipelines. We guess that mergers go on fetching the journal from the deposed
+  leader. That is neither proven nor fixed.
+- **A node that starts while one of three brokers is out can exit,** saying that Kafka does not answer. That happened seven times in one run on 448cce8b. It is not fixed,
+  so a node needs a supervisor that starts it again.
+- **The needless gap after a crash of the source** did not come back, in three runs of five pipelines with a frozen broker and a dead node. [Late writes](late-writes.md) has the fix.
+- **The late consumer of a compacted topic** first kept nine deleted rows. It went by deletes and passed over tombstones, and compaction probably took those deletes away
+  while it read. Read again, the topic had exactly the source's keys. It now goes by tombstones, as the manual says, and has passed since.
+
+### Tests that had lost strictness
+
+| test | now |
+|---|---|
+| Storms no longer refused a table that they swap | They do again, and give the identity back under the table's new name. |
+| The simulator let `pos` fall at any jump, once any output and any journal had been lost | We removed that, as 24,000 seeds passed without it. That was a wrong guess: about one seed in 40,000 needs it. It is back only for records that no report has counted. |
+| `SlowTransactionIT` ran only under LZ4 | It also runs under Zstandard, the default. |
+| `StagingCodecTest` only read its saved bytes | It writes them too. |
+| Every trial turned the brake off | Two long trials, and any on several machines, run at default settings. |
+
+## Results before the last features of 0.4.0
+
+The whole check ran once, on 149452e, and did not pass whole. Later commits had only the parts below, up to 0356b14. This section tells
+how things stood then, and the one above what became of them. "One machine" is a virtual one of eight cores, with one or two trials.
 The eight machines are one for the sources, three brokers, three with nodes and one for the trials, with twelve faults
 in five minutes: power losses, freezes and cuts, some at once.
 
@@ -133,7 +199,7 @@ A script that is not kept also copied 2,000 or 4,000 small keyless tables in `js
 new partitions, kills and freezes. It checked the final counts, `seq`, and one event for each insert. All seven runs
 passed, from dbf952a to 0356b14. In one, 402 tables announced a gap from 0 at their first start, as the manual now allows.
 
-### What failed on 0.4.0
+### What failed then
 
 - **A gap though the source kept its log,** on the store with three brokers. The source crashed while a broker was frozen
   and a node dead. One shard announced a gap and repaired its tables, so about four seconds of its changes had no
