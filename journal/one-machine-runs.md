@@ -110,3 +110,14 @@ pg='--postgres-bin /usr/lib/postgresql/18/bin'
 
 [copy-speed.md](copy-speed.md#the-other-commands) has single runs of `verify`, `repair`, `tail`, `status`,
 and of narrow and wide rows.
+
+## 0.4.0 against the baseline
+3b5f214 and bf34e8d3 took turns on 32 cores with `tidemark bench --postgres-bin DIR copy copy-eight drain flush=off`, on PostgreSQL 15. Every run was exact.
+
+| thousands a second | 3b5f214 | bf34e8d3 | by the medians |
+|---|---|---|---|
+| `copy`, rows | 458, 743, 838 | 829, 956, 855 | 1.15×; the ranges overlap |
+| `copy-eight`, rows | 962, 1,549, 1,738 | 1,359, 1,454, 1,442 | 0.93×; the ranges overlap |
+| `drain`, changes | 82, 88, 87 | 161, 190, 187 | 2.2× |
+
+The cores waited for their host for 61, 22 and 9 s in the baseline's runs, and for 18, 8 and 9 s in the others. An earlier attempt cut the new code's rates off its output.

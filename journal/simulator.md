@@ -107,3 +107,10 @@ All nine of the model's shortcuts are planted by editing a copy of the source, s
 no switches for them. Accepting a high mark of an old generation was at first not caught in 3,000
 seeds: two other checks covered for it, and no simulated reader was late enough. The planted version
 now removes all three checks, and stray readers also start on live tables.
+
+## The seeds of 0.4.0
+The code of bf34e8d3 passed 324,999 of 325,000 seeds. Seed 171398 does not heal: the source is restored and the journal is then lost, and the shard
+stays at position 446 while the source reaches only 381. It is neither traced further nor fixed.
+
+Seeds 39520 and 86659 had failed earlier, at a truncate whose `pos` did not rise. We first blamed the takeover, and then compaction. The simulator had
+deleted those tails itself without telling the oracle, and both passed once it did.
