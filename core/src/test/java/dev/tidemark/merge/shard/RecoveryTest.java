@@ -1,5 +1,7 @@
 package dev.tidemark.merge.shard;
 
+import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
+import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,18 +9,14 @@ import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
-import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
@@ -33,26 +31,24 @@ import org.junit.jupiter.api.io.TempDir;
  * them. They are scripted here because a seed takes another course whenever the code changes.
  */
 class RecoveryTest {
-  private static final Placement PLACEMENT = Samples.placement("p", "t", 0);
   private static final Placement TWO_LANES = Samples.placement("p", "t", 0, 1);
   private static final long JUMPED = 1_000_000;
 
   private ScriptedShard shard;
-  private long generation;
-  private Token token;
+  private ScriptedTable table;
 
   @BeforeEach
   void takeAShard(@TempDir Path spills) {
     shard = new ScriptedShard(spills);
-    shard.takeOver();
+    table = new ScriptedTable(shard);
   }
 
   @Test
   void evenATableWithNoOutputIsTruncatedWhenPositionsFall() {
-    beginRead();
+    table.beginRead();
     shard.settle();
-    restore();
-    heartbeat();
+    table.restore();
+    table.heartbeat();
     shard.settle();
 
     assertThat(shard.committed).containsExactly(new Sent(1, 51, "truncate", RecordFlags.LAST));
@@ -60,18 +56,18 @@ class RecoveryTest {
 
   @Test
   void evenATableWithNoOutputIsTruncatedWhenSeqJumps() {
-    beginRead();
+    table.beginRead();
     shard.settle();
-    loseABatch();
+    table.loseABatch();
     shard.settle();
 
-    assertThat(values()).containsExactly("truncate");
+    assertThat(table.values()).containsExactly("truncate");
     assertThat(shard.committed.getFirst().seq()).isGreaterThan(JUMPED);
   }
 
   @Test
   void aMergerThatIsBehindDoesNotWaitToGatherChanges() {
-    goLive();
+    table.goLive();
     shard.gapMillis = 250;
     shard.insert("first");
     shard.step();
@@ -80,21 +76,21 @@ class RecoveryTest {
     shard.commitMicros += 300_000;
     shard.insert("soon after");
     shard.hurry();
-    assertThat(values()).endsWith("first");
+    assertThat(table.values()).endsWith("first");
 
     shard.commitMicros += 400_000;
     shard.insert("a gap after");
     shard.hurry();
-    assertThat(values()).endsWith("soon after", "a gap after");
+    assertThat(table.values()).endsWith("soon after", "a gap after");
   }
 
   @Test
   void twoTriesAtAnsweringALossNeverShareASeq() {
-    goLive();
-    loseABatch();
+    table.goLive();
+    table.loseABatch();
     shard.step();
     shard.step();
-    loseABatch();
+    table.loseABatch();
     shard.takeOver();
     shard.settle();
 
@@ -104,19 +100,19 @@ class RecoveryTest {
 
   @Test
   void aTableWhoseStartMayHaveBeenLostBeginsWithAJump() {
-    beginRead();
+    table.beginRead();
     shard.loseJournal();
-    beginRead();
-    heartbeat();
+    table.beginRead();
+    table.heartbeat();
     shard.settle();
 
-    assertThat(values()).containsExactly("truncate");
+    assertThat(table.values()).containsExactly("truncate");
     assertThat(shard.lane().earlySeq()).isGreaterThan(JUMPED);
   }
 
   @Test
   void aStartThatARestoredLogBringsBackIsIgnored() {
-    restore();
+    table.restore();
     shard.mark(new Mark.Start(capture(PLACEMENT, Format.JSON, "c"), 1, 0, false, 0, 0));
     shard.settle();
 
@@ -125,67 +121,67 @@ class RecoveryTest {
 
   @Test
   void aWindowIsNotRefilledFromBeforeARestore() {
-    goLive();
+    table.goLive();
     shard.insert("old");
-    restore();
-    beginRead();
+    table.restore();
+    table.beginRead();
     shard.insert("new");
-    finishReadAfterTakeover();
+    table.finishReadAfterTakeover();
 
-    assertThat(values()).containsExactly("old", "truncate", "new");
+    assertThat(table.values()).containsExactly("old", "truncate", "new");
   }
 
   @Test
   void aWindowThatOpensRightAfterALossIsRefilledWhole() {
-    goLive();
-    loseABatch();
-    beginRead();
+    table.goLive();
+    table.loseABatch();
+    table.beginRead();
     shard.insert("new");
-    finishReadAfterTakeover();
+    table.finishReadAfterTakeover();
 
-    assertThat(values()).containsExactly("truncate", "new");
+    assertThat(table.values()).containsExactly("truncate", "new");
   }
 
   @Test
   void aWindowThatBeganAtTheOldestBatchKnowsWhenThatIsLost() {
-    goLive();
-    loseABatch();
-    beginRead();
+    table.goLive();
+    table.loseABatch();
+    table.beginRead();
     shard.insert("lost");
-    heartbeat();
+    table.heartbeat();
     shard.settle();
     shard.loseOldestBatches(5);
     shard.takeOver();
-    finishRead();
+    table.finishRead();
 
-    assertThat(values()).containsExactly("truncate", "truncate");
+    assertThat(table.values()).containsExactly("truncate", "truncate");
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
   }
 
   @Test
   void halfATransactionIsNotCommittedWhenTheRestIsLost() {
-    goLive();
+    table.goLive();
     shard.insertWithoutCommit("a");
     shard.insertWithoutCommit("b");
     shard.settle();
     shard.commitTransaction();
-    loseABatch();
+    table.loseABatch();
     assertThatThrownBy(shard::settle).isInstanceOf(JournalLostException.class);
     shard.takeOver();
     shard.settle();
 
-    assertThat(values()).containsExactly("truncate");
+    assertThat(table.values()).containsExactly("truncate");
   }
 
   @Test
   void aSlowTransactionIsCommittedInPartsThatASuccessorGoesOnFrom() {
     shard.patienceMillis = 5000;
-    goLive();
+    table.goLive();
     String large = "b".repeat(10_000);
     shard.insertWithoutCommit("a");
     shard.insertWithoutCommit(large);
     shard.settle();
-    assertThat(values()).containsExactly("a");
+    assertThat(table.values()).containsExactly("a");
 
     shard.takeOver();
     shard.commitTransaction();
@@ -200,14 +196,14 @@ class RecoveryTest {
   @Test
   void aPartThatNoReplayLeadsToIsNotContinued() {
     shard.patienceMillis = 5000;
-    goLive();
-    heartbeat();
+    table.goLive();
+    table.heartbeat();
     shard.loseJournal();
     shard.insertWithoutCommit("a");
     shard.settle();
     shard.takeOver();
     shard.commitTransaction();
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
     assertThat(shard.committed).singleElement().returns(shard.cursor.pos(), Sent::pos);
@@ -221,72 +217,72 @@ class RecoveryTest {
   @Test
   void aPartAfterALossIsNotContinuedByAReplayThatUsesAsManySeqs() {
     shard.patienceMillis = 5000;
-    goLive();
-    heartbeat();
+    table.goLive();
+    table.heartbeat();
     shard.settle();
-    heartbeat();
+    table.heartbeat();
     shard.loseOldestBatches(6);
     shard.insertWithoutCommit("a");
     shard.settle();
     shard.loseOldestBatches(-6);
     shard.takeOver();
     shard.commitTransaction();
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
-    assertThat(values()).containsExactly("truncate");
+    assertThat(table.values()).containsExactly("truncate");
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
   }
 
   @Test
   void aReplayThatGoesAstrayInsideATransactionSendsNothingOfIt() {
     shard.patienceMillis = 5000;
-    goLive();
+    table.goLive();
     shard.insertWithoutCommit("a");
     shard.insertWithoutCommit("b");
     shard.settle();
     shard.miscountTheLastCommit();
     shard.takeOver();
     shard.commitTransaction();
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
-    assertThat(values()).containsExactly("a", "truncate");
+    assertThat(table.values()).containsExactly("a", "truncate");
   }
 
   @Test
   void theGapOfALostJournalBeginsAtTheLastCommit() {
-    goLive();
+    table.goLive();
     shard.insert("a");
     shard.insert("b");
     shard.hurry();
     shard.hurry();
-    assertThat(values()).containsExactly("a", "b");
+    assertThat(table.values()).containsExactly("a", "b");
     long committed = shard.cursor.pos();
     shard.insert("lost");
     shard.loseJournal();
     shard.takeOver();
-    heartbeat();
+    table.heartbeat();
     shard.settle();
-    beginRead();
-    finishRead();
+    table.beginRead();
+    table.finishRead();
 
     assertThat(shard.gaps).map(LaneProgress.Gap::from).containsOnly(committed);
   }
 
   @Test
   void lostCheckpointsAreAnsweredAboveAllThatWasEmitted() {
-    goLive();
+    table.goLive();
     shard.insert("a");
     shard.settle();
     shard.loseCheckpoints();
     shard.takeOver();
-    heartbeat();
+    table.heartbeat();
     shard.settle();
-    beginRead();
-    finishRead();
+    table.beginRead();
+    table.finishRead();
 
-    assertThat(values()).containsExactly("a", "truncate");
+    assertThat(table.values()).containsExactly("a", "truncate");
     assertThat(shard.committed.getLast().seq()).isGreaterThan(JUMPED);
     assertThat(shard.committed).map(Sent::pos).doesNotHaveDuplicates().isSorted();
     assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
@@ -295,18 +291,18 @@ class RecoveryTest {
 
   @Test
   void lostCheckpointsAreAnsweredAboveTheFurthestBatchOfTheHistory() {
-    goLive();
+    table.goLive();
     Cursor early = shard.cursor;
     shard.lineage = new Batch.Lineage(Epochs.renewed(1), 1, 0, 0, 0);
-    heartbeat();
-    heartbeat();
+    table.heartbeat();
+    table.heartbeat();
     Cursor furthest = shard.cursor;
     shard.cursor = early;
-    heartbeat();
+    table.heartbeat();
     shard.loseCheckpoints();
     shard.takeOver();
     shard.cursor = furthest;
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
     assertThat(shard.committed).map(Sent::pos).containsExactly(furthest.pos() + 1);
@@ -314,7 +310,7 @@ class RecoveryTest {
 
   @Test
   void posDoesNotFallWhenCheckpointsAndJournalAreLostTogether() {
-    goLive();
+    table.goLive();
     shard.insert("reported");
     shard.step();
     shard.step();
@@ -330,10 +326,10 @@ class RecoveryTest {
     shard.cursor = reported;
     shard.insert("a");
     shard.insert("b");
-    beginRead();
-    finishRead();
+    table.beginRead();
+    table.finishRead();
 
-    assertThat(values()).containsExactly("reported", "a", "b", "truncate");
+    assertThat(table.values()).containsExactly("reported", "a", "b", "truncate");
     assertThat(shard.committed).map(Sent::pos).doesNotHaveDuplicates().isSorted();
     assertThat(shard.gaps).map(LaneProgress.Gap::from).containsOnly(reported.pos());
     assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
@@ -342,7 +338,7 @@ class RecoveryTest {
   @Test
   void aTableThatStartsBetweenTwoSuchLossesIsNotTruncatedTwiceAtOnePos() {
     shard.patienceMillis = 5000;
-    heartbeat();
+    table.heartbeat();
     shard.settle();
     Cursor reported = shard.cursor;
     for (int loss = 0; loss < 2; loss++) {
@@ -350,42 +346,42 @@ class RecoveryTest {
       shard.loseJournal();
       shard.takeOver();
       shard.cursor = reported;
-      start(capture(PLACEMENT, Format.JSON, "c"), false);
+      table.start(capture(PLACEMENT, Format.JSON, "c"), false);
       shard.insertAndOpenAnother("a");
       shard.settle();
     }
     shard.commitTransaction();
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
-    assertThat(values()).containsExactly("truncate", "truncate");
+    assertThat(table.values()).containsExactly("truncate", "truncate");
     assertThat(shard.committed).map(Sent::pos).doesNotHaveDuplicates().isSorted();
   }
 
   @Test
   void aRecordFromBeforeARestoreDoesNotHoldUpASalvagedShard() {
-    start(capture(PLACEMENT, Format.DEBEZIUM, "c"), false);
-    heartbeat();
-    token = new Token(shard.cursor.pos() + 1, List.of());
-    shard.mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
-    finishRead();
+    table.start(capture(PLACEMENT, Format.DEBEZIUM, "c"), false);
+    table.heartbeat();
+    table.token = new Token(shard.cursor.pos() + 1, List.of());
+    shard.mark(new Mark.Low(PLACEMENT, table.generation, 1, Range.ALL));
+    table.finishRead();
     shard.insert("old");
-    restore();
-    heartbeat();
+    table.restore();
+    table.heartbeat();
     shard.settle();
     shard.loseCheckpoints();
     shard.takeOver();
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
-    assertThat(values()).containsExactly("old");
+    assertThat(table.values()).containsExactly("old");
     assertThat(shard.lane().seq()).isGreaterThan(JUMPED);
   }
 
   @Test
   void aLaneWithNoRowsJoinsTheRepairOfOneThatHasSome() {
-    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
-    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), true);
+    table.start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
+    table.start(capture(TWO_LANES, Format.DEBEZIUM, "c"), true);
     shard.settle();
 
     assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
@@ -393,8 +389,8 @@ class RecoveryTest {
 
   @Test
   void aLaneWithNoRowsJoinsTheRetractionOfADroppedTableThatHasSome() {
-    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
-    shard.mark(new Mark.Retire(TWO_LANES, generation, true, true));
+    table.start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
+    shard.mark(new Mark.Retire(TWO_LANES, table.generation, true, true));
     shard.settle();
 
     assertThat(shard.lane().retracting()).isTrue();
@@ -402,23 +398,23 @@ class RecoveryTest {
 
   @Test
   void aLaneWithNoRowsTakesANewShapeThoughAnotherHasSome() {
-    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
-    start(capture(TWO_LANES, Format.DEBEZIUM, "renamed"), true);
+    table.start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
+    table.start(capture(TWO_LANES, Format.DEBEZIUM, "renamed"), true);
     shard.settle();
 
     assertThat(shard.lane().retracting()).isFalse();
-    assertThat(shard.lane().generation()).isEqualTo(generation);
+    assertThat(shard.lane().generation()).isEqualTo(table.generation);
   }
 
   /** A repair would send each delete to the lane that the new key hashes to. */
   @Test
   void underANewKeyEachLaneRetractsItsOwnRows() {
     Capture keyless = capture(TWO_LANES, Format.DEBEZIUM, "c");
-    start(keyless, false);
-    start(keyless, true);
+    table.start(keyless, false);
+    table.start(keyless, true);
     Shape keyed =
         new Shape(TWO_LANES.table(), 1, 1, keyless.shape().columns(), List.of(0), List.of());
-    start(new Capture(keyed, TWO_LANES, keyless.settings(), List.of()), true);
+    table.start(new Capture(keyed, TWO_LANES, keyless.settings(), List.of()), true);
     shard.settle();
 
     assertThat(shard.lane().retracting()).isTrue();
@@ -427,7 +423,7 @@ class RecoveryTest {
   @Test
   void aRetractionThatOutlivesItsLaneDoesNotPlaceTheTable() {
     shard.mark(new Mark.Low(TWO_LANES.only(0), 1, 1, Range.ALL));
-    start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
+    table.start(capture(TWO_LANES, Format.DEBEZIUM, "c"), false);
     shard.settle();
 
     assertThat(shard.lane().placement()).isEqualTo(TWO_LANES);
@@ -435,27 +431,27 @@ class RecoveryTest {
 
   @Test
   void aRenewedEpochRepairsTheTableAndRepeatsNothing() {
-    goLive();
+    table.goLive();
     Cursor confirmed = shard.cursor;
     shard.insert("a");
     shard.cursor = confirmed;
     shard.lineage = new Batch.Lineage(Epochs.renewed(1), 1, 0, 0, 0);
     shard.insert("a");
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
-    assertThat(values()).containsExactly("a");
+    assertThat(table.values()).containsExactly("a");
     assertThat(shard.lane().earlySeq()).isZero();
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
   }
 
   @Test
   void aLateWriteThatNoRelayComparedIsAGapAfterTheSourceRestarts() {
-    goLive();
+    table.goLive();
     long comparedPos = shard.cursor.pos();
     shard.insert("late");
     shard.lineage = new Batch.Lineage(1, 2, comparedPos, comparedPos, 0);
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
@@ -464,14 +460,14 @@ class RecoveryTest {
 
   @Test
   void evenARepeatIsAGapIfItsRelayFoundNoJournalAfterARestart() {
-    goLive();
+    table.goLive();
     shard.cursor = Cursor.after(shard.cursor.pos() - 2);
     shard.lineage = new Batch.Lineage(1, 2, 0, 0, 0);
-    heartbeat();
-    heartbeat();
+    table.heartbeat();
+    table.heartbeat();
     // The next relay compares the source with those batches, and finds nothing wrong.
     shard.lineage = new Batch.Lineage(1, 2, shard.cursor.pos(), shard.cursor.pos(), 0);
-    heartbeat();
+    table.heartbeat();
     shard.settle();
 
     assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
@@ -480,11 +476,11 @@ class RecoveryTest {
   @Test
   void aGapThatIsSavedHasAlsoBeenReported() {
     Capture capture = capture(PLACEMENT, Format.JSON, "c");
-    generation =
+    table.generation =
         shard.mark(new Mark.Start(capture, 1, Long.MAX_VALUE, false, 0, 0).confirmed(0, true));
     shard.step();
     shard.step();
-    heartbeat();
+    table.heartbeat();
     shard.hurry();
 
     assertThat(shard.gaps.getLast()).isEqualTo(new LaneProgress.Gap(0, shard.cursor.pos()));
@@ -492,17 +488,17 @@ class RecoveryTest {
 
   @Test
   void aCommitInsideATransactionDoesNotVouchForALaneThatHasLostItsTable() {
-    goLive();
+    table.goLive();
     shard.insert("a");
     long followedTo = shard.cursor.pos();
     shard.commitAndOpenAnother(batch -> batch.row(1, 1, ~1, null, null), "b");
     shard.patienceMillis = 0;
     shard.step();
     shard.step();
-    assertThat(values()).containsExactly("a");
+    assertThat(table.values()).containsExactly("a");
 
     shard.commitTransaction();
-    loseABatch();
+    table.loseABatch();
     shard.takeOver();
     shard.settle();
 
@@ -511,72 +507,13 @@ class RecoveryTest {
 
   @Test
   void aShardThatHasLostItsCheckpointsAndReportsAnnouncesAGap() {
-    loseABatch();
+    table.loseABatch();
     for (int round = 0; round < 2; round++) {
-      start(capture(PLACEMENT, Format.JSON, "c"), false);
-      heartbeat();
+      table.start(capture(PLACEMENT, Format.JSON, "c"), false);
+      table.heartbeat();
       shard.settle();
     }
 
-    assertThat(shard.gaps.getLast()).isEqualTo(new LaneProgress.Gap(0, generation + 1));
-  }
-
-  private void goLive() {
-    beginRead();
-    finishRead();
-    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
-  }
-
-  /** The read finds no row, and sees nothing that comes after it. */
-  private void beginRead() {
-    start(capture(PLACEMENT, Format.JSON, "c"), false);
-    heartbeat();
-    token = new Token(shard.cursor.pos() + 1, List.of());
-    shard.mark(new Mark.Low(PLACEMENT, generation, 1, Range.ALL));
-  }
-
-  private void finishReadAfterTakeover() {
-    shard.settle();
-    shard.takeOver();
-    finishRead();
-  }
-
-  private void finishRead() {
-    List<Staged> nothing = List.of(Staged.NOTHING);
-    shard.mark(
-        new Mark.High(PLACEMENT, generation, 1, token, Chunk.of(Range.ALL), nothing, false, true));
-    shard.settle();
-  }
-
-  private void start(Capture capture, boolean written) {
-    generation =
-        shard.mark(new Mark.Start(capture, shard.lineage.epoch(), Long.MAX_VALUE, written, 0, 0));
-  }
-
-  private void heartbeat() {
-    shard.mark(new Mark.Heartbeat(new Token(shard.cursor.pos() + 1, List.of()), generation));
-  }
-
-  private void restore() {
-    shard.lineage = new Batch.Lineage(2, 2, 0, 0, 0);
-    shard.cursor = Cursor.after(50);
-  }
-
-  private void loseABatch() {
-    heartbeat();
-    shard.loseJournal();
-    heartbeat();
-  }
-
-  private List<String> values() {
-    return shard.committed.stream().map(Sent::what).toList();
-  }
-
-  private static Capture capture(Placement placement, Format format, String columnName) {
-    Column column =
-        new Column(columnName, "text", Column.Kind.TEXT, Column.Order.NONE, true, List.of());
-    Shape shape = new Shape(placement.table(), 1, 1, List.of(column), List.of(), List.of());
-    return new Capture(
-        shape, placement, new Settings(format, false, false, false, false), List.of());
+    assertThat(shard.gaps.getLast()).isEqualTo(new LaneProgress.Gap(0, table.generation + 1));
   }
 }

@@ -8,22 +8,27 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.LatestProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.row.Image;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.RecordFlags;
+import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Shard 0 with a journal that a test writes, and owners that it starts. Ids equal positions. */
@@ -41,9 +46,12 @@ final class ScriptedShard implements ShardLog, Output {
   int patienceMillis = Integer.MAX_VALUE;
   int gapMillis;
   long commitMicros = 1;
+  long clockErrorMillis;
+  int earlyChanges;
 
   private final Path spills;
   private final List<byte[]> journal = new ArrayList<>();
+  private final Map<Staged, List<Segment>> chunks = new HashMap<>();
   private final List<Sent> open = new ArrayList<>();
   private final List<Runnable> afterCommit = new ArrayList<>();
   private final LatestProgress progress = new LatestProgress();
@@ -65,6 +73,14 @@ final class ScriptedShard implements ShardLog, Output {
 
   void insert(String value) {
     append(nextTransaction(), row(1, value));
+  }
+
+  void truncate() {
+    append(nextTransaction(), batch -> batch.truncate(1, 1));
+  }
+
+  void drop() {
+    append(nextTransaction(), batch -> batch.altered(1, 1, new Description.Dropped(), false));
   }
 
   /** Adds a row to the open transaction, or opens one. */
@@ -116,6 +132,23 @@ final class ScriptedShard implements ShardLog, Output {
     return to.pos();
   }
 
+  /** Stages each row with its count. A row is its key, and perhaps a comma and a value. */
+  Staged stage(String key, Map<String, Long> rows) {
+    long hash = new RowHasher(List.of(0)).hash(Image.of(List.of(key)));
+    List<Segment> segments = new ArrayList<>();
+    Segment.Builder builder = new Segment.Builder(segments::add);
+    new TreeMap<>(rows)
+        .forEach((row, count) -> builder.add(hash, Image.of(List.of(row.split(","))), count));
+    builder.flush();
+    Staged staged = new Staged(chunks.size(), hash);
+    chunks.put(staged, segments);
+    return staged;
+  }
+
+  void loseStaging() {
+    chunks.clear();
+  }
+
   void loseJournal() {
     start = journal.size();
   }
@@ -137,7 +170,9 @@ final class ScriptedShard implements ShardLog, Output {
   void takeOver() {
     open.clear();
     nowMillis += 1000;
-    owner = new ShardRunner(0, this, (_, _, _, _) -> {}, 1 << 20, spills, () -> nowMillis);
+    owner =
+        new ShardRunner(
+            0, this, (_, _, _, _) -> {}, 1 << 20, spills, () -> nowMillis + clockErrorMillis);
   }
 
   /** Merges what waits. The commit comes with the next step. */
@@ -212,7 +247,7 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public StagingReader staging() {
-    return _ -> Optional.empty();
+    return staged -> Optional.ofNullable(chunks.get(staged));
   }
 
   @Override
@@ -278,7 +313,9 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public void early(Lane lane, Change change) {}
+  public void early(Lane lane, Change change) {
+    earlyChanges++;
+  }
 
   @Override
   public void schema(Lane lane, long seq, long pos) {}
