@@ -44,6 +44,7 @@ public final class DebeziumCodec implements Codec {
   private final List<JsonValue> values;
   private final JsonObjects row;
   private final JsonObjects key;
+  private final AmbiguousKeys ambiguousKeys;
   private final boolean compacted;
   private final boolean tombstones;
   private final Slice keyOpening;
@@ -60,6 +61,7 @@ public final class DebeziumCodec implements Codec {
     values = encodings.stream().map(Encoding::value).toList();
     row = JsonObjects.ofAll(shape, values);
     key = new JsonObjects(shape, shape.key(), values);
+    ambiguousKeys = new AmbiguousKeys(shape, settings.decimalStrings());
     compacted = capture.isCompacted();
     tombstones = compacted || (settings.tombstones() && !key.isEmpty());
     ConnectSchemas schemas = new ConnectSchemas(capture, encodings);
@@ -109,6 +111,13 @@ public final class DebeziumCodec implements Codec {
         && new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
   }
 
+  /** Whether {@code decimal_strings} decides how any of its columns is written. */
+  public static boolean hasDecimals(Shape shape) {
+    return shape.columns().stream()
+        .anyMatch(column ->
+            !Encodings.of(column, true).type().equals(Encodings.of(column, false).type()));
+  }
+
   private Slice keyOf(Slice image, Cells cells) {
     ByteWriter out = new ByteWriter(keyOpening.length() + 32);
     cells.split(image);
@@ -121,6 +130,7 @@ public final class DebeziumCodec implements Codec {
     if (!key.isEmpty()) {
       out.write(keyOpening);
       key.write(out, cells);
+      ambiguousKeys.tellApart(out, cells);
       Writer.close(out, keyOpening);
     }
   }

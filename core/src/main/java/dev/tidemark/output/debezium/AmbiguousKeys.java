@@ -1,0 +1,57 @@
+package dev.tidemark.output.debezium;
+
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.output.Cells;
+import dev.tidemark.output.json.JsonText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Keeps Kafka keys distinct where Debezium's encoding gives a few values of a type alike. Those get
+ * the source's text as a further member of the key, so every other key stays as Debezium has it.
+ */
+final class AmbiguousKeys {
+  private static final Pattern LEADING_ZERO = Pattern.compile("0");
+  private static final Pattern INFINITE = Pattern.compile("-?Infinity");
+
+  /** The years in which microseconds pass 64 bits. */
+  private static final Pattern LAST_YEARS = Pattern.compile("2942\\d\\d-");
+
+  private record Suspect(int column, Pattern beginning, Slice member) {}
+
+  private final List<Suspect> suspects = new ArrayList<>();
+
+  AmbiguousKeys(Shape shape, boolean decimalStrings) {
+    for (int index : shape.key()) {
+      Column column = shape.columns().get(index);
+      Pattern beginning =
+          switch (column.type().replaceFirst("\\(\\d+\\)", "")) {
+            case "bit varying" -> LEADING_ZERO;
+            case "numeric" -> decimalStrings ? null : INFINITE;
+            case "timestamp without time zone" -> LAST_YEARS;
+            default -> null;
+          };
+      if (beginning != null) {
+        Slice member = Slice.utf8("," + JsonText.quote("__text_" + column.name()) + ":");
+        suspects.add(new Suspect(index, beginning, member));
+      }
+    }
+  }
+
+  /** {@code out} ends with the key's object. */
+  void tellApart(ByteWriter out, Cells cells) {
+    for (Suspect suspect : suspects) {
+      if (!cells.isNull(suspect.column())
+          && suspect.beginning().matcher(cells.slice(suspect.column()).text()).lookingAt()) {
+        out.setLength(out.length() - 1);
+        out.write(suspect.member());
+        JsonText.write(out, cells.slice(suspect.column()));
+        out.writeByte('}');
+      }
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.tidemark.output.debezium;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.Samples;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AmbiguousKeysTest {
+  @ParameterizedTest
+  @CsvSource({
+    "bit varying, 1;01;001;0;00;",
+    "bit varying(8), 1;01",
+    "numeric, Infinity;-Infinity;NaN;1",
+    "timestamp without time zone, infinity;294276-12-31 23:59:59;294260-01-01 00:00:00"
+  })
+  void distinctValuesHaveDistinctKafkaKeys(String type, String values) {
+    assertThat(Stream.of(values.split(";", -1)).map(value -> key(type, value)))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void onlyAnAmbiguousKeyDiffersFromDebeziums() {
+    assertThat(key("bit varying", "1")).isEqualTo("{\"k\":\"AQ==\"}");
+    assertThat(key("bit varying", "01")).isEqualTo("{\"k\":\"AQ==\",\"__text_k\":\"01\"}");
+  }
+
+  private static String key(String type, String value) {
+    var capture =
+        Samples.capture(
+            Samples.placement("p", "t", 0),
+            new Settings(Format.DEBEZIUM, false, false, false, false),
+            List.of(Samples.column("k", type)),
+            List.of(0));
+    return new DebeziumCodec(capture).keys().apply(Samples.image(value)).text();
+  }
+}

@@ -1,0 +1,15 @@
+# Compaction removed rows whose keys looked alike
+
+**Found by** an outside tester of PostgreSQL.
+
+**Seen.** The `varbit` keys 1, 01 and 001 had one Kafka key, and so had the two infinite `numeric`s. Kafka's cleaner removed live rows.
+
+**Cause.** Debezium's encoding drops leading zeros, and has no form for infinity. The list of types that are never compacted lacked both. Timestamps in PostgreSQL's last decades have the same flaw.
+
+**Fix.** A key with one of those values carries the source's text as a further member. Every other key is unchanged.
+
+**Turned down.** Adding the types to that list. It would stop every compacted table with a `numeric` key at the upgrade, for a value that hardly any has.
+
+**Cost.** The keys of such rows change with the upgrade, so the changelog has a step for them. A sink that reads only the key's schema still sees equal values, as it does with Debezium.
+
+**Test.** `AmbiguousKeysTest`.
