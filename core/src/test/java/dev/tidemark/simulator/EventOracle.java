@@ -28,9 +28,6 @@ final class EventOracle {
 
     /** Changes up to here are accounted for. Negative until the lane has started. */
     long settledPos = -1;
-
-    /** For a table that started on time: transactions below this id began before its start. */
-    long firstTxid;
   }
 
   private final World world;
@@ -80,8 +77,7 @@ final class EventOracle {
       } else if (account.settledPos < 0 && lane.settings() != null) {
         boolean late = database.isLate(lane.placement().table());
         world.count(late ? "late start" : "start on time");
-        account.settledPos = 0;
-        account.firstTxid = late ? 0 : database.token().end();
+        account.settledPos = late ? 0 : lane.generation();
       }
     }
     if (database.histories.size() == 1) {
@@ -111,7 +107,7 @@ final class EventOracle {
               without(
                   own(write, id, lane.placement().lanes()),
                   account.events.getOrDefault(at, List.of()));
-          if (missing.isEmpty() || write.txid() < account.firstTxid) {
+          if (missing.isEmpty()) {
             return;
           }
           if (account.gaps.stream().noneMatch(gap -> gap.from() < at && at <= gap.to())) {

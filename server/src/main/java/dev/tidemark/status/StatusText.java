@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 
 /** A status as lines of text. Given a series of them, it adds rates and the time left. */
 public final class StatusText {
+  private static final String WAITING = "waiting for transactions open in the source";
   private static final int BAR_CELLS = 20;
 
   /** What needs an operator comes first, then what is moving, then what has had a gap. */
@@ -87,6 +88,8 @@ public final class StatusText {
     String detail;
     if (table.error() != null) {
       detail = table.error();
+    } else if (table.waiting() && table.state().equals("pending")) {
+      detail = WAITING;
     } else if (table.live() || table.state().equals("pending")) {
       detail =
           table.gap() == null
@@ -98,7 +101,7 @@ public final class StatusText {
           progress(table.copiedRows(), table.rowsLeft(), rates.rowsPerSecond(table.name()))
               + (table.scanPercent() > 0 ? "  scanned " + table.scanPercent() + "%" : "")
               + (table.paused() ? "  paused" : "")
-              + (table.waiting() ? "  waiting for transactions open in the source" : "");
+              + (table.waiting() ? "  " + WAITING : "");
     }
     return List.of(table.name(), table.state(), Units.count(table.rows()), detail);
   }

@@ -2,12 +2,14 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +22,19 @@ import org.jspecify.annotations.Nullable;
  * Makes start marks safe to act on. A table can be renamed or refused between its description and
  * its start mark, and a lane that does not follow it yet would not hear of that. So the lanes are
  * first told to watch the relation, and then the source is asked once more.
+ *
+ * <p>The first start of a new pipeline's table announces no gap. But a transaction that wrote to
+ * the table before it was logged can still commit, so that start waits for all such to end.
  */
 final class StartMarkGuard {
+  /** Each look at a table that waits writes a mark. */
+  private static final long WAIT_MILLIS = 500;
+
+  /** The table has been logged since {@code pos}, when every transaction was below {@code txid}. */
+  private record Logged(long pos, long txid) {}
+
   private final Session session;
+  private final Map<TableName, Logged> waiting = new HashMap<>();
   private @Nullable Set<TableName> onTime;
 
   StartMarkGuard(Session session) {
@@ -62,17 +74,28 @@ final class StartMarkGuard {
             .toList());
     // A mark's own position is unknown, but the result of the next one lies above it.
     long pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    Logged logged = new Logged(pos, session.token().end());
     Map<TableName, Description> now =
         describe(session, starts.stream().map(start -> start.placement().table()).toList());
-    return decisions.stream()
-        .map(decision ->
-            decision.mark() instanceof Mark.Start start
-                ? new Decision(
-                    decision.placement(),
-                    confirm(start, now.get(start.placement().table()), pos),
-                    decision.restMillis())
-                : decision)
-        .toList();
+    Token token = session.token();
+    List<Decision> confirmed = new ArrayList<>();
+    for (Decision decision : decisions) {
+      if (decision.mark() instanceof Mark.Start start) {
+        TableName name = start.placement().table();
+        boolean first = !isLate(name) && start.basis() == 0;
+        Logged since = first ? waiting.computeIfAbsent(name, _ -> logged) : logged;
+        Mark mark = confirm(start, now.get(name), since.pos());
+        if (first && mark instanceof Mark.Start && !token.seesAllBelow(since.txid())) {
+          confirmed.add(new Decision(decision.placement(), null, WAIT_MILLIS));
+        } else {
+          waiting.remove(name);
+          confirmed.add(new Decision(decision.placement(), mark, decision.restMillis()));
+        }
+      } else {
+        confirmed.add(decision);
+      }
+    }
+    return confirmed;
   }
 
   /** Leaves out the tables that no longer exist. */
@@ -92,14 +115,17 @@ final class StartMarkGuard {
     if (now instanceof Description.Refused refused) {
       return new Mark.Refuse(start.placement(), start.basis(), refused.reason(), true);
     }
-    boolean late = onTime == null || !onTime.contains(start.placement().table());
     // The key decides each change's lane, and nothing in a row shows that the key has changed, so
     // it is compared here. Any other change of shape shows in the rows themselves.
     return now instanceof Description.Usable(Shape shape)
             && shape.relation() == start.relation()
             && shape.key().equals(start.capture().shape().key())
-        ? start.confirmed(pos, late)
+        ? start.confirmed(pos, isLate(start.placement().table()))
         : null;
+  }
+
+  private boolean isLate(TableName table) {
+    return onTime == null || !onTime.contains(table);
   }
 
   private static boolean hasStarted(Placement table, ProgressView progress) {

@@ -45,6 +45,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Map<TableName, List<LaneProgress>> lanes = new HashMap<>();
   final Set<String> forbiddenTopics = new HashSet<>();
   final List<Tombstone> buried = new ArrayList<>();
+  final List<Long> openTransactions = new ArrayList<>();
   int layout = 1;
   boolean upgraded;
 
@@ -149,7 +150,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public Token token() {
-    return new Token(1, List.of());
+    return new Token(logPos + 1, List.copyOf(openTransactions));
   }
 
   @Override

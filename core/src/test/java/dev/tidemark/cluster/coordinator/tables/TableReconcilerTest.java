@@ -53,6 +53,16 @@ class TableReconcilerTest {
   }
 
   @Test
+  void aFirstStartWaitsForTheTransactionsThatWereOpenBeforeItsTableWasLogged() {
+    world.create("first", 1);
+    world.openTransactions.add(1L);
+    assertThat(settle()).isEmpty();
+
+    world.openTransactions.set(0, world.token().end() - 1);
+    assertThat(only(Mark.Start.class).late()).isFalse();
+  }
+
+  @Test
   void onlyAStartOfManyTablesMayBeMadeToWait() {
     int[] waits = {0};
     world.create("first", 1);
