@@ -25,7 +25,8 @@ final class KeyedRepairEmitter {
   /** Formats with counts keep to reads and deletes, which their consumers add up. */
   static boolean appliesTo(LaneState lane) {
     return !lane.capture().settings().format().hasCounts()
-        && !lane.capture().shape().key().isEmpty();
+        && !lane.capture().shape().key().isEmpty()
+        && !lane.shard.replaysUnpairedRepairs;
   }
 
   void add(Segment rows) {

@@ -20,6 +20,9 @@ final class LaneEmitter {
   /** Faster than any lane emits, and slow enough to stay below 2^53 until the 2090s. */
   private static final long SEQS_PER_MILLI = 4000;
 
+  /** More than a lane sends between two commits. */
+  private static final long TAIL_SEQS = 250 * SEQS_PER_MILLI;
+
   private static final long JUMP_EPOCH_MILLIS =
       Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
@@ -111,15 +114,27 @@ final class LaneEmitter {
   }
 
   /**
-   * Moves both seqs past any that may have been sent and cannot be sent again alike. Nothing that
-   * is left says how far those went, so it goes by the time, which nothing else in the merge does.
+   * Moves both seqs past any that may have been sent and cannot be sent again alike, of which
+   * {@code unreplayed} are known to be committed.
    */
-  void jump(long wallMillis) {
+  void jump(long wallMillis, long unreplayed) {
     // No replay makes these seqs again, and a successor with a slower clock would jump below them.
     shard.output.withhold();
-    long byTime = (wallMillis - JUMP_EPOCH_MILLIS) * SEQS_PER_MILLI;
-    seq = Math.max(seq, byTime);
-    earlySeq = Math.max(earlySeq, byTime);
+    long millis = Math.max(0, wallMillis - JUMP_EPOCH_MILLIS);
+    seq = beyond(seq + unreplayed, millis);
+    earlySeq = beyond(earlySeq + unreplayed, millis);
+  }
+
+  /**
+   * Goes by the time, which nothing else in the merge does, as that holds even if all that was
+   * stored is lost. But an earlier jump may have gone by a faster clock. Then the time is added to
+   * what is stored, which clears any tail and still gives each try its own seq.
+   */
+  private static long beyond(long stored, long millis) {
+    long byTime = millis * SEQS_PER_MILLI;
+    return stored > byTime + 4 * TAIL_SEQS
+        ? stored + TAIL_SEQS + millis
+        : Math.max(byTime, stored + TAIL_SEQS);
   }
 
   /**

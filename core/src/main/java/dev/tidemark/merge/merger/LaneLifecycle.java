@@ -140,19 +140,6 @@ final class LaneLifecycle {
     }
   }
 
-  /** Empties a damaged lane where its format allows; else the next repair settles it. */
-  static void heal(LaneState lane) {
-    boolean lost = lane.damage() == LaneState.Damage.LOST;
-    if (lane.isKnown() && lane.refusedMillis == 0) {
-      if (lost) {
-        lane.emitter.jump(lane.shard.wallMillis.getAsLong());
-      }
-      // Even an empty table needs the record, as only a truncate may move seq or pos like this.
-      lane.forceTruncate();
-    }
-    lane.healed();
-  }
-
   /** A lane that still holds an earlier table's rows cannot take another's changes yet. */
   private static void created(LaneState lane, Mark.Created created) {
     if (created.namesake() != null) {
@@ -189,9 +176,11 @@ final class LaneLifecycle {
         return;
       }
       boolean outdated =
-          !sameRows
-              || next.settings().format() != old.settings().format()
-              || Codecs.changesCompactedKeys(old, next);
+          !sameRows || Codecs.changesValues(old, next) || Codecs.changesCompactedKeys(old, next);
+      if (outdated && sameRows && lane.follows(start.relation()) && lane.next() == null) {
+        // While the old records are deleted one by one, changes go on as early events.
+        lane.setNext(next.shape());
+      }
       if (outdated && (hadRows || lane.canTruncate()) && !empty(lane)) {
         return;
       }

@@ -1,8 +1,9 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.progress.TableState;
 
-/** Stops a lane whose topic has lost or refused records, and gets it going again. */
+/** Stops a lane whose output cannot go on from where it is, and gets it going again. */
 final class LaneRestarter {
   private static final String FRESH = "run tidemark resnapshot --fresh";
 
@@ -16,14 +17,53 @@ final class LaneRestarter {
   }
 
   /**
-   * Records that were sent beside a refused one may have been seen, so their seqs are not reused.
+   * Empties a damaged lane where its format allows; else the next repair settles it. Rows that no
+   * copy may bring back stay until {@link #resume}.
+   */
+  static void heal(LaneState lane) {
+    boolean lost = lane.damage() == LaneState.Damage.LOST;
+    if (lane.isKnown() && lane.refusedMillis == 0) {
+      if (keepsRows(lane, lost)) {
+        lane.noteWritten();
+        lane.owesTruncate = true;
+        lane.refusedMillis = lost ? lane.shard.wallMillis.getAsLong() : 0;
+      } else {
+        if (lost) {
+          lane.emitter.jump(lane.shard.wallMillis.getAsLong(), lane.shard.unreplayedSeqs());
+        }
+        // Even an empty table needs the record, as only a truncate may move seq or pos like this.
+        lane.owesTruncate = false;
+        lane.forceTruncate();
+      }
+    }
+    lane.healed();
+  }
+
+  /**
+   * Emits the truncate that was put off, if any. Records that were sent beside a refused one may
+   * have been seen, so their seqs are not reused.
    */
   static void resume(LaneState lane) {
     if (lane.refusedMillis != 0) {
-      lane.emitter.jump(lane.refusedMillis);
-      lane.refusedMillis = 0;
-      lane.forceTruncate();
+      lane.emitter.jump(lane.refusedMillis, 0);
     }
+    if (lane.refusedMillis != 0 || lane.owesTruncate) {
+      lane.refusedMillis = 0;
+      lane.owesTruncate = false;
+      lane.forceTruncate();
+      lane.shard.resumed = true;
+    }
+  }
+
+  /**
+   * Another history may lack a table that keeps its rows when it is dropped. After a loss, though,
+   * a lane that was running does not know where its topic ends, and so could not report it.
+   */
+  private static boolean keepsRows(LaneState lane, boolean lost) {
+    return lane.canTruncate()
+        && lane.emitter.save().digest().rows() != 0
+        && (lane.state() == TableState.RETIRED
+            || (!lost && lane.capture().settings().keepOnDrop()));
   }
 
   static void resnapshot(LaneState lane, boolean fresh) {

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -58,7 +59,8 @@ final class LaneState {
       @Nullable Fingerprint fingerprint,
       @Nullable Watch watch,
       long refusedMillis,
-      long freshSeq) {
+      long freshSeq,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate) {
 
     static Saved of(Placement placement) {
       return new Saved(
@@ -82,7 +84,8 @@ final class LaneState {
           null,
           null,
           0,
-          0);
+          0,
+          false);
     }
   }
 
@@ -100,8 +103,11 @@ final class LaneState {
 
   boolean paused;
 
-  /** When its topic refused a record, if it has emitted none since; else zero. */
+  /** When it lost count of its topic's records, if it has emitted none since; else zero. */
   long refusedMillis;
+
+  /** Whether its rows were kept through a restore or a loss, so that no record can follow them. */
+  boolean owesTruncate;
 
   /** The latest that was logged since the present copy, or the last one, began. */
   @Nullable Fingerprint fingerprint;
@@ -138,6 +144,7 @@ final class LaneState {
     unstarted = saved.unstarted();
     refusedMillis = saved.refusedMillis();
     freshSeq = saved.freshSeq();
+    owesTruncate = saved.owesTruncate();
     written = saved.written();
     approved = saved.approved();
     paused = saved.paused();
@@ -305,7 +312,8 @@ final class LaneState {
         fingerprint,
         watch,
         refusedMillis,
-        freshSeq);
+        freshSeq,
+        owesTruncate);
   }
 
   LaneProgress report() {
@@ -329,7 +337,7 @@ final class LaneState {
         copy == null ? 0 : copy.copiedBytes(),
         copy == null ? 0 : copy.estimatedRows(),
         paused || shard.paused,
-        copy != null && !copy.isPastBarrier(),
+        copy == null ? watch != null && generation == 0 : !copy.isPastBarrier(),
         failure == null ? null : failure.reason(),
         failure != null && failure.retry(),
         following.gap(),
@@ -492,7 +500,7 @@ final class LaneState {
     }
   }
 
-  private boolean follows(long relation) {
+  boolean follows(long relation) {
     return isFollowing() && capture().shape().relation() == relation;
   }
 

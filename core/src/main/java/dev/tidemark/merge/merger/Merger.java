@@ -78,7 +78,14 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void setOutput(Output output, boolean isReplaying) {
     shard.output = output;
     replaying = isReplaying;
+    shard.replaysUnpairedRepairs &= isReplaying;
     events.mute(isReplaying);
+  }
+
+  /** The last commit came after this many seqs, from a release that may not have paired repairs. */
+  public void takeOver(long committedEmitted, boolean pairedRepairs) {
+    shard.committedEmitted = committedEmitted;
+    shard.replaysUnpairedRepairs = !pairedRepairs;
   }
 
   /** An earlier owner has committed the events up to this position, whatever is lost since. */
@@ -213,6 +220,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public MergerState save() {
     reshaped = false;
     shard.followingChanged = false;
+    shard.resumed = false;
     replayable = true;
     List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
     return new MergerState(
@@ -248,7 +256,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   /** Whether the next commit must save the state, as a replay might not lead to it. */
   public boolean mustSave() {
-    return reshaped || shard.followingChanged;
+    return reshaped || shard.followingChanged || shard.resumed;
   }
 
   /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */
@@ -426,7 +434,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       } else if (lane.damage() != LaneState.Damage.NONE) {
         touch(lane);
         replayable &= lane.damage() != LaneState.Damage.LOST;
-        LaneLifecycle.heal(lane);
+        LaneRestarter.heal(lane);
         eventful = true;
         reshaped = true;
       }

@@ -84,6 +84,7 @@ public record MergerState(
         null,
         null,
         0,
-        0);
+        0,
+        false);
   }
 }

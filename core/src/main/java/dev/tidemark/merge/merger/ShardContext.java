@@ -37,8 +37,17 @@ final class ShardContext {
    */
   boolean followingChanged;
 
+  /** Whether seq has jumped at a mark since the state was saved. A later jump must clear that. */
+  boolean resumed;
+
   /** Counts the seqs handed out, so that a replay can be checked against the first run. */
   long emitted;
+
+  /** What {@link #emitted} was at the last commit before this run. */
+  long committedEmitted;
+
+  /** Whether it replays a run of 0.3.0 or earlier, whose repairs had no updates. */
+  boolean replaysUnpairedRepairs;
 
   ShardContext(
       int index,
@@ -53,6 +62,11 @@ final class ShardContext {
     this.windowStore = windowStore;
     this.spills = spills;
     this.output = output;
+  }
+
+  /** How many seqs are committed that no replay has made again. Any lane may have used them. */
+  long unreplayedSeqs() {
+    return Math.max(0, committedEmitted - emitted);
   }
 
   long pos() {

@@ -33,6 +33,8 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
   /** From this version on a checkpoint is compressed, as it names every column of every table. */
   private static final int FIRST_COMPRESSED = 3;
 
+  private static final int FIRST_PAIRED = 3;
+
   /**
    * Stands in for a lost one. It goes on from as far as output has gone, or the journal if that is
    * further, so the truncates come at a position that no record has had.
@@ -108,6 +110,11 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
 
     byte[] encode() {
       return Envelope.sealJson(VERSION, this);
+    }
+
+    /** Whether the release that wrote this place emitted a key's new row as one update. */
+    static boolean pairedRepairs(Slice bytes) {
+      return Envelope.version(bytes) >= FIRST_PAIRED;
     }
 
     static Place decode(Slice bytes) {

@@ -104,6 +104,9 @@ public final class ShardRunner implements AutoCloseable {
               budgetBytes,
               spillDirectory,
               wallMillis);
+      if (saved.isPresent()) {
+        merger.takeOver(place.emitted(), Checkpoint.Place.pairedRepairs(saved.get().place()));
+      }
       Cursor cursor = place.at().cursor();
       if (!place.stateIsBehind()) {
         merger.committedThrough(cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1);

@@ -19,6 +19,13 @@ public final class Codecs {
     };
   }
 
+  /** Whether a row that was emitted under {@code old} would look otherwise under {@code next}. */
+  public static boolean changesValues(Capture old, Capture next) {
+    return old.settings().format() != next.settings().format()
+        || (old.settings().decimalStrings() != next.settings().decimalStrings()
+            && DebeziumCodec.hasDecimals(old.shape()));
+  }
+
   /**
    * Whether records under {@code next} would fail to replace those under {@code old} in a compacted
    * topic, although the rows are the same. A key's bytes can include its schema.

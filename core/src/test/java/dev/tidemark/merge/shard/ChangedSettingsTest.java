@@ -1,0 +1,60 @@
+package dev.tidemark.merge.shard;
+
+import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
+import static dev.tidemark.merge.shard.ScriptedTable.capture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.Samples;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A start mark with other settings than the emitted rows have. */
+class ChangedSettingsTest {
+  private ScriptedShard shard;
+  private ScriptedTable table;
+
+  @BeforeEach
+  void takeAShard(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    table = new ScriptedTable(shard);
+  }
+
+  @Test
+  void rowsAreDeletedAsTheyWereEmittedBeforeDecimalsBecomeStrings() {
+    changeDecimalStrings("numeric(8,2)");
+    shard.insert("2.50");
+    shard.settle();
+
+    assertThat(shard.lane().retracting()).isTrue();
+    assertThat(shard.lane().settings().decimalStrings()).isFalse();
+    assertThat(shard.lane().eventsTo()).isNull();
+    assertThat(shard.earlyChanges).isOne();
+  }
+
+  @Test
+  void aTableWithNoDecimalKeepsItsRows() {
+    changeDecimalStrings("text");
+
+    assertThat(shard.lane().retracting()).isFalse();
+    assertThat(shard.lane().settings().decimalStrings()).isTrue();
+  }
+
+  private void changeDecimalStrings(String type) {
+    table.capture = debezium(type, false);
+    table.goLive();
+    shard.insert("1.50");
+    table.start(debezium(type, true), true);
+    shard.settle();
+  }
+
+  private static Capture debezium(String type, boolean decimalStrings) {
+    Settings settings = new Settings(Format.DEBEZIUM, false, false, false, decimalStrings);
+    return capture(PLACEMENT, settings, List.of(Samples.column("c", type)), List.of());
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tidemark.merge.shard;
+
+import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
+import static dev.tidemark.merge.shard.ScriptedTable.capture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows that exist only downstream, as their table was excluded, or dropped under "keep". */
+class KeptRowsTest {
+  private ScriptedShard shard;
+  private ScriptedTable table;
+
+  @BeforeEach
+  void takeAShard(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    table = new ScriptedTable(shard);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restore", "journal", "checkpoints"})
+  void aRetiredTableIsEmptiedOnlyWhenItIsCopiedAgain(String loss) {
+    table.goLive();
+    shard.insert("kept");
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
+    shard.settle();
+    switch (loss) {
+      case "restore" -> table.restore();
+      case "journal" -> table.loseABatch();
+      default -> {
+        shard.loseCheckpoints();
+        shard.takeOver();
+      }
+    }
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept");
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(List.of(shard.lane().firstSeq(), shard.lane().seq())).containsOnly(1L);
+
+    shard.takeOver();
+    table.goLive();
+    shard.insert("new");
+    shard.settle();
+    assertThat(table.values()).containsExactly("kept", "truncate", "new");
+    assertThat(shard.committed.get(1).seq() == 2).isEqualTo(loss.equals("restore"));
+  }
+
+  @Test
+  void aTableThatTheRestoredSourceLacksKeepsItsRowsIfADropWould() {
+    goLiveKeepingRows();
+    table.restore();
+    table.heartbeat();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
+  void suchATableIsStillEmptiedBeforeItsNewCopy() {
+    goLiveKeepingRows();
+    table.restore();
+    table.goLive();
+
+    assertThat(table.values()).containsExactly("kept", "truncate");
+  }
+
+  private void goLiveKeepingRows() {
+    Settings keep = new Settings(Format.JSON, false, false, false, false, false, true);
+    table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
+    table.goLive();
+    shard.insert("kept");
+    shard.settle();
+  }
+}
