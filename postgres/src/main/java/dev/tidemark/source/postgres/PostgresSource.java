@@ -11,8 +11,8 @@ import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.PostgresUrl;
 import dev.tidemark.source.postgres.connection.Watchdog;
+import dev.tidemark.source.postgres.log.LastingErrors;
 import dev.tidemark.source.postgres.log.PostgresTail;
-import dev.tidemark.source.postgres.log.Rollbacks;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.standby.StandbyReads;
 import dev.tidemark.source.postgres.standby.Standbys;
@@ -29,6 +29,7 @@ public final class PostgresSource implements Source {
   private final Connector connector;
   private final Standbys standbys;
   private final PostgresAdmin admin;
+  private final LastingErrors lastingErrors = new LastingErrors();
 
   /** Throws {@link IllegalArgumentException} if the URL is malformed. */
   public PostgresSource(SourceOptions options) {
@@ -66,7 +67,7 @@ public final class PostgresSource implements Source {
     }
     return database.orClose(() ->
         new PostgresTail(
-            database, installation, options, new Rollbacks(() -> connector.openPatiently(owner))));
+            database, installation, options, () -> connector.open(owner), lastingErrors));
   }
 
   @Override

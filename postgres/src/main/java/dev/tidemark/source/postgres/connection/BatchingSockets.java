@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import javax.net.SocketFactory;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class BatchingSockets extends SocketFactory {
   private static final int SIP_BYTES = 64 << 10;
 
+  private static final int KEEPALIVE_SECONDS = 3;
+
+  /** Gives up after a minute, as the server does. */
+  private static final int KEEPALIVE_PROBES = 19;
+
   private LongSupplier pauseMicros = () -> 0;
 
   /** The driver makes a factory for each connection. */
@@ -29,7 +35,16 @@ public final class BatchingSockets extends SocketFactory {
   }
 
   @Override
-  public Socket createSocket() {
+  public Socket createSocket() throws IOException {
+    Socket socket = pausingSocket();
+    // Some calls may wait for hours, and the system's default would let a dead link do so too.
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBES);
+    return socket;
+  }
+
+  private Socket pausingSocket() {
     return new Socket() {
       private @Nullable InputStream input;
 

@@ -27,11 +27,6 @@ public record Connector(PrimaryFinder primary, Names names, int maxConnections) 
     return waiting(BRIEF, () -> connect(owner));
   }
 
-  /** For a question whose failure would cost more than the wait. */
-  public Database openPatiently(String owner) {
-    return waiting(LONG, () -> connect(owner));
-  }
-
   public Database openCommand() {
     return waiting(
         LONG,

@@ -15,6 +15,14 @@ public final class ServerErrors {
         : "";
   }
 
+  /**
+   * Whether the cause is the server's state and not what it was asked to read: a lost connection, a
+   * deadlock, a lack of memory or disk, a shutdown, a lock, or a file that it cannot use just now.
+   */
+  public static boolean isCircumstantial(SourceException error) {
+    return state(error).matches("(08|40|53|57)...|55P03|55006|58000|58030|42501");
+  }
+
   public static boolean isBadText(SourceException error) {
     return Set.of("22021", "22P05").contains(state(error));
   }

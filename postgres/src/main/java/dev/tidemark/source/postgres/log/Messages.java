@@ -35,15 +35,17 @@ public final class Messages {
 
   private final String prefix;
   private final Secrets secrets;
+  private final SecretWatch secretWatch;
   private final String guard;
   private final boolean readsSpares;
   private final MarkCipher cipher;
   private final MessageDigest sha256;
 
-  Messages(Names names, Secrets secrets, String guard, boolean readsSpares) {
+  Messages(Names names, Secrets secrets, SecretWatch secretWatch, String guard, boolean readsSpares) {
     this.readsSpares = readsSpares;
     this.prefix = names.object();
     this.secrets = secrets;
+    this.secretWatch = secretWatch;
     this.guard = guard;
     cipher = new MarkCipher(secrets.present());
     try {
@@ -55,7 +57,7 @@ public final class Messages {
 
   void read(Wire wire, long txid, TransactionBuffer transaction) {
     boolean transactional = wire.readByte() == 1;
-    wire.skip(Long.BYTES);
+    long pos = wire.readLong();
     if (!transactional || !wire.readString().equals(prefix)) {
       return;
     }
@@ -69,6 +71,7 @@ public final class Messages {
     Slice signed = content.rest();
     if (!secrets.anyMatch(
         txid, secret -> MessageDigest.isEqual(signature, sign(secret, txid, signed)))) {
+      secretWatch.missigned(pos);
       return;
     }
     ByteReader body = new ByteReader(signed);
@@ -80,11 +83,7 @@ public final class Messages {
     Slice payload = body.rest();
     switch (kind) {
       case 'M' -> transaction.addMark(cipher.decrypt(payload));
-      case 'A', 'D' -> {
-        TriggerMessage announcement = TriggerMessage.parse(payload);
-        transaction.addAnnouncement(
-            (int) announcement.subtransaction() - (int) txid, announcement, payload);
-      }
+      case 'A', 'D' -> transaction.addAnnouncement(TriggerMessage.parse(payload), payload);
       case 'S' -> {
         if (!readsSpares) {
           throw new SourceException("the spare publications are now in use, so the relay restarts");

@@ -9,14 +9,15 @@ import dev.tidemark.source.postgres.catalog.GeneratedColumns;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
-import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.connection.Wire;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,16 @@ public final class PostgresTail implements LogTail {
   /** The server asks for a reply once it has heard nothing for half of this, and then hangs up. */
   private static final Duration SERVER_PATIENCE = Duration.ofSeconds(4);
 
+  /**
+   * The server keeps this much of open transactions in memory. The rest goes to a file for each
+   * subtransaction, which is very slow if there are many. An administrator's own choice stands.
+   */
+  private static final String RAISE_DECODING_MEMORY =
+      """
+      SELECT set_config(name, '256MB', false) FROM pg_settings
+      WHERE name = 'logical_decoding_work_mem' AND source = 'default'
+      """;
+
   private final Database database;
   private final Names names;
   private final String identity;
@@ -40,15 +51,19 @@ public final class PostgresTail implements LogTail {
   private final Wire wire;
   private final ReadPause pause = new ReadPause();
   private final LogDecoder decoder;
+  private final Silence silence;
+  private final LastingErrors lastingErrors;
   private final Thread pinger;
   private volatile long received;
   private long confirmed;
-  private long silentMillis;
   private long unheardUntilNanos = System.nanoTime();
 
+  /** {@code connect} opens an ordinary connection, as this one takes no query while it streams. */
   public PostgresTail(
-      Database database, Installation installation, SourceOptions options, Rollbacks rollbacks) {
+      Database database, Installation installation, SourceOptions options, Supplier<Database> connect, LastingErrors lastingErrors) {
     this.database = database;
+    this.lastingErrors = lastingErrors;
+    silence = new Silence(database, connect);
     names = installation.names();
     identity = database.identity();
     String guard = installation.ensure(database);
@@ -59,12 +74,12 @@ public final class PostgresTail implements LogTail {
     boot = database.startMicros();
     end = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
     boolean readsSpares = database.test(names.sql("SELECT @name@.spares_readable()"));
-    Messages messages = new Messages(names, Secrets.read(database, names), guard, readsSpares);
+    Secrets secrets = Secrets.read(database, names);
+    SecretWatch secretWatch = new SecretWatch(connect, names, secrets, end);
+    Messages messages = new Messages(names, secrets, secretWatch, guard, readsSpares);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
-    // A large transaction is sent ahead in pieces of this size, and each holds up the rest.
-    database.execute(
-        "SET logical_decoding_work_mem = '16MB'; SET wal_sender_timeout = "
-            + SERVER_PATIENCE.toMillis());
+    database.execute(RAISE_DECODING_MEMORY);
+    database.execute("SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
     LogText text = LogText.of(database);
     Relations relations = new Relations(options, GeneratedColumns.take(database));
     wire = database.wire();
@@ -75,15 +90,15 @@ public final class PostgresTail implements LogTail {
     }
     wire.sendQuery(
         names.sql(
-            "START_REPLICATION SLOT @name@ LOGICAL 0/0 (proto_version '2',"
-                + " publication_names '%s', messages 'true', streaming 'true')"
+            "START_REPLICATION SLOT @name@ LOGICAL 0/0 (proto_version '1',"
+                + " publication_names '%s', messages 'true')"
                     .formatted(readsSpares ? names.publications() : names.object())));
     for (int type = wire.next(); type != 'W'; type = wire.next()) {
       if (type == 'E') {
         throw wire.readError();
       }
     }
-    decoder = new LogDecoder(wire, text, messages, options, relations, rollbacks, recentTxid);
+    decoder = new LogDecoder(wire, text, messages, options, relations, recentTxid);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
   }
 
@@ -184,13 +199,10 @@ public final class PostgresTail implements LogTail {
   private boolean await(long deadlineNanos) {
     int millis = (int) Math.max(1, (deadlineNanos - System.nanoTime()) / 1_000_000);
     if (wire.await(millis)) {
-      silentMillis = 0;
+      silence.broken();
       return true;
     }
-    silentMillis += millis;
-    if (silentMillis > Database.SILENCE_MILLIS) {
-      throw new SourceException("PostgreSQL has stopped answering the relay");
-    }
+    silence.lasted(millis);
     return false;
   }
 
@@ -213,17 +225,15 @@ public final class PostgresTail implements LogTail {
    * The server would fail at the same change after every restart, and no table would move again.
    */
   private SourceException passOverIfLasting(SourceException error) {
-    if (!ServerErrors.isBadText(error) && !ServerErrors.isTooLarge(error)) {
+    Optional<String> cause = lastingErrors.judge(error, Math.max(start, decoder.commitPos()));
+    if (cause.isEmpty()) {
       return error;
     }
     wire.awaitReady();
     wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
     return new SourceException(
         "PostgreSQL cannot send a change (%s), so the log is passed over and every table repaired"
-            .formatted(
-                ServerErrors.isBadText(error)
-                    ? "its text has no UTF-8 equivalent"
-                    : "it is over 1 GB as text"),
+            .formatted(cause.get()),
         error);
   }
 

@@ -58,7 +58,7 @@ final class RowDecoder {
   }
 
   /** Reads an insert, update or delete. One that cannot be delivered whole refuses its table. */
-  void readChange(int type, int part, TransactionBuffer transaction) {
+  void readChange(int type, TransactionBuffer transaction) {
     int id = wire.readInt();
     Relation relation = relations.get(id);
     if (relation == null) {
@@ -66,7 +66,7 @@ final class RowDecoder {
     }
     if (relation.obstacle().isPresent()) {
       transaction.addRefusal(
-          part, id, relation.name(), CaptureProblems.reason(relation.obstacle().get()));
+          id, relation.name(), CaptureProblems.reason(relation.obstacle().get()));
       return;
     }
     tooLarge = false;
@@ -80,7 +80,6 @@ final class RowDecoder {
     }
     if (badText) {
       transaction.addRefusal(
-          part,
           id,
           relation.name(),
           CaptureProblems.reason(CaptureProblems.badText(relation.name())));
@@ -88,12 +87,12 @@ final class RowDecoder {
       TableName name = relation.name();
       SourceAdmin.Problem why =
           tooLarge ? CaptureProblems.rowTooLarge(name) : CaptureProblems.partialIdentity(name);
-      transaction.addRefusal(part, id, name, CaptureProblems.reason(why));
+      transaction.addRefusal(id, name, CaptureProblems.reason(why));
     } else if (length(oldRow) + length(newRow) > CHANGE_BYTES) {
       SourceAdmin.Problem why = CaptureProblems.changeTooLarge(relation.name(), CHANGE_BYTES);
-      transaction.addRefusal(part, id, relation.name(), CaptureProblems.reason(why));
+      transaction.addRefusal(id, relation.name(), CaptureProblems.reason(why));
     } else {
-      transaction.addChange(part, id, relation.layout(), oldRow, newRow);
+      transaction.addChange(id, relation.layout(), oldRow, newRow);
     }
     if (before.array().length + after.array().length > 16 * USUAL_BYTES) {
       before = new ByteWriter(USUAL_BYTES);

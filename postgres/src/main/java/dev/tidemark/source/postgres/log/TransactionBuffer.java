@@ -10,17 +10,14 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
-import java.util.BitSet;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one transaction until its commit: in memory up to a limit, and then on disk. Each event
- * names its <em>part</em>, which is its subtransaction's id less the transaction's, so that a
- * rollback to a savepoint costs one bit.
+ * Holds one transaction until its commit: in memory up to a limit, and then on disk.
  *
  * <pre>
- * event = kind: 1 byte | part: 4 | relation: 4 | layout: 4 | sized first | sized second
+ * event = kind: 1 byte | relation: 4 | layout: 4 | sized first | sized second
  * </pre>
  */
 final class TransactionBuffer implements AutoCloseable {
@@ -34,7 +31,6 @@ final class TransactionBuffer implements AutoCloseable {
   private final SourceOptions options;
   private final Relations relations;
   private final SpilledEvents spill;
-  private final BitSet standing = new BitSet();
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
 
@@ -48,43 +44,28 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   void addChange(
-      int part, int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
-    add(CHANGE, part, relation, layout, before, after);
+      int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+    add(CHANGE, relation, layout, before, after);
   }
 
-  void addTruncate(int part, int relation) {
-    add(TRUNCATE, part, relation, 0, null, null);
+  void addTruncate(int relation) {
+    add(TRUNCATE, relation, 0, null, null);
   }
 
   void addMark(Slice mark) {
-    add(MARK, 0, 0, 0, mark, null);
+    add(MARK, 0, 0, mark, null);
   }
 
-  void addAnnouncement(int part, TriggerMessage announcement, Slice json) {
+  void addAnnouncement(TriggerMessage announcement, Slice json) {
     for (DdlChange alteration : announcement.alterations()) {
       Optional.ofNullable(alteration.definition()).ifPresent(relations::proposed);
     }
-    add(ALTERATION, part, 0, 0, json, null);
+    add(ALTERATION, 0, 0, json, null);
   }
 
-  void addRefusal(int part, int relation, TableName name, String reason) {
+  void addRefusal(int relation, TableName name, String reason) {
     byte[] json = Definition.JSON.writeValueAsBytes(new Refusal(name, reason));
-    add(REFUSAL, part, relation, 0, Slice.of(json), null);
-  }
-
-  void abort(int part) {
-    standing.clear(part);
-  }
-
-  /** The subtransactions that have events and are not known to have been rolled back. */
-  int[] standingParts() {
-    return standing.stream().filter(part -> part > 0).toArray();
-  }
-
-  /** Gives up its memory, since any number of large transactions may be open at once. */
-  void setAside() {
-    spill.append(events.slice());
-    events = new ByteWriter(0);
+    add(REFUSAL, relation, 0, Slice.of(json), null);
   }
 
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
@@ -93,7 +74,6 @@ final class TransactionBuffer implements AutoCloseable {
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);
     events.setLength(0);
-    standing.clear();
     if (begun) {
       listener.commit();
     }
@@ -106,18 +86,17 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   private void add(
-      int kind, int part, int relation, int layout, @Nullable Slice first, @Nullable Slice second) {
+      int kind, int relation, int layout, @Nullable Slice first, @Nullable Slice second) {
     events.reserve(
         32 + (first == null ? 0 : first.length()) + (second == null ? 0 : second.length()));
-    standing.set(part);
     events.writeByte(kind);
-    events.writeInt(part);
     events.writeInt(relation);
     events.writeInt(layout);
     events.writeSized(first);
     events.writeSized(second);
     if (events.length() > 2 * MEMORY_BYTES) {
-      setAside();
+      spill.append(events.slice());
+      events = new ByteWriter(0);
     } else if (events.length() > MEMORY_BYTES) {
       spill.append(events.slice());
       events.setLength(0);
@@ -128,14 +107,10 @@ final class TransactionBuffer implements AutoCloseable {
     ByteReader in = new ByteReader(block);
     while (in.hasMore()) {
       int kind = in.readByte();
-      int part = in.readInt();
       long relation = Integer.toUnsignedLong(in.readInt());
       int layout = in.readInt();
       Slice first = in.readSized();
       Slice second = in.readSized();
-      if (!standing.get(part)) {
-        continue;
-      }
       if (!begun) {
         begun = true;
         listener.begin(pos, txid, commitMicros);

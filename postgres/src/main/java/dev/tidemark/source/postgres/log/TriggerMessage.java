@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
  * One message of the event triggers. It stands for any number of tables that differ only in their
  * ids and names, as partitions do.
  *
- * @param subtransaction the 32-bit id of the subtransaction that ran the DDL
  * @param relation the only table, in messages up to 0.3.0, which have no {@code relations}
  * @param definition the first table's; null if the tables were dropped, or the cause is unknown
  * @param names by relation, without the schema
  * @param parents of a new partition, the nearest first; otherwise null
  */
 record TriggerMessage(
-    long subtransaction,
     long relation,
     @Nullable List<Long> relations,
     DdlChange.Cause cause,

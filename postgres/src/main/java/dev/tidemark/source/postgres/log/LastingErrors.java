@@ -1,0 +1,36 @@
+package dev.tidemark.source.postgres.log;
+
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.connection.ServerErrors;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells an error that lies in the log itself, at which every tail would stop, from one that will
+ * pass. It outlives a tail, since most such errors are known only by coming back.
+ */
+public final class LastingErrors {
+  private static final int TRIES = 3;
+
+  private record Failure(long pos, String message) {}
+
+  private @Nullable Failure last;
+  private int tries;
+
+  /** Says what is wrong if the error will last. {@code pos} is that of the last commit before it. */
+  synchronized Optional<String> judge(SourceException error, long pos) {
+    if (ServerErrors.isBadText(error)) {
+      return Optional.of("its text has no UTF-8 equivalent");
+    }
+    if (ServerErrors.isTooLarge(error)) {
+      return Optional.of("it is over 1 GB as text");
+    }
+    if (ServerErrors.isCircumstantial(error)) {
+      return Optional.empty();
+    }
+    Failure failure = new Failure(pos, String.valueOf(error.getMessage()));
+    tries = failure.equals(last) ? tries + 1 : 1;
+    last = failure;
+    return tries < TRIES ? Optional.empty() : Optional.of(failure.message());
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Source;
+import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.TestDatabase.Client;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Logs that the server decodes wrongly or not at all, and marks that the tail cannot verify. */
+class UndecodableLogIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  private static final byte[] MARK = {1};
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private Shape shape;
+
+  @BeforeEach
+  void capture() {
+    database.execute("CREATE TABLE t (id int)", "CREATE TABLE imports (line text)");
+    database.capture("imports");
+    shape = database.capture("t");
+  }
+
+  @Test
+  void aLargeStepThatIsRolledBackHidesNoOtherSessionsTruncate() {
+    database.disconnect();
+    Client job = database.client().execute("BEGIN", "INSERT INTO imports VALUES ('begun')");
+    job.execute("SAVEPOINT step", "INSERT INTO imports VALUES ('header')");
+    database.execute("TRUNCATE t");
+    job.execute("INSERT INTO imports SELECT repeat('x', 960) FROM generate_series(1, 16000)");
+    job.execute("ROLLBACK TO step", "INSERT INTO t VALUES (1)", "COMMIT");
+
+    assertThat(LogRecorder.readable(database.replay(shape), 1)).isEqualTo(Map.of(List.of("1"), 1L));
+  }
+
+  @Test
+  void anErrorThatComesBackAtOnePlaceIsPassedOver() throws IOException {
+    database.execute("INSERT INTO t VALUES (1)");
+    long written = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
+    database.disconnect();
+    Path disk = Files.createDirectory(SERVER.dataDirectory().resolveSibling(database.name));
+    SERVER.giveToServer(disk);
+    SERVER.execute(
+        "CREATE TABLESPACE %s LOCATION '%s'".formatted(database.name, disk),
+        "ALTER DATABASE %s SET TABLESPACE %1$s".formatted(database.name));
+    database.session().mark(List.of(MARK));
+    Source source = database.source();
+
+    for (int tries = 0; tries < 3; tries++) {
+      try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
+        assertThatThrownBy(() -> log.through(MARK)).hasMessageContaining("could not map");
+      }
+    }
+
+    LogTail tail = database.log().tail();
+    assertThat(tail.start()).isGreaterThan(written);
+    database.execute("INSERT INTO t VALUES (2)");
+    assertThat(LogRecorder.readable(database.replay(shape), 1)).isEqualTo(Map.of(List.of("2"), 1L));
+  }
+
+  @Test
+  void aSenderThatIsEndedAgainAndAgainAtOnePlaceCostsNoGap() {
+    database.disconnect();
+    Source source = database.source();
+    for (int tries = 0; tries < 5; tries++) {
+      try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
+        database.execute("SELECT pg_cancel_backend(active_pid) FROM pg_replication_slots");
+        assertThatThrownBy(() -> log.through(MARK)).hasMessageContaining("canceling");
+      }
+      assertThat(database.query("SELECT count(*) FROM pg_replication_slots")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void aRunningTailStopsAtTheFirstMarkUnderANewSecret() {
+    Names names = Names.of(database.name);
+    database.execute(names.sql("DROP SCHEMA @name@ CASCADE"));
+    // Unlike the script, a restore brings the objects back without ending the WAL sender.
+    database.execute(database.source().admin().setUpScript().replace("pg_terminate_backend", "abs"));
+    database.closeLater(database.source().connect("node")).mark(List.of(MARK));
+
+    assertThatThrownBy(() -> database.log().through(MARK))
+        .isInstanceOf(SourceException.class)
+        .hasMessageContaining("set up anew");
+  }
+}
