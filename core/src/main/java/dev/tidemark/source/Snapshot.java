@@ -40,11 +40,12 @@ public interface Snapshot extends AutoCloseable {
 
   /**
    * Gives one of {@code pieces} physical parts of the table. Over all snapshots that share a token,
-   * and with the same {@code extent}, the pieces hold each row once.
+   * and with the same {@code extent}, the pieces hold each row once. The extent alone decides how
+   * the table is cut, and a snapshot that cannot cut it that way throws.
    */
   void readPiece(long extent, int piece, int pieces, Consumer<Slice> images);
 
-  /** The table's physical size, in the source's own unit. */
+  /** The table's physical size, in the source's own unit; zero if it must be read as one piece. */
   long extent();
 
   /**

@@ -91,7 +91,8 @@ class UndecodableLogIT {
     Names names = Names.of(database.name);
     database.execute(names.sql("DROP SCHEMA @name@ CASCADE"));
     // Unlike the script, a restore brings the objects back without ending the WAL sender.
-    database.execute(database.source().admin().setUpScript().replace("pg_terminate_backend", "abs"));
+    database.execute(
+        database.source().admin().setUpScript().replace("pg_terminate_backend", "abs"));
     database.closeLater(database.source().connect("node")).mark(List.of(MARK));
 
     assertThatThrownBy(() -> database.log().through(MARK))

@@ -53,8 +53,10 @@ public record Attribute(
 
   /** The expression whose order in SQL is the column's {@link Order}. */
   public String ordered() {
-    // An enum's operators do not accept a domain over it.
-    String value = domain ? Names.quote(name) + "::" + base : Names.quote(name);
+    // An enum's operators do not accept a domain over it. CASE gives the base type, where a cast
+    // would need a right to that type's schema, and the planner sees through it.
+    String value =
+        domain ? "(CASE WHEN true THEN " + Names.quote(name) + " END)" : Names.quote(name);
     return bytewise ? value : value + " COLLATE \"C\"";
   }
 

@@ -11,8 +11,12 @@ import java.util.function.BooleanSupplier;
  * The pipeline's connections as the server has them, which may be after their clients have gone.
  */
 public record Backends(Database database, Names names, int maxConnections) {
-  /** Other users can choose any {@code application_name}, so the role must match too. */
-  private static final String OUR_ROLE = "usename = session_user AND datname = current_database()";
+  /**
+   * Other users can choose any {@code application_name}, so the role must match too. This reads no
+   * catalog, so it takes no lock.
+   */
+  private static final String OUR_ROLE =
+      "(usesysid, datid) = (SELECT usesysid, datid FROM pg_stat_get_activity(pg_backend_pid()))";
 
   private static final Duration EXIT = Duration.ofMillis(500);
   private static final Duration TAKEOVER = Duration.ofSeconds(5);

@@ -65,7 +65,7 @@ public final class Watchdog {
       return;
     }
     try (Database own = connect.get()) {
-      own.execute("SET client_connection_check_interval = 0");
+      own.execute("SET client_connection_check_interval = 0; SET lock_timeout = 0");
       own.wire().sendQuery(expand(LOOP));
       if (!Backends.await(PATIENCE, this::isRunning)) {
         throw new SourceException("Tidemark's watchdog did not start; see PostgreSQL's log");
@@ -73,12 +73,15 @@ public final class Watchdog {
     }
   }
 
-  /** A transaction keeps its first view of pg_stat_activity, unless that is cleared. */
+  /**
+   * A transaction keeps its first view of the connections, unless that is cleared. It would also
+   * keep the locks on shared catalogs that the view pg_stat_activity takes.
+   */
   private boolean isRunning() {
     return database.test(
         expand(
             """
-            SELECT count(*) > 0, pg_stat_clear_snapshot() FROM pg_stat_activity
+            SELECT count(*) > 0, pg_stat_clear_snapshot() FROM pg_stat_get_activity(NULL)
             WHERE application_name = '@watchdog@' AND @ours@
             """));
   }

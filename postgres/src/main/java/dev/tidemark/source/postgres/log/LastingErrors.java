@@ -17,7 +17,9 @@ public final class LastingErrors {
   private @Nullable Failure last;
   private int tries;
 
-  /** Says what is wrong if the error will last. {@code pos} is that of the last commit before it. */
+  /**
+   * Says what is wrong if the error will last. {@code pos} is that of the last commit before it.
+   */
   synchronized Optional<String> judge(SourceException error, long pos) {
     if (ServerErrors.isBadText(error)) {
       return Optional.of("its text has no UTF-8 equivalent");

@@ -41,7 +41,8 @@ public final class Messages {
   private final MarkCipher cipher;
   private final MessageDigest sha256;
 
-  Messages(Names names, Secrets secrets, SecretWatch secretWatch, String guard, boolean readsSpares) {
+  Messages(
+      Names names, Secrets secrets, SecretWatch secretWatch, String guard, boolean readsSpares) {
     this.readsSpares = readsSpares;
     this.prefix = names.object();
     this.secrets = secrets;

@@ -60,7 +60,11 @@ public final class PostgresTail implements LogTail {
 
   /** {@code connect} opens an ordinary connection, as this one takes no query while it streams. */
   public PostgresTail(
-      Database database, Installation installation, SourceOptions options, Supplier<Database> connect, LastingErrors lastingErrors) {
+      Database database,
+      Installation installation,
+      SourceOptions options,
+      Supplier<Database> connect,
+      LastingErrors lastingErrors) {
     this.database = database;
     this.lastingErrors = lastingErrors;
     silence = new Silence(database, connect);
@@ -79,7 +83,8 @@ public final class PostgresTail implements LogTail {
     Messages messages = new Messages(names, secrets, secretWatch, guard, readsSpares);
     long recentTxid = database.number("SELECT pg_snapshot_xmax(pg_current_snapshot())::text");
     database.execute(RAISE_DECODING_MEMORY);
-    database.execute("SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
+    database.execute(
+        "SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
     LogText text = LogText.of(database);
     Relations relations = new Relations(options, GeneratedColumns.take(database));
     wire = database.wire();

@@ -80,9 +80,7 @@ final class RowDecoder {
     }
     if (badText) {
       transaction.addRefusal(
-          id,
-          relation.name(),
-          CaptureProblems.reason(CaptureProblems.badText(relation.name())));
+          id, relation.name(), CaptureProblems.reason(CaptureProblems.badText(relation.name())));
     } else if (tooLarge || incomplete) {
       TableName name = relation.name();
       SourceAdmin.Problem why =

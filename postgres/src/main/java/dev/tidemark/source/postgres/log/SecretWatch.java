@@ -9,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out why a message's signature is wrong. Any user can log such a message, which must not stop
- * the relay. But if the secret has been replaced, as by a restore in place, every mark is like that.
+ * Finds out why a message's signature is wrong. Any user can log such a message, which must not
+ * stop the relay. But if the secret has been replaced, as by a restore in place, every mark is like
+ * that.
  */
 final class SecretWatch {
   private static final Logger LOG = LoggerFactory.getLogger(SecretWatch.class);

@@ -43,8 +43,7 @@ final class TransactionBuffer implements AutoCloseable {
     spill = new SpilledEvents(options.spillDirectory());
   }
 
-  void addChange(
-      int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
+  void addChange(int relation, int layout, @Nullable Slice before, @Nullable Slice after) {
     add(CHANGE, relation, layout, before, after);
   }
 

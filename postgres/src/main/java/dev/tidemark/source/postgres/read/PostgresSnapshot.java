@@ -68,7 +68,7 @@ final class PostgresSnapshot implements Snapshot {
 
   @Override
   public List<List<String>> sample(List<Integer> columns, int parts) {
-    double percent = Math.min(100, 100.0 * SAMPLE_PAGES_PER_PART * parts / Math.max(1, extent()));
+    double percent = Math.min(100, 100.0 * SAMPLE_PAGES_PER_PART * parts / Math.max(1, pages()));
     preferIndexes(true);
     return bounds(over(columns).sample(percent, parts), columns);
   }
@@ -105,12 +105,15 @@ final class PostgresSnapshot implements Snapshot {
 
   @Override
   public void readPiece(long extent, int piece, int pieces, Consumer<Slice> images) {
-    if (!seesPlaces) {
-      // Only ctid can cut a table into pieces, and this role has no grant on it.
+    if (extent == 0) {
       if (piece == 0) {
         read(List.of(), Range.ALL, images);
       }
       return;
+    }
+    if (!seesPlaces) {
+      throw new SourceException(
+          "the grant on " + name + " no longer covers ctid, by which its scan was cut into pieces");
     }
     String query = select() + " WHERE ctid >= '(" + extent * piece / pieces + ",0)'";
     if (piece + 1 < pieces) {
@@ -120,11 +123,10 @@ final class PostgresSnapshot implements Snapshot {
     copier.copy(query, name, attributes.size(), images);
   }
 
-  /** In pages. */
+  /** In pages. Only ctid can cut a table into pieces. */
   @Override
   public long extent() {
-    return database.number(
-        "SELECT pg_relation_size(?::oid) / current_setting('block_size')::int", relation);
+    return seesPlaces ? pages() : 0;
   }
 
   @Override
@@ -138,8 +140,9 @@ final class PostgresSnapshot implements Snapshot {
   @Override
   public boolean isScattered(List<Integer> columns, List<String> bound) {
     long buffers =
-        database.number("SELECT setting::bigint FROM pg_settings WHERE name = 'shared_buffers'");
-    if (!seesPlaces || extent() < buffers || lostIndex.test(columns)) {
+        database.number(
+            "SELECT pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int");
+    if (!seesPlaces || pages() < buffers || lostIndex.test(columns)) {
       return false;
     }
     preferIndexes(true);
@@ -154,6 +157,11 @@ final class PostgresSnapshot implements Snapshot {
       closed = true;
       rollBack(database);
     }
+  }
+
+  private long pages() {
+    return database.number(
+        "SELECT pg_relation_size(?::oid) / current_setting('block_size')::int", relation);
   }
 
   private String select() {

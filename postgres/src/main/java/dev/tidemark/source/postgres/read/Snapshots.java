@@ -28,6 +28,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Snapshots(
     Database database, Copier copier, Names names, SourceOptions options, Set<Long> unlockable) {
+  /**
+   * These two enclose every query of the catalog, and give its locks back. A read that kept them
+   * would hold up a {@code VACUUM FULL} of any database, and every login would queue behind that.
+   */
+  static final String BEFORE_CATALOG = "SAVEPOINT catalog;";
+
+  static final String AFTER_CATALOG = "ROLLBACK TO catalog; RELEASE catalog;";
+
   /** {@code adopt} is a statement that imports another snapshot, or empty. */
   public Snapshot begin(Shape shape, String adopt) {
     return begin(shape, "", adopt);
@@ -45,7 +53,9 @@ public record Snapshots(
       database.execute(
           before
               + "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "
-              + lock.formatted(Names.quote(shape.name()), adopt));
+              + lock.formatted(Names.quote(shape.name()), adopt)
+              + ";"
+              + BEFORE_CATALOG);
       record Found(Token token, @Nullable String definition, boolean rowSecurity) {}
       Found found =
           database
@@ -68,7 +78,8 @@ public record Snapshots(
       if (definition.describe(options) instanceof Description.Refused refused) {
         throw new TableException(refused.reason());
       }
-      boolean seesPlaces = !byColumns || admitByColumns(definition);
+      boolean seesPlaces = admit(definition);
+      database.execute(AFTER_CATALOG);
       return new PostgresSnapshot(
           database,
           copier,
@@ -94,13 +105,14 @@ public record Snapshots(
   }
 
   /**
-   * A query has locked the table, just after it took the snapshot. The functions here see the
-   * catalog as it is now, so they tell whether the table was rewritten or replaced in between.
-   * Other DDL in that moment is logged before the high mark, and voids the chunk there.
+   * Without {@code LOCK}, a query has locked the table just after it took the snapshot. The
+   * functions here see the catalog as it is now, so they tell whether the table was rewritten or
+   * replaced in between. Other DDL in that moment is logged before the high mark, and voids the
+   * chunk there.
    *
    * <p>Returns whether the role may select {@code ctid}.
    */
-  private boolean admitByColumns(Definition definition) {
+  private boolean admit(Definition definition) {
     record Rights(boolean sameFile, boolean seesPlaces, List<String> withheld) {}
     Rights rights =
         database

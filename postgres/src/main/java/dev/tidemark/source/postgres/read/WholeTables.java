@@ -87,8 +87,9 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
   private String statements(Shape shape, String replaced) {
     String table = Names.quote(shape.name());
     return """
-    LOCK TABLE ONLY %1$s IN ACCESS SHARE MODE NOWAIT;
+    LOCK TABLE ONLY %1$s IN ACCESS SHARE MODE NOWAIT; %6$s
     COPY (SELECT pg_current_snapshot(), %2$s(%3$s::oid), row_security_active(%3$s::oid) OR %5$s) TO STDOUT;
+    %7$s
     COPY (SELECT %4$s FROM ONLY %1$s) TO STDOUT;
     """
         .formatted(
@@ -98,7 +99,9 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
             shape.columns().stream()
                 .map(column -> Names.quote(column.name()))
                 .collect(Collectors.joining(", ")),
-            replaced);
+            replaced,
+            Snapshots.BEFORE_CATALOG,
+            Snapshots.AFTER_CATALOG);
   }
 
   private Token admit(Shape shape, Slice header) {

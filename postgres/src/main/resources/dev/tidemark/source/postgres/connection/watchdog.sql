@@ -1,11 +1,15 @@
 -- Tidemark's watchdog. It ends Tidemark's own reads when the application waits for them, and stops
--- by itself once the pipeline's other connections have closed.
+-- by itself once the pipeline's other connections have closed. It calls functions and reads no
+-- view or catalog, so that it never queues for a lock itself.
 DO $$
 DECLARE
   others int;
   outranked bool;
   readers int[];
   in_the_way int[];
+  sending text[];
+  were_sending text[];
+  stuck int[];
   hurry_until timestamptz := '-infinity';
   standby bool;
   replayed pg_lsn;
@@ -20,7 +24,7 @@ BEGIN
       array_agg(pid) FILTER (WHERE application_name <> '@watchdog@'
         AND (xact_start < clock_timestamp() - interval '50ms' OR state = 'disabled'))
     INTO others, outranked, readers
-    FROM pg_stat_activity WHERE @ours@ AND backend_type = 'client backend';
+    FROM pg_stat_get_activity(NULL) WHERE @ours@ AND backend_type = 'client backend';
 
     IF others = 0 OR outranked THEN
       -- A reader connects and then looks for this name. This drops the name and then looks for
@@ -28,7 +32,7 @@ BEGIN
       PERFORM set_config('application_name', '@name@ leaving', false), pg_stat_clear_snapshot();
       EXIT WHEN (SELECT bool_and(application_name IN ('@watchdog@', '@name@ leaving'))
           OR bool_or(application_name = '@watchdog@' AND pid < pg_backend_pid())
-        FROM pg_stat_activity WHERE @ours@ AND backend_type = 'client backend');
+        FROM pg_stat_get_activity(NULL) WHERE @ours@ AND backend_type = 'client backend');
       PERFORM set_config('application_name', '@watchdog@', false);
     END IF;
 
@@ -48,7 +52,7 @@ BEGIN
         replayed_at := clock_timestamp();
       ELSIF readers IS NOT NULL THEN
         -- Only replay takes this lock on a standby, and pg_blocking_pids does not know its waits.
-        WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE locktype = 'relation'),
+        WITH locks AS MATERIALIZED (SELECT * FROM pg_lock_status() WHERE locktype = 'relation'),
         wanted AS (SELECT database, relation FROM locks
                    WHERE mode = 'AccessExclusiveLock' AND NOT granted)
         SELECT CASE
@@ -58,6 +62,14 @@ BEGIN
         INTO in_the_way;
       END IF;
     ELSIF readers IS NOT NULL THEN
+      -- A reader whose client takes no rows keeps a page pinned, and a vacuum may wait for that page.
+      were_sending := sending;
+      SELECT array_agg(place), array_agg(pid) FILTER (WHERE place = ANY (were_sending))
+      INTO sending, stuck
+      FROM pg_stat_get_activity(NULL) LEFT JOIN pg_stat_get_progress_info('COPY') USING (pid),
+        concat(pid, ' ', query_start, ' ', param1) place
+      WHERE pid = ANY (readers) AND wait_event = 'ClientWrite';
+
       -- Walks from each reader to whoever waits for it, and on to whoever waits for them.
       -- pg_blocking_pids stops the lock manager for a moment, so it is asked only about a waiter
       -- who wants the same object.
@@ -67,9 +79,14 @@ BEGIN
       WITH RECURSIVE locks AS MATERIALIZED (
         SELECT pid, granted, locktype, mode, (locktype, database, relation, page, tuple, virtualxid,
           transactionid, classid, objid, objsubid)::text AS object
-        FROM pg_locks),
+        FROM pg_lock_status()),
       chain (reader, pid, harmed) AS (
         SELECT pid, pid, false FROM unnest(readers) pid
+        UNION
+        -- A wait for a pin is hidden from this role, so any vacuum of the table is taken to be in one.
+        SELECT reader.pid, vacuum.pid, false FROM locks reader JOIN locks vacuum USING (object)
+        WHERE reader.pid = ANY (stuck) AND vacuum.granted
+          AND vacuum.mode = 'ShareUpdateExclusiveLock'
         UNION
         SELECT reader, waiter.pid, CASE
             WHEN waiter.pid = ANY (readers) OR waiter.locktype = 'virtualxid' THEN false
