@@ -13,7 +13,6 @@ import dev.tidemark.model.table.Tombstone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * Places new tables for the relay, by the rules that the coordinator will apply when it starts
@@ -49,11 +48,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   /** A new table has no size to go by, so its name picks the shards. */
   private Route route(Created table) {
     TableName name = table.shape().name();
-    int first = Math.floorMod(name.toString().hashCode(), shards);
-    List<Integer> lanes =
-        IntStream.range(0, config.table(name).partitions())
-            .mapToObj(lane -> (first + lane) % shards)
-            .toList();
-    return new Route(table.shape().relation(), config.topics().place(name, table.parents(), lanes));
+    List<Integer> lanes = ShardChooser.byName(name, config.table(name).partitions(), shards);
+    return new Route(
+        table.shape().relation(), ShardChooser.place(config, name, table.parents(), lanes, shards));
   }
 }

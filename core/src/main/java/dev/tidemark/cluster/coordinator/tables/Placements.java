@@ -88,7 +88,7 @@ final class Placements {
       added.add(
           new Route(
               routed ? table.relation() : 0,
-              config.topics().place(table.name(), table.parents(), lanes)));
+              ShardChooser.place(config, table.name(), table.parents(), lanes, shards)));
     }
     route(added);
   }

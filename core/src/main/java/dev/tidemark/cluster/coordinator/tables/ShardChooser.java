@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.config.Config;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
@@ -31,6 +33,27 @@ final class ShardChooser {
         add(table, placement.shards());
       }
     }
+  }
+
+  /** Distinct shards that every node would choose. */
+  static List<Integer> byName(TableName name, int lanes, int shards) {
+    int first = Math.floorMod(name.toString().hashCode(), shards);
+    return IntStream.range(0, lanes).mapToObj(lane -> (first + lane) % shards).toList();
+  }
+
+  /**
+   * Places a table on the {@code chosen} shards, unless it shares a debezium topic with the other
+   * partitions of its table. A row can move between those, and a consumer that goes by key needs
+   * its delete and its return in one Kafka partition, which in a shared topic is the shard.
+   */
+  static Placement place(
+      Config config, TableName table, List<TableName> parents, List<Integer> chosen, int shards) {
+    Placement placement = config.topics().place(table, parents, chosen);
+    return placement.shared()
+            && !parents.isEmpty()
+            && config.table(table).format() == Format.DEBEZIUM
+        ? config.topics().place(table, parents, byName(parents.getLast(), chosen.size(), shards))
+        : placement;
   }
 
   double weight(Listing table) {
