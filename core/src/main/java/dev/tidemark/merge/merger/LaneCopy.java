@@ -1,5 +1,6 @@
 package dev.tidemark.merge.merger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.CopyMap;
@@ -44,6 +45,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
       long estimatedBytes,
       long estimatedRows) {}
 
+  /**
+   * @param truncatedBy the transaction whose truncate began the generation, or zero
+   */
   record Saved(
       Terms terms,
       long barrier,
@@ -52,12 +56,23 @@ final class LaneCopy implements CopyView, AutoCloseable {
       List<Chunk> covered,
       long copiedRows,
       long copiedBytes,
-      Windows.Saved windows) {
+      Windows.Saved windows,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy) {
 
     static Saved start(Terms terms) {
       boolean readsNothing = terms.mode() == Mode.RETRACT;
       long barrier = readsNothing ? 0 : UNKNOWN;
-      return new Saved(terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE);
+      return new Saved(terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0);
+    }
+
+    /**
+     * A read that sees the truncate has no row of an earlier commit. So the barrier stays that of
+     * the copy that has {@code ended}, and a table that was live needs none.
+     */
+    static Saved afterTruncate(Terms terms, @Nullable Saved ended, long txid) {
+      long barrier = ended == null ? 0 : ended.barrier();
+      boolean past = ended == null || ended.pastBarrier();
+      return new Saved(terms, barrier, past, null, List.of(), 0, 0, Windows.Saved.NONE, txid);
     }
   }
 
@@ -69,6 +84,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private final ValueAxis axis;
   private final Coverage coverage;
   private final Map<Point, List<String>> regionPoints = new TreeMap<>();
+  private final long truncatedBy;
   private long barrier;
   private boolean pastBarrier;
   private boolean paused;
@@ -85,6 +101,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     terms = saved.terms();
     axis = new ValueAxis(capture.shape(), capture.chunkColumns());
     coverage = new Coverage(axis, saved.covered());
+    truncatedBy = saved.truncatedBy();
     barrier = saved.barrier();
     pastBarrier = saved.pastBarrier();
     copiedRows = saved.copiedRows();
@@ -103,7 +120,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
         coverage.covered(),
         copiedRows,
         copiedBytes,
-        windows.save());
+        windows.save(),
+        truncatedBy);
   }
 
   boolean covers(Slice image, long hash) {
@@ -160,6 +178,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     return high.generation() == terms.generation()
         && windows.isOpen(high.read())
         && high.token().seesAllBelow(barrier)
+        && (truncatedBy == 0 || high.token().sees(truncatedBy))
         && coverage.admits(high.chunk());
   }
 

@@ -96,7 +96,13 @@ final class LaneLifecycle {
     if (lane.canTruncate()) {
       lane.emitSourceTruncate(confirmed);
     }
-    lane.move(confirmed && lane.canTruncate() ? Transition.EMPTY : Transition.FREEZE);
+    if (confirmed && lane.canTruncate()) {
+      lane.move(Transition.EMPTY);
+    } else if (copy == null ? lane.state() == TableState.LIVE : !copy.retracting()) {
+      lane.copyAfterTruncate();
+    } else {
+      lane.freeze();
+    }
   }
 
   static void altered(LaneState lane, Entry.Altered altered) {

@@ -421,13 +421,29 @@ final class LaneState {
   }
 
   void beginCopy(LaneCopy.Mode mode, long estimatedBytes, long estimatedRows) {
-    move(mode == LaneCopy.Mode.FRESH ? Transition.COPY : Transition.REPAIR);
     fingerprint = null;
+    LaneCopy.Terms terms = beginGeneration(mode, estimatedBytes, estimatedRows);
+    setCopy(LaneCopy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
+  }
+
+  /**
+   * Begins a generation with no start mark, and so with no new wait for open transactions. A table
+   * that is truncated more often than those end would otherwise never be read.
+   */
+  void copyAfterTruncate() {
+    LaneCopy.Saved ended = copy == null ? null : copy.save();
+    LaneCopy.Terms terms =
+        beginGeneration(written ? LaneCopy.Mode.REPAIR : LaneCopy.Mode.FRESH, 0, 0);
+    setCopy(
+        LaneCopy.Saved.afterTruncate(terms, ended, shard.transaction.txid()),
+        new Windows(shard, Windows.Saved.NONE));
+  }
+
+  private LaneCopy.Terms beginGeneration(LaneCopy.Mode mode, long bytes, long rows) {
+    move(mode == LaneCopy.Mode.FRESH ? Transition.COPY : Transition.REPAIR);
     LaneProgress.Frozen frozen =
         new LaneProgress.Frozen(emitter.save().seq(), emitter.save().digest());
-    LaneCopy.Terms terms =
-        new LaneCopy.Terms(generation, mode, frozen, estimatedBytes, estimatedRows);
-    setCopy(LaneCopy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
+    return new LaneCopy.Terms(generation, mode, frozen, bytes, rows);
   }
 
   boolean isWritten() {

@@ -39,7 +39,8 @@ class SiblingPlacementTest {
     placements.place(
         IntStream.range(1, 5)
             .mapToObj(day ->
-                new Listing(new TableName("public", "day" + day), day, 1, 1, 0, false, List.of(ROOT)))
+                new Listing(
+                    new TableName("public", "day" + day), day, 1, 1, 0, false, List.of(ROOT)))
             .toList(),
         config,
         true);
