@@ -33,7 +33,9 @@ public final class ExcludedColumnCheck {
     tombstones = pipeline.catalog().allTombstones();
     Map<Placement, Long> relations = new HashMap<>();
     for (Route route : pipeline.catalog().history()) {
-      relations.put(route.placement(), route.relation());
+      if (route.relation() != 0) {
+        relations.put(route.placement(), route.relation());
+      }
     }
     Map<Long, List<Placement>> names =
         relations.keySet().stream().collect(Collectors.groupingBy(relations::get));

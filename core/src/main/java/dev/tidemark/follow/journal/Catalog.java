@@ -3,6 +3,7 @@ package dev.tidemark.follow.journal;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.Withholding;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,16 @@ public interface Catalog {
 
   /** Adds routes, and returns them with the placements in force. */
   List<Route> add(List<Route> routes);
+
+  /** In the order in which they were written. Those of an earlier history have no relation. */
+  default List<Withholding> withholdings() {
+    return List.of();
+  }
+
+  /** Each record stands if it directly follows its relation's last. Returns whether all do. */
+  default boolean revise(List<Withholding> records) {
+    throw new UnsupportedOperationException("this catalog keeps no exclusions");
+  }
 
   /** Takes back the routes of these tables' relations. Their placements stay in force. */
   void bury(List<Tombstone> tombstones);
@@ -81,7 +92,8 @@ public interface Catalog {
   /**
    * A relation has had, or is about to have, the name of this placement's table. It is added before
    * the start mark that needs it is written. Mergers ignore changes that they do not need, so a
-   * relay may follow every route it has heard of.
+   * relay may follow every route it has heard of. The relation is zero if none is to be followed,
+   * as in all the routes of an earlier history of the source.
    */
   record Route(long relation, Placement placement) {
     /** Those that the tombstone replaces. */

@@ -8,6 +8,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.Withholding;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,20 @@ record CatalogRecord(
     @JsonProperty("claims") @Nullable Map<String, String> ownedTopics,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Tombstone> tombstones,
     @Nullable Long basis,
-    @Nullable Snapshot snapshot) {
-  private static final int VERSION = 3;
+    @Nullable Snapshot snapshot,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Withholding> withholdings) {
+  private static final int VERSION = 4;
+  private static final int FIRST_COMPRESSED_VERSION = 3;
+
+  CatalogRecord(
+      @Nullable Binding binding,
+      List<Route> routes,
+      @Nullable Map<String, String> ownedTopics,
+      List<Tombstone> tombstones,
+      @Nullable Long basis,
+      @Nullable Snapshot snapshot) {
+    this(binding, routes, ownedTopics, tombstones, basis, snapshot, List.of());
+  }
 
   /**
    * What only a snapshot has.
@@ -38,7 +51,7 @@ record CatalogRecord(
   record Snapshot(byte[] archived, boolean predatesTombstones) {}
 
   static CatalogRecord decode(Slice bytes) {
-    return Envelope.isIntact(bytes) && Envelope.version(bytes) == VERSION
+    return Envelope.isIntact(bytes) && Envelope.version(bytes) >= FIRST_COMPRESSED_VERSION
         ? Envelope.openCompressedJson("the catalog", VERSION, bytes, CatalogRecord.class)
         : Envelope.openJson("the catalog", VERSION, bytes, CatalogRecord.class);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -36,6 +37,7 @@ final class CatalogState {
   /** The one that was written last comes last. */
   private final Map<TableName, Tombstone> tombstones = new LinkedHashMap<>();
 
+  final Withholdings withholdings = new Withholdings();
   private final NameFilter archived;
   private @Nullable Binding binding;
 
@@ -90,8 +92,14 @@ final class CatalogState {
   void apply(CatalogRecord record) {
     Binding offered = record.binding();
     if (offered != null && (binding == null || offered.epoch() > binding.epoch())) {
+      if (binding != null && !Epochs.shareHistory(binding.epoch(), offered.epoch())) {
+        forgetRelations();
+      }
       binding = offered;
     }
+    record
+        .withholdings()
+        .forEach(record.snapshot() == null ? withholdings::revise : withholdings::restore);
     for (Route route : record.routes()) {
       routes.add(new Route(route.relation(), place(route.placement(), record)));
     }
@@ -99,6 +107,7 @@ final class CatalogState {
       Placement placement = place(dead.placement(), record);
       if (record.snapshot() == null) {
         Route.of(dead).map(this::inForce).forEach(routes::remove);
+        withholdings.bury(dead);
       }
       Tombstone earlier = tombstones.remove(placement.table());
       tombstones.put(
@@ -147,7 +156,16 @@ final class CatalogState {
             ids,
             List.copyOf(kept.values()),
             basis,
-            new CatalogRecord.Snapshot(names.save(), predatesTombstones)));
+            new CatalogRecord.Snapshot(names.save(), predatesTombstones),
+            withholdings.all()));
+  }
+
+  /** In another history of the source, a relation's id may be that of any other table. */
+  private void forgetRelations() {
+    List<Route> earlier = routes();
+    routes.clear();
+    earlier.forEach(route -> routes.add(new Route(0, route.placement())));
+    withholdings.forgetRelations();
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.Withholding;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaCatalog implements Catalog {
   private static final int FETCH_BYTES = 1 << 20;
   private static final int ROUTES_PER_RECORD = 2_000;
+  private static final int WITHHOLDINGS_PER_RECORD = 200;
 
   private final BrokerClientPool brokerClients;
   private final TopicPartition partition;
@@ -88,6 +90,21 @@ public final class KafkaCatalog implements Catalog {
           namesakes(fresh)
               .orElseGet(() -> new CatalogRecord(null, fresh, Map.of(), List.of(), basis(), null)));
     }
+  }
+
+  @Override
+  public synchronized List<Withholding> withholdings() {
+    return catchUp().withholdings.all();
+  }
+
+  @Override
+  public synchronized boolean revise(List<Withholding> records) {
+    catchUp();
+    for (List<Withholding> some :
+        records.stream().gather(Gatherers.windowFixed(WITHHOLDINGS_PER_RECORD)).toList()) {
+      append(new CatalogRecord(null, List.of(), Map.of(), List.of(), null, null, some));
+    }
+    return records.stream().allMatch(state.withholdings::has);
   }
 
   @Override

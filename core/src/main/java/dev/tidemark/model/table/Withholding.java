@@ -1,0 +1,58 @@
+package dev.tidemark.model.table;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which columns of one relation are kept out of Kafka, and why. A config knows only names, and
+ * differs from node to node, so the catalog holds this for all of them.
+ *
+ * @param relation zero once the source has another history, in which only the names mean anything
+ * @param version one more than that of the record which it replaces; zero if it is not stored
+ * @param section what the section of exactly this {@code name} listed, sorted; null if none did
+ * @param formerNames those whose {@code exclude_columns} it keeps
+ */
+public record Withholding(
+    long relation,
+    int version,
+    TableName name,
+    @Nullable List<String> section,
+    List<TableName> formerNames,
+    List<Withheld> columns) {
+
+  /**
+   * One name of one column.
+   *
+   * @param number the source's id for the column, which survives a rename
+   * @param listedAs the name in {@code exclude_columns} that caused this, which was the column's
+   *     own or that of one that it is generated from. Null if Tidemark may not read the column.
+   * @param untilPos zero while in force. After that it still holds for the log below this position.
+   */
+  public record Withheld(int number, String name, @Nullable String listedAs, long untilPos) {
+    public boolean holdsAbove(long pos) {
+      return untilPos == 0 || untilPos > pos;
+    }
+
+    public boolean inForce() {
+      return untilPos == 0;
+    }
+
+    public Withheld endedAt(long pos) {
+      return new Withheld(number, name, listedAs, pos);
+    }
+  }
+
+  public Withholding with(List<TableName> otherNames, List<Withheld> otherColumns) {
+    return new Withholding(relation, version, name, section, otherNames, otherColumns);
+  }
+
+  /** As the record that replaces this version. */
+  public Withholding next() {
+    return new Withholding(relation, version + 1, name, section, formerNames, columns);
+  }
+
+  /** For a source whose ids mean other things now. */
+  public Withholding withoutRelation() {
+    return new Withholding(0, version, name, section, formerNames, columns);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tidemark.kafka.topics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Catalog.Binding;
+import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.follow.journal.Epochs;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.Withholding;
+import dev.tidemark.model.table.Withholding.Withheld;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CatalogStateTest {
+  private static final TableName CARDS = new TableName("public", "cards");
+  private static final Placement PLACEMENT = new Placement(CARDS, "p.cards", false, List.of(0));
+  private static final Withholding PAN =
+      new Withholding(
+          7,
+          1,
+          CARDS,
+          List.of("pan"),
+          List.of(new TableName("public", "cards_new")),
+          List.of(new Withheld(3, "pan", "pan", 900), new Withheld(3, "pan_old", "pan", 0)));
+
+  private final CatalogState state = new CatalogState(new byte[0]);
+
+  @BeforeEach
+  void captureCards() {
+    state.apply(
+        new CatalogRecord(
+            binding(1),
+            List.of(new Route(7, PLACEMENT)),
+            Map.of(),
+            List.of(),
+            null,
+            null,
+            List.of(PAN)));
+  }
+
+  @Test
+  void anotherHistoryKeepsNamesAndPlacementsButNoRelation() {
+    bind(2);
+
+    assertThat(state.routes()).containsExactly(new Route(0, PLACEMENT));
+    assertThat(state.withholdings.all()).containsExactly(PAN.withoutRelation());
+  }
+
+  @Test
+  void aLaterEpochOfTheSameHistoryKeepsRelations() {
+    bind(Epochs.renewed(1));
+
+    assertThat(state.routes()).containsExactly(new Route(7, PLACEMENT));
+    assertThat(state.withholdings.all()).containsExactly(PAN);
+  }
+
+  @Test
+  void ofTwoRevisionsOfOneVersionTheFirstStands() {
+    Withholding first = PAN.with(List.of(), PAN.columns()).next();
+    Withholding second = PAN.with(List.of(), List.of()).next();
+
+    state.apply(
+        new CatalogRecord(
+            null, List.of(), Map.of(), List.of(), null, null, List.of(first, second)));
+
+    assertThat(state.withholdings.all()).containsExactly(first);
+  }
+
+  @Test
+  void aBuriedTableLeavesNothing() {
+    state.apply(
+        new CatalogRecord(
+            null, List.of(), Map.of(), List.of(Tombstone.of(PLACEMENT, List.of(7L))), null, null));
+
+    assertThat(state.withholdings.all()).isEmpty();
+  }
+
+  @Test
+  void aSavedRecordIsRead() throws IOException {
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats/catalog-4.bin"));
+
+    assertThat(CatalogRecord.decode(Slice.of(saved)).withholdings()).containsExactly(PAN);
+  }
+
+  private void bind(int epoch) {
+    state.apply(new CatalogRecord(binding(epoch), List.of(), Map.of(), List.of(), null, null));
+  }
+
+  private static Binding binding(int epoch) {
+    return new Binding("source", "identity", epoch);
+  }
+}
