@@ -85,6 +85,7 @@ public final class LocalCluster {
   public void startBroker(Config config) {
     if (config.kafka().embedded() && broker().isEmpty()) {
       Config.Kafka kafka = config.kafka();
+      LocalUserAccess.requireConsent(kafka.address(), kafka.embeddedUsers());
       Map<String, String> access = LocalUserAccess.settings(kafka.address(), kafka.embeddedUsers());
       Broker broker = Broker.single(directory.resolve("broker"), kafka.bootstrap(), access);
       broker.launch().save(directory.resolve("broker.pid"));

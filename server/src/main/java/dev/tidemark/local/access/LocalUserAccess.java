@@ -57,10 +57,22 @@ public final class LocalUserAccess implements Authorizer {
             .collect(Collectors.joining(":")));
   }
 
+  /** Throws if the embedded broker would serve the network, and the config does not admit all. */
+  public static void requireConsent(InetSocketAddress broker, List<String> users) {
+    if (!isLoopback(broker) && !users.contains(ANYONE)) {
+      throw new ConfigException(
+          "the embedded broker has no passwords, and kafka.bootstrap is not on loopback; use 127.0.0.1, or set kafka.embedded_users = [\"*\"] to let whoever reaches it read every row");
+    }
+  }
+
+  private static boolean isLoopback(InetSocketAddress broker) {
+    InetAddress host = new InetSocketAddress(broker.getHostString(), 0).getAddress();
+    return host != null && host.isLoopbackAddress();
+  }
+
   /** A warning, if a broker at this address cannot tell who calls. */
   public static Optional<String> whyOpen(InetSocketAddress broker) {
-    InetAddress host = new InetSocketAddress(broker.getHostString(), 0).getAddress();
-    if (host == null || !host.isLoopbackAddress()) {
+    if (!isLoopback(broker)) {
       return Optional.of("the broker is not on loopback, so whoever reaches it can read every row");
     }
     return SocketOwner.self().isPresent()

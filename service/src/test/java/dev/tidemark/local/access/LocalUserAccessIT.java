@@ -12,6 +12,7 @@ import dev.tidemark.local.Ports;
 import dev.tidemark.store.client.StoreClient;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -85,6 +86,16 @@ class LocalUserAccessIT {
   void anUnknownUserIsNamed() {
     assertThatThrownBy(() -> new LocalCluster(directory).startBroker(config("['nobdy']")))
         .hasMessage("the broker cannot admit nobdy: no such user");
+  }
+
+  /** The address is one that is set aside for documentation, and nothing connects to it. */
+  @Test
+  void itOpensToTheNetworkOnlyIfTheConfigSaysSo() {
+    InetSocketAddress outside = InetSocketAddress.createUnresolved("192.0.2.1", 9092);
+    assertThatThrownBy(() -> LocalUserAccess.requireConsent(outside, List.of("4001")))
+        .hasMessageContaining("embedded_users = [\"*\"]");
+    LocalUserAccess.requireConsent(outside, List.of("*"));
+    LocalUserAccess.requireConsent(config("[]").kafka().address(), List.of());
   }
 
   private Config config(String users) {
