@@ -6,10 +6,12 @@ import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.status.Units;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
@@ -53,6 +55,12 @@ final class DestroyCommand implements Callable<Integer> {
         throw new IllegalStateException(
             "nodes are running, and would make it all again; stop them first, as with"
                 + " tidemark down --keep-broker");
+      }
+      // The topics hold the only record of which database has the slot.
+      Optional<SourceAdmin.Problem> other = Checks.otherSource(config, pipeline);
+      if (other.isPresent()) {
+        throw new IllegalStateException(
+            other.get().cause() + "; set source.url to the first, which has the pipeline's slot");
       }
       return pipeline.destroy(remove);
     }

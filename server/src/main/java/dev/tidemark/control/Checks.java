@@ -207,7 +207,7 @@ public final class Checks {
               new SourceAdmin.Problem(
                   "the name %s already captures the database at %s, and %s is another one"
                       .formatted(config.name(), bound.get().address(), source.address()),
-                  "choose another name, or run tidemark destroy first",
+                  "choose another name, or run tidemark destroy first, with the old source.url",
                   true));
     } catch (SourceException unreachable) {
       return Optional.empty();

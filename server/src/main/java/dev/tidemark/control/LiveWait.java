@@ -14,10 +14,12 @@ import dev.tidemark.status.StatusReader;
 import dev.tidemark.status.Units;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
@@ -92,11 +94,11 @@ public final class LiveWait implements AutoCloseable {
     }
     Optional<Map<Long, Integer>> layouts = Optional.empty();
     while (true) {
-      Optional<Obstacle> obstacle = obstacle(tables, layouts);
+      Optional<Obstacle> obstacle = obstacle(tables, pos, layouts);
       // Describing thousands of tables is work for the source, so it is left until last.
       if (obstacle.isEmpty() && layouts.isEmpty()) {
         layouts = Optional.of(layouts(tables));
-        obstacle = obstacle(tables, layouts);
+        obstacle = obstacle(tables, pos, layouts);
       }
       if (obstacle.map(Obstacle::lasting).orElse(true)
           || System.nanoTime() - Math.min(relistNanos, deadlineNanos) > 0) {
@@ -115,7 +117,7 @@ public final class LiveWait implements AutoCloseable {
   }
 
   private Optional<Obstacle> obstacle(
-      List<Session.Listing> tables, Optional<Map<Long, Integer>> layouts) {
+      List<Session.Listing> tables, long pos, Optional<Map<Long, Integer>> layouts) {
     Map<String, Placement> placements = reader().placements();
     ProgressView progress = reader().pipeline().progress();
     List<String> behind = new ArrayList<>();
@@ -143,11 +145,34 @@ public final class LiveWait implements AutoCloseable {
       }
     }
     if (behind.isEmpty()) {
-      return Optional.empty();
+      return dropped(tables, pos, placements.values(), progress);
     }
     String more =
         behind.size() > 1 ? " and " + Units.count(behind.size() - 1) + " more are" : " is";
     return Optional.of(new Obstacle(behind.getFirst() + more + " not live", false));
+  }
+
+  /** A table that was gone when the list was made at {@code pos}, and still has rows downstream. */
+  private Optional<Obstacle> dropped(
+      List<Session.Listing> tables, long pos, Collection<Placement> placed, ProgressView progress) {
+    Set<TableName> listed = tables.stream().map(Session.Listing::name).collect(Collectors.toSet());
+    return placed.stream()
+        .filter(table -> config.includes(table.table()) && !listed.contains(table.table()))
+        .flatMap(table -> progress.lanes(table).stream())
+        .filter(lane -> lane.digest().rows() != 0 && lane.state() != TableState.RETIRED)
+        .filter(lane -> !isNewerThan(lane, pos))
+        .findFirst()
+        .map(lane -> {
+          TableName name = lane.placement().table();
+          return lane.error() == null
+              ? new Obstacle(name + " is gone, and its rows are still being deleted", false)
+              : new Obstacle(name + " (" + lane.error() + ") has failed", staysFailed(name, lane));
+        });
+  }
+
+  private static boolean isNewerThan(LaneProgress lane, long pos) {
+    return lane.generation() > pos
+        && (lane.state() == TableState.COPYING || lane.state() == TableState.LIVE);
   }
 
   /** Whether only an operator can help, or the nodes have had time to try the table again. */

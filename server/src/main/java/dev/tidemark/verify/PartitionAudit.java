@@ -49,7 +49,6 @@ final class PartitionAudit {
   }
 
   private void read(long lastPos) {
-    LaneAudit owner = placement.shared() ? null : lanes.values().iterator().next();
     reader.read(
         placement,
         lane,
@@ -59,10 +58,11 @@ final class PartitionAudit {
             return false;
           }
           nextOffset = record.offset() + 1;
-          LaneAudit audit =
-              owner != null || record.table() == null ? owner : lanes.get(record.table());
-          if (audit != null) {
-            audit.accept(record);
+          if (!placement.shared() || record.table() == null) {
+            // A record that names no table is a flaw of all that share its partition.
+            lanes.values().forEach(audit -> audit.accept(record));
+          } else if (lanes.containsKey(record.table())) {
+            lanes.get(record.table()).accept(record);
           }
           return true;
         });

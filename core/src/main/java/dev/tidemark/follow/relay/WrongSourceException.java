@@ -8,7 +8,7 @@ public final class WrongSourceException extends RuntimeException implements Retr
 
   public WrongSourceException(String bound, String found) {
     super(
-        "this name already captures the database at %s, and %s is another one; choose another name, or run tidemark destroy first"
+        "this name already captures the database at %s, and %s is another one; choose another name, or run tidemark destroy first, with the old source.url"
             .formatted(bound, found));
   }
 }
