@@ -54,7 +54,7 @@ final class ScriptedShard implements ShardLog, Output {
   private final Map<Staged, List<Segment>> chunks = new HashMap<>();
   private final List<Sent> open = new ArrayList<>();
   private final List<Runnable> afterCommit = new ArrayList<>();
-  private final LatestProgress progress = new LatestProgress();
+  private LatestProgress progress = new LatestProgress();
   private long nowMillis = 1_800_000_000_000L;
   private long start;
   private long offset;
@@ -155,6 +155,10 @@ final class ScriptedShard implements ShardLog, Output {
 
   void loseOldestBatches(int count) {
     start += count;
+  }
+
+  void loseReports() {
+    progress = new LatestProgress();
   }
 
   void loseCheckpoints() {

@@ -1,0 +1,116 @@
+package dev.tidemark.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.kafka.Observe;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.testing.CommandResult;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The README's known issues that show in a debezium pipeline's topics with no fault. */
+class OpenBugsOfOutputIT {
+  private static Rig rig;
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void start() {
+    rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .set("output.format", "debezium")
+            .set("output.topic", "rig.{root}")
+            .build();
+    server = ((TestPostgres) rig.source()).server();
+    rig.startNodes();
+    awaitLive();
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  @Test
+  @KnownIssue("a fresh debezium copy leaves deleted rows downstream")
+  void aFreshCopyDeletesTheRowsThatWentMeanwhile() {
+    server.execute(
+        "CREATE TABLE cards (id int PRIMARY KEY); ALTER TABLE cards REPLICA IDENTITY FULL",
+        "INSERT INTO cards VALUES (1), (2)");
+    awaitLive();
+    server.execute("ALTER TABLE cards REPLICA IDENTITY DEFAULT", "DELETE FROM cards WHERE id = 1");
+    run("resnapshot", "--fresh", "public.cards");
+    server.execute("ALTER TABLE cards REPLICA IDENTITY FULL");
+    awaitLive();
+
+    assertThat(run("tail", "public.cards")).anyMatch(line -> line.contains("\"op\":\"d\""));
+  }
+
+  @Test
+  @KnownIssue("a new table has no events until it has full identity")
+  void aNewTableHasEventsFromItsFirstRow() {
+    server.execute(
+        "CREATE TABLE late (id int PRIMARY KEY)",
+        "INSERT INTO late VALUES (4711)",
+        "DELETE FROM late",
+        "ALTER TABLE late REPLICA IDENTITY FULL");
+    awaitLive();
+
+    assertThat(topic("rig.early")).anyMatch(value -> value.contains("\"id\":4711"));
+  }
+
+  @Test
+  @KnownIssue("a dropped partition's deletes remove the keys that another has taken")
+  void aKeyThatAnotherPartitionHasTakenSurvivesTheDropOfTheFirst() {
+    server.execute(
+        """
+        CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE scans_old PARTITION OF scans DEFAULT;
+        ALTER TABLE scans_old REPLICA IDENTITY FULL; INSERT INTO scans VALUES (1)
+        """);
+    awaitLive();
+    server.execute(
+        """
+        ALTER TABLE scans DETACH PARTITION scans_old;
+        CREATE TABLE scans_new PARTITION OF scans DEFAULT;
+        ALTER TABLE scans_new REPLICA IDENTITY FULL; INSERT INTO scans VALUES (1)
+        """);
+    awaitLive();
+    server.execute("DROP TABLE scans_old");
+    awaitLive();
+
+    assertThat(topic("rig.public.scans").getLast()).doesNotContain("\"op\":\"d\"");
+  }
+
+  private static void awaitLive() {
+    run("status", "--wait-live=120");
+  }
+
+  /** A command that fails must not pass for the known issue. */
+  private static List<String> run(String command, String... arguments) {
+    CommandResult result = rig.run(command, arguments);
+    if (result.code() != 0) {
+      throw new IllegalStateException(result.toString());
+    }
+    return result.out().lines().toList();
+  }
+
+  private static List<String> topic(String name) {
+    try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      return IntStream.range(0, rig.config().shards())
+          .boxed()
+          .flatMap(partition -> Observe.committed(pipeline, name, partition).stream())
+          .map(record -> new String(record.value(), UTF_8))
+          .toList();
+    }
+  }
+}
