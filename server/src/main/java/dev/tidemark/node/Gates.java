@@ -12,6 +12,7 @@ import dev.tidemark.source.Source;
 final class Gates {
   private static final int COORDINATOR_CONNECTIONS = 2;
   private static final long QUIET_READ_MILLIS = 5000;
+  private static final long OUTAGE_MILLIS = 5000;
 
   final SourceHealth health;
   final Gate relay;
@@ -38,6 +39,10 @@ final class Gates {
       // This node cannot reach the source, so its open reads would hang while their tasks seemed to
       // be running. Ending them lets the planners issue them elsewhere.
       readers.abort();
+    }
+    if (health.isLostFor(OUTAGE_MILLIS, nowMillis)) {
+      // The source has closed these by now, which TCP may not say until a minute after it is back.
+      coordinator.abort();
     }
     boolean permitted = self.equals(clusterState.prober()) && nowMillis < leaseEndsMillis;
     if (permitted && !mayProbe) {

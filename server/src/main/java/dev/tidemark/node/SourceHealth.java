@@ -77,6 +77,10 @@ final class SourceHealth {
     return silent || doubtedMillis > answered ? Reach.DOUBTED : Reach.UNKNOWN;
   }
 
+  boolean isLostFor(long millis, long nowMillis) {
+    return reach(nowMillis) == Reach.LOST && nowMillis - answeredMillis > millis;
+  }
+
   /** Tries one new connection, without waiting for it. For the control thread. */
   void probe(long nowMillis) {
     if (probing) {

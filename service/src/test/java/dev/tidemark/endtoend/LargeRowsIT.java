@@ -3,12 +3,14 @@ package dev.tidemark.endtoend;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +35,12 @@ class LargeRowsIT {
       server.execute("UPDATE t SET id = 2");
       assertThat(rig.assertExact().recopies()).isEqualTo(repairs);
     }
+  }
+
+  @Test
+  @KnownIssue("a change that takes over a tenth of the relay's heap has no event")
+  void anUpdateWithinTheRowLimitIsAnEventOnASmallHeapToo() {
+    anUpdateOfALargeRowArrives(256, 20, 0);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.tidemark.copy.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.task.Message;
 import dev.tidemark.copy.task.Task;
@@ -207,6 +208,18 @@ class CopyingTest {
     crew.replacePlanner();
     finish(crew);
     assertThat(crew.table.rowsRead).isEqualTo(ROWS);
+  }
+
+  @Test
+  @KnownIssue("a scan starts over if all its readers die before it has read the whole table")
+  void aScanKeepsItsPiecesWhenEveryNodeIsReplaced() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    crew.runUntil(() -> crew.table.rowsRead > ROWS * 2 / 3);
+    List.of("a", "b", "c").forEach(crew::kill);
+    crew.nodes.put("d", crew.new Node("d"));
+    crew.replacePlanner();
+    crew.runUntil(crew.copy::complete);
+    assertThat(crew.table.rowsRead).isLessThan(ROWS * 3 / 2);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
@@ -108,6 +109,21 @@ class ConnectionLimitIT {
 
     assertThat(database.closeLater(raised.connect("node")).protection().places().borrowed())
         .isEqualTo(4);
+  }
+
+  /** The nodes' roles hold all their places, and then two things need the spare one at once. */
+  @Test
+  @KnownIssue("a role that PostgreSQL does not limit can pass source.max_connections")
+  void theLimitHoldsForASuperuserToo() {
+    Source superuser = database.source();
+    database.closeLater(superuser.tail("relay"));
+    for (int place = 2; place < LIMIT; place++) {
+      database.closeLater(superuser.connect("node"));
+    }
+    database.closeLater(superuser.connect(Source.COMMAND));
+
+    assertThatThrownBy(() -> database.closeLater(superuser.connect("prober")))
+        .isInstanceOf(SourceException.class);
   }
 
   @Test

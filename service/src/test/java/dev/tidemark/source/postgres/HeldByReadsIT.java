@@ -1,8 +1,10 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.table.Shape;
@@ -114,6 +116,20 @@ class HeldByReadsIT {
 
     thaw();
     assertThatThrownBy(read::join).hasCauseInstanceOf(SourceException.class);
+  }
+
+  @Test
+  @KnownIssue("nothing ends a frozen read once the watchdog was ended and no coordinator runs")
+  void aFrozenReadGivesWayThoughTheWatchdogWasEnded() {
+    Snapshot scan = session.snapshot(shape);
+    var _ = freeze(images -> scan.read(List.of(), Range.ALL, images));
+    database.execute(
+        "SELECT pg_terminate_backend(pid, 5000)"
+            + ours
+            + " AND application_name LIKE '% watchdog'");
+
+    assertThatCode(() -> database.execute("SET lock_timeout = '2s'", "ALTER TABLE t ADD c int"))
+        .doesNotThrowAnyException();
   }
 
   private CompletableFuture<Void> freeze(Consumer<Consumer<Slice>> read) {

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.postgres.TestDatabase.Client;
+import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.TcpProxy;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The tail waits for a WAL sender that is busy, and not for one that is gone. */
@@ -23,15 +25,27 @@ class SilentSenderIT {
 
   @Test
   void waitsForASenderThatIsBusy() {
+    assertWaits(Duration.ofSeconds(10));
+  }
+
+  @Test
+  @Tag("long")
+  void waitsForItLongerThanForAnyOtherAnswer() {
+    assertWaits(Duration.ofMillis(Database.SILENCE_MILLIS).plusSeconds(15));
+  }
+
+  private void assertWaits(Duration busy) {
     database.execute("CREATE TYPE mood AS ENUM ('calm')", "CREATE TABLE t (now mood)");
     Shape shape = database.capture("t");
+    database.disconnect();
+    database.events();
     Client writer = database.client().execute("BEGIN", "INSERT INTO t VALUES ('calm')");
     Client holder = database.client().execute("BEGIN", "LOCK pg_enum");
     try {
       writer.execute("COMMIT");
       database.await("count(*) = 1 FROM pg_locks WHERE NOT granted");
 
-      listen(database.log(), Duration.ofSeconds(10));
+      listen(database.log(), busy);
     } finally {
       holder.execute("COMMIT");
     }

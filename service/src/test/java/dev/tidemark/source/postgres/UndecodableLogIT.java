@@ -38,8 +38,10 @@ class UndecodableLogIT {
 
   @Test
   void aLargeStepThatIsRolledBackHidesNoOtherSessionsTruncate() {
+    database.execute("CREATE TABLE jobs (note text)");
+    database.capture("jobs");
     database.disconnect();
-    Client job = database.client().execute("BEGIN", "INSERT INTO imports VALUES ('begun')");
+    Client job = database.client().execute("BEGIN", "INSERT INTO jobs VALUES ('begun')");
     job.execute("SAVEPOINT step", "INSERT INTO imports VALUES ('header')");
     database.execute("TRUNCATE t");
     job.execute("INSERT INTO imports SELECT repeat('x', 960) FROM generate_series(1, 16000)");

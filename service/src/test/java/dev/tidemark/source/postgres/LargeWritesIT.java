@@ -1,0 +1,139 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.LogListener;
+import dev.tidemark.source.LogRecorder;
+import dev.tidemark.testing.PostgresServer;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Writes that are too much for PostgreSQL's decoding, or for an image. */
+class LargeWritesIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  private static final Duration PROMISED_LAG = Duration.ofSeconds(5);
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+
+  @Test
+  void theSenderGetsMemoryForManySavepointsUnlessAnAdministratorHasChosen() {
+    database.execute("CREATE TABLE t (note text)");
+    database.capture("t");
+    String insert = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 80000)";
+    String spilled = "spill_txns > 0 FROM pg_stat_replication_slots";
+    database.execute(insert);
+    database.events();
+    database.await("total_bytes > 80000000 FROM pg_stat_replication_slots");
+    assertThat(database.query("SELECT " + spilled)).isEqualTo("f");
+
+    database.execute("ALTER DATABASE " + database.name + " SET logical_decoding_work_mem = '8MB'");
+    database.disconnect();
+    database.events();
+
+    database.await(spilled);
+  }
+
+  @Test
+  @KnownIssue("one row over 32 MiB of text fails its table")
+  void aRowOfAnySizeIsAnEvent() {
+    database.execute("CREATE TABLE t (document bytea)");
+    database.capture("t");
+
+    database.execute("INSERT INTO t VALUES (repeat('x', 17000000)::bytea)");
+
+    assertThat(database.events().getFirst()).isInstanceOf(LogRecorder.Changed.class);
+  }
+
+  /** Text that cannot be converted stands for a row over 1 GB, which ends the same way. */
+  @Test
+  @KnownIssue("a change that PostgreSQL cannot send is a gap for every table")
+  void aChangeThatCannotBeSentCostsOtherTablesNoEvent() {
+    try (TestDatabase eastern = new TestDatabase(SERVER, "TEMPLATE template0 ENCODING EUC_JP")) {
+      eastern.acceptedRisks.add("unconvertible_text");
+      eastern.execute("CREATE TABLE t (c text)", "CREATE TABLE other (id int)");
+      eastern.capture("t");
+      Shape other = eastern.capture("other");
+
+      eastern.execute(
+          "INSERT INTO t VALUES (convert_from('\\xfefe', 'EUC_JP')); INSERT INTO other VALUES (1)");
+      var _ = catchThrowable(eastern::events);
+      eastern.disconnect();
+
+      assertThat(eastern.replay(other)).hasSize(1);
+    }
+  }
+
+  /** The commits grow until one shows it, so a faster machine only takes a step more. */
+  @Test
+  @KnownIssue("every table waits while PostgreSQL decodes a commit of millions of rows")
+  void aCommitOfMillionsOfRowsHoldsUpNoLaterOne() {
+    database.execute(
+        "CREATE TABLE t (id int, at timestamptz DEFAULT now(), fee float8 DEFAULT pi())");
+    database.capture("t");
+    for (int rows = 3_000_000; rows <= 24_000_000; rows *= 2) {
+      database.execute("INSERT INTO t SELECT generate_series(1, %d)".formatted(rows));
+      assertDecodedInTime();
+    }
+  }
+
+  @Test
+  @KnownIssue("before 17, savepoints that outgrow logical_decoding_work_mem hold up every table")
+  void savepointsThatOutgrowTheSendersMemoryHoldUpNoLaterCommit() {
+    assumeThat(SERVER.majorVersion()).isLessThan(17);
+    database.execute(
+        "ALTER DATABASE " + database.name + " SET logical_decoding_work_mem = '1MB'",
+        "CREATE TABLE t (id int)");
+    database.capture("t");
+
+    database.execute(
+        """
+        DO $$ BEGIN FOR id IN 1..100000 LOOP
+          BEGIN INSERT INTO t VALUES (id); EXCEPTION WHEN unique_violation THEN END;
+        END LOOP; END $$
+        """);
+
+    assertDecodedInTime();
+  }
+
+  /** Keeps nothing of what arrives, so the time is the server's. */
+  private void assertDecodedInTime() {
+    long deadlineNanos = System.nanoTime() + PROMISED_LAG.toNanos();
+    CommitCount commits = new CommitCount();
+    while (commits.begun == 0) {
+      assertThat(System.nanoTime() - deadlineNanos).as("the commit is overdue").isNegative();
+      database.log().tail().poll(commits, 50);
+    }
+  }
+
+  private static final class CommitCount implements LogListener {
+    int begun;
+
+    @Override
+    public void begin(long pos, long txid, long commitMicros) {
+      begun++;
+    }
+
+    @Override
+    public void change(long relation, int layout, Slice before, Slice after) {}
+
+    @Override
+    public void truncate(long relation) {}
+
+    @Override
+    public void altered(long relation, Description now, boolean imagesChanged) {}
+
+    @Override
+    public void mark(Slice mark) {}
+
+    @Override
+    public void commit() {}
+  }
+}
