@@ -1,7 +1,11 @@
 package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -12,14 +16,35 @@ import java.util.Set;
  * @param overflowFile changes with {@code file} unless the rows were kept as they are; zero if the
  *     table has none
  * @param fields one for each column of its {@link Shape}
- * @param facts hashes of other things that rows depend on, such as each label of an enum. New ones
- *     do no harm.
+ * @param facts hashes of other things that rows depend on. New ones do no harm.
+ * @param labels those of every enum that the columns use
  */
 public record Fingerprint(
-    long relation, long file, long overflowFile, List<Field> fields, List<Long> facts) {
+    long relation,
+    long file,
+    long overflowFile,
+    List<Field> fields,
+    List<Long> facts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Label> labels) {
   public Fingerprint {
     fields = new PackedFields(fields);
+    labels = Objects.requireNonNullElse(labels, List.of());
   }
+
+  public Fingerprint(
+      long relation, long file, long overflowFile, List<Field> fields, List<Long> facts) {
+    this(relation, file, overflowFile, fields, facts, List.of());
+  }
+
+  /**
+   * One label of an enum.
+   *
+   * @param identity a hash of its id and text
+   * @param version changes when it is renamed, even back again, or given another place. Up to 0.4.0
+   *     this was one of the facts.
+   * @param place a hash of its place in the order, which may change to make room for a new label
+   */
+  public record Label(long identity, long version, long place) {}
 
   /**
    * One column.
@@ -46,7 +71,7 @@ public record Fingerprint(
 
   /** Whether rows that no logged change has touched are sure to read as they did then. */
   public boolean continues(Fingerprint older) {
-    if (fields.size() < older.fields.size() || !Set.copyOf(facts).containsAll(older.facts)) {
+    if (fields.size() < older.fields.size() || !keepsFactsAndLabels(older)) {
       return false;
     }
     boolean moved = file != older.file;
@@ -61,5 +86,20 @@ public record Fingerprint(
     // A move writes a new column's default into the rows, and leaves no other trace of it.
     return fields.subList(older.fields.size(), fields.size()).stream()
         .noneMatch(added -> added.filled || moved);
+  }
+
+  private boolean keepsFactsAndLabels(Fingerprint older) {
+    Set<Long> known = new HashSet<>(facts);
+    Map<Long, Label> byIdentity = new HashMap<>();
+    for (Label label : labels) {
+      known.add(label.version);
+      byIdentity.put(label.identity, label);
+    }
+    return known.containsAll(older.facts)
+        && older.labels.stream()
+            .allMatch(was -> {
+              Label now = byIdentity.get(was.identity);
+              return now != null && (now.version == was.version || now.place != was.place);
+            });
   }
 }

@@ -19,8 +19,10 @@ import java.io.InputStream;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The objects that 0.3.0 made in a database are brought up to date, and its log stays readable. */
+/** The objects of earlier releases are brought up to date, and the log stays readable. */
 class InstallationUpgradeIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
@@ -28,9 +30,10 @@ class InstallationUpgradeIT {
   private final Administrator administrator = new Administrator(database);
   private final Names names = Names.of(database.name);
 
-  @Test
-  void theScriptKeepsTheSlotAndWhatTheLogHolds() throws IOException {
-    long start = installEarlierRelease(administrator.role());
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void theScriptKeepsTheSlotAndWhatTheLogHolds(String release) throws IOException {
+    long start = install(release, administrator.role());
     Source source = administrator.source();
     assertThat(source.admin().check().toString()).contains("earlier release", "check --sql");
     assertThatThrownBy(() -> source.tail("relay")).hasMessageContaining("earlier release");
@@ -42,9 +45,24 @@ class InstallationUpgradeIT {
     assertFollowsFrom(source, start);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void aSuperuserUpgradesItsOwnObjects(String release) throws IOException {
+    assertFollowsFrom(database.source(), install(release, "postgres"));
+  }
+
   @Test
-  void aSuperuserUpgradesItsOwnObjects() throws IOException {
-    assertFollowsFrom(database.source(), installEarlierRelease("postgres"));
+  void aTransactionThatIsOlderThanTheUpgradeIsFollowed() throws IOException {
+    install("0.4.0", "postgres");
+    TestDatabase.Client old =
+        database.client().execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+    database.events();
+
+    old.execute("ALTER TABLE t ALTER c TYPE int USING 1", "COMMIT");
+
+    assertThat(database.events())
+        .singleElement()
+        .matches(event -> event instanceof Altered altered && altered.imagesChanged());
   }
 
   @Test
@@ -155,9 +173,13 @@ class InstallationUpgradeIT {
         .isEqualTo("0");
   }
 
-  /** Does what the script and the nodes of 0.3.0 did, and returns the slot's position. */
   private long installEarlierRelease(String role) throws IOException {
-    try (InputStream saved = getClass().getResourceAsStream("install-0.3.0.sql")) {
+    return install("0.3.0", role);
+  }
+
+  /** Does what the script and the nodes of that release did, and returns the slot's position. */
+  private long install(String release, String role) throws IOException {
+    try (InputStream saved = getClass().getResourceAsStream("install-" + release + ".sql")) {
       run(new String(saved.readAllBytes(), UTF_8).replace("@role@", role));
     }
     String start =

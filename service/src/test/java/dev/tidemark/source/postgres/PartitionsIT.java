@@ -60,7 +60,7 @@ class PartitionsIT {
     migration.execute("BEGIN", "ALTER TABLE whole " + change);
     String described =
         migration.query(
-            "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'describe'");
+            "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'describe_since'");
     migration.execute("COMMIT");
 
     assertThat(described).isEqualTo("6");

@@ -27,11 +27,7 @@ class WraparoundIT {
         TestDatabase database = new TestDatabase(server)) {
       database.execute("VACUUM FREEZE");
       database.disconnect();
-      // Only a recovery takes the ids from the log rather than from the control file.
-      server.restart();
-      server.crash();
-      setNextId(server, WRAP - 100);
-      server.resume();
+      skipTo(server, WRAP - 100);
       database.execute("CREATE TABLE t (id int)");
       Shape shape = database.capture("t");
       TestDatabase.Client spanning = database.client().execute("BEGIN", "INSERT INTO t VALUES (0)");
@@ -61,6 +57,15 @@ class WraparoundIT {
     }
   }
 
+  /** The next transaction gets this id. Whatever is to be read afterwards must be frozen. */
+  static void skipTo(PostgresServer server, long id) throws IOException {
+    // Only a recovery takes the ids from the log rather than from the control file.
+    server.restart();
+    server.crash();
+    setNextId(server, id);
+    server.resume();
+  }
+
   /**
    * Does what {@code pg_resetwal} would, which the bundled server lacks: edits the next and oldest
    * ids in the shutdown checkpoint's record, and gives them a file in the commit log.
@@ -85,7 +90,8 @@ class WraparoundIT {
     record.putInt(20, (int) crc.getValue());
     log.put(start, bytes, 0, head).put(start + head + 24, bytes, head, length - head);
     Files.write(segment, content);
-    server.giveToServer(Files.write(data.resolve("pg_xact/0FFF"), new byte[32 * 8192]));
+    Path commits = data.resolve("pg_xact/%04X".formatted((int) id >>> 20));
+    server.giveToServer(Files.write(commits, new byte[32 * 8192]));
   }
 
   private static ByteBuffer numbers(byte[] bytes) {

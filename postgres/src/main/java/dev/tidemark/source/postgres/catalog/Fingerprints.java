@@ -8,6 +8,7 @@ import dev.tidemark.source.postgres.connection.Names;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,24 +30,11 @@ public record Fingerprints(Database database, Names names, SourceOptions options
       """
       SELECT c.oid, n.nspname, c.relname, c.relfilenode, c.reltoastrelid,
         a.names, a.identities, a.versions, a.filled, ARRAY(
-          WITH RECURSIVE used (type) AS (
-            SELECT unnest(a.types)
-            UNION
-            SELECT part FROM used, LATERAL (
-              SELECT unnest(ARRAY[typbasetype, typelem] || ARRAY(
-                SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0))
-              FROM pg_type WHERE oid = type
-              UNION ALL
-              SELECT rngsubtype FROM pg_range WHERE type IN (rngtypid, rngmultitypid)) parts (part)
-            WHERE part >= 16384)
           SELECT hashtextextended(fact, 0) FROM (
-            SELECT unnest(ARRAY(
-              SELECT concat('label ', oid, ' ', xmin) FROM pg_enum WHERE enumtypid = type)) FROM used
-            UNION ALL
             SELECT concat('fields ', type, ARRAY(
               SELECT atttypid FROM pg_attribute WHERE attnum > 0
                 AND attrelid = (SELECT typrelid FROM pg_type WHERE oid = type) ORDER BY attnum))
-            FROM used
+            FROM unnest(u.types) type
             UNION ALL
             SELECT concat('logged ', c.relreplident, a.virtual, ARRAY(
               SELECT oid FROM pg_publication_rel WHERE prrelid = c.oid
@@ -58,7 +46,10 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             SELECT concat('key ', ARRAY(
               SELECT indkey::text FROM pg_index
               WHERE indrelid = c.oid AND indisprimary AND indimmediate))
-          ) facts (fact) ORDER BY 1), a.unlimited
+          ) facts (fact) ORDER BY 1), a.unlimited, ARRAY(
+          SELECT ARRAY[hashtextextended(concat(oid, ' ', enumlabel), 0),
+            hashtextextended(concat('label ', oid, ' ', xmin), 0), hashfloat4(enumsortorder)]
+          FROM pg_enum WHERE enumtypid = ANY (u.types) ORDER BY oid)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         SELECT coalesce(array_agg(attname::text) FILTER (WHERE logged), '{}') AS names,
           coalesce(array_agg(identity) FILTER (WHERE logged), '{}') AS identities,
@@ -79,9 +70,12 @@ public record Fingerprints(Database database, Names names, SourceOptions options
               THEN ' scale ' || ((atttypmod - 4) & 65535) END, 0), 0) AS unlimited,
             attgenerated = '' OR current_setting('server_version_num')::int >= 180000 AS logged
           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-          ORDER BY attnum) columns) a
+          ORDER BY attnum) columns) a, LATERAL (
+        SELECT ARRAY(SELECT DISTINCT part FROM unnest(a.types) whole, unnest(%s) part
+                     WHERE part >= 16384) OFFSET 0) u (types)
       WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid
-      """;
+      """
+          .formatted(TypeParts.of("whole"));
 
   public List<Fingerprint> take(List<Long> relations) {
     long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
@@ -110,6 +104,11 @@ public record Fingerprints(Database database, Names names, SourceOptions options
       }
     }
     List<Long> facts = List.of((Long[]) row.getArray(10).getArray());
-    return new Fingerprint(relation, row.getLong(4), row.getLong(5), fields, facts);
+    List<Fingerprint.Label> labels =
+        Arrays.stream((Object[]) row.getArray(12).getArray())
+            .map(Long[].class::cast)
+            .map(label -> new Fingerprint.Label(label[0], label[1], label[2]))
+            .toList();
+    return new Fingerprint(relation, row.getLong(4), row.getLong(5), fields, facts, labels);
   }
 }

@@ -21,8 +21,8 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
       """
        FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema')
-        AND NOT (c.relname IN ('tidemark_state', 'tidemark_scratch', 'tidemark_upgrade')
-          AND n.nspname ^@ 'tidemark_')
+        AND NOT (n.nspname ^@ 'tidemark_'
+          AND (c.relname IN ('tidemark_state', 'tidemark_upgrade') OR c.relname ^@ 'tidemark_scratch'))
       """;
 
   public static final String READABLE =
@@ -40,7 +40,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
           + ")))";
 
   /** The columns of {@code c} that print other objects' names. */
-  public static final String NAMING_COLUMNS = columnsOfType("reg[a-z]+|aclitem");
+  public static final String NAMING_COLUMNS = columnsOfType(TypeParts.NAMING);
 
   /**
    * The owner of {@code c} and that of the schema that a parameter names, if the second may not act
@@ -71,7 +71,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             columns("attgenerated = 's' AND current_setting('server_version_num')::int < 180000")
                 + " AS unlogged",
             NAMING_COLUMNS + " AS naming",
-            (misprintsMoney(database, options) ? columnsOfType("money") : columns("false"))
+            (misprintsMoney(database, options) ? columnsOfType(TypeParts.MONEY) : columns("false"))
                 + " AS money",
             PUBLISHED + " AS published",
             OTHER_OWNER + " AS owners",
@@ -188,20 +188,11 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         + " AND NOT attisdropped AND %s ORDER BY attnum)".formatted(condition);
   }
 
-  /**
-   * Arrays of such a type count too, and so do domains over either. Ids below 16384 are built in.
-   */
+  /** Those that hold such a type at any depth. Ids below 16384 are built in. */
   private static String columnsOfType(String pattern) {
     return columns(
-        """
-        format_type(CASE WHEN atttypid < 16384 THEN atttypid ELSE (
-                WITH RECURSIVE chain (under) AS (
-                  SELECT atttypid
-                  UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = under)
-                  FROM chain WHERE under >= 16384)
-                SELECT min(under) FROM chain) END, NULL) ~ '^(%s)([[]])?$'\
-        """
-            .formatted(pattern));
+        "EXISTS (SELECT FROM unnest(%s) part WHERE part < 16384 AND format_type(part, NULL) ~ '^(%s)$')"
+            .formatted(TypeParts.of("atttypid"), pattern));
   }
 
   private static String identityClause(String identity, @Nullable String index) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.tidemark.source.postgres.catalog.ConflictingPublication;
 import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.TypeParts;
 import dev.tidemark.source.postgres.connection.Names;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,20 +18,23 @@ final class InstallationScript {
   /**
    * Rises whenever nodes need something that earlier scripts did not make. Up to 0.3.0 it was 1.
    */
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   private static final List<String> PARTS =
       List.of(
           "state.sql",
+          "latest.sql",
+          "types.sql",
           "describe.sql",
           "announce.sql",
           "affected.sql",
-          "triggers.sql",
           "publication.sql",
           "identity.sql",
           "protection.sql",
           "spares.sql",
           "partitions.sql",
+          "triggers.sql",
+          "deferred.sql",
           "upgrade.sql",
           "event_triggers.sql",
           "standbys.sql",
@@ -67,6 +71,7 @@ final class InstallationScript {
             .replace("@clash@", ConflictingPublication.SQL)
             .replace(
                 "@first_clash_version@", Integer.toString(ConflictingPublication.FIRST_VERSION))
+            .replace("@parts_of_whole@", TypeParts.of("whole"))
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
     return installation.names().sql(script).replace("@role@", Names.quote(installation.role()))
         + selection(installation);

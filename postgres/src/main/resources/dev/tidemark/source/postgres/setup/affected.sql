@@ -15,29 +15,34 @@ BEGIN
   RETURN members;
 END $$;
 
--- Those of these tables whose columns or indexes this transaction may have changed.
+-- Those of these tables whose columns or indexes this transaction has changed.
 CREATE OR REPLACE FUNCTION @name@.touched(relations oid[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off AS $$
 BEGIN
   RETURN ARRAY(
-    SELECT attrelid FROM pg_attribute WHERE attrelid = ANY (relations) AND attnum > 0 AND age(xmin) <= 0
+    SELECT attrelid FROM pg_attribute WHERE attrelid = ANY (relations) AND attnum > 0 AND @name@.mine(xmin)
     UNION
-    SELECT indrelid FROM pg_index WHERE indrelid = ANY (relations) AND age(xmin) <= 0);
+    SELECT indrelid FROM pg_index WHERE indrelid = ANY (relations) AND @name@.mine(xmin));
 END $$;
 
 -- The tables that these types, schemas or extensions are part of, at any depth of types.
-CREATE OR REPLACE FUNCTION @name@.dependants(catalog oid, objects oid[]) RETURNS oid[]
+-- With the claims() of other transactions, also those that they are about to be part of.
+CREATE OR REPLACE FUNCTION @name@.dependants(catalog oid, objects oid[], claims jsonb) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 DECLARE
   tables oid[] := '{}';
   seen oid[] := '{}';
   found oid[];
+  claimed oid[];
 BEGIN
   WHILE objects <> '{}' LOOP
     seen := seen || CASE WHEN catalog = 'pg_type'::regclass THEN objects END;
-    SELECT array_agg(objid) FILTER (WHERE classid = 'pg_class'::regclass),
+    claimed := @name@.family(ARRAY(
+      SELECT relation FROM jsonb_to_recordset(claims) claim (part oid, relation oid)
+      WHERE part = ANY (objects)));
+    SELECT claimed || array_agg(objid) FILTER (WHERE classid = 'pg_class'::regclass),
       coalesce(array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass), '{}')
     INTO found, objects FROM pg_depend
     WHERE refclassid = catalog AND refobjid = ANY (objects);
@@ -79,25 +84,30 @@ DECLARE
   note CONSTANT text := current_setting('@name@.first_oid', true);
   id CONSTANT bigint := substring(note FROM '^[0-9]{1,10}');
 BEGIN
-  RETURN CASE WHEN note = @name@.signed(id) THEN id END;
+  RETURN CASE WHEN id IS NOT NULL AND note = @name@.signed(id) THEN id END;
 END $$;
 
--- Above READ COMMITTED, this transaction does not see a child that a table got after its snapshot,
--- though its commands reach that child. They have locked it, and pg_locks knows no snapshot.
-CREATE OR REPLACE FUNCTION @name@.locked_tables() RETURNS oid[] LANGUAGE sql AS $$
-  SELECT ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
-               AND locktype = 'relation' AND mode = 'AccessExclusiveLock') $$;
+-- The command may not concern Tidemark at all, so it is not held up for a secret that is locked.
+CREATE OR REPLACE FUNCTION @name@.note_first_oid() RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
+BEGIN
+  IF @name@.first_oid() IS NULL THEN
+    PERFORM set_config('@name@.first_oid', coalesce(@name@.signed(@name@.next_oid()), ''), true);
+  END IF;
+EXCEPTION WHEN lock_not_available OR undefined_table OR object_not_in_prerequisite_state THEN
+  NULL;
+END $$;
 
 -- Those of these tables that have got a new file since the counter stood at "since". It wraps
 -- around. If it could not be read, that is every table which has ever got one. Reading it ends a
 -- subtransaction, which is slow after a large command, so the next 2^18 ids count without asking.
 CREATE OR REPLACE FUNCTION @name@.rewritten(relations oid[], since bigint) RETURNS oid[]
-LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
   RETURN ARRAY(
     SELECT oid FROM pg_class
-    WHERE oid = ANY (relations) AND relkind = 'r' AND relfilenode <> oid AND age(xmin) <= 0
+    WHERE oid = ANY (relations) AND relkind = 'r' AND relfilenode <> oid AND @name@.mine(xmin)
       AND CASE WHEN (relfilenode::bigint - since) & 4294967295 < 262144 THEN true
           ELSE (relfilenode::bigint - since) & 4294967295
             <= (SELECT (@name@.next_oid() - since) & 4294967295) END IS NOT FALSE);
@@ -120,12 +130,14 @@ BEGIN
 END $$;
 
 -- Each table that was noted, or that one of these objects is part of, and why it is announced.
--- "changed" says that an object's stored values now read differently.
-CREATE OR REPLACE FUNCTION @name@.affected(tag text, catalogs oid[], objects oid[], changed boolean[])
-RETURNS TABLE (cause text, relations oid[]) LANGUAGE plpgsql
+-- "labels" are the own_labels() from before the command.
+CREATE OR REPLACE FUNCTION @name@.affected(
+  tag text, catalogs oid[], objects oid[], labels jsonb, claims jsonb)
+RETURNS TABLE (cause text, relations oid[]) LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_sort = off AS $$
 DECLARE
   classes CONSTANT oid := 'pg_class'::regclass;
+  types CONSTANT oid := 'pg_type'::regclass;
   named CONSTANT oid[] := ARRAY(
     SELECT objid FROM unnest(catalogs, objects) given (classid, objid) WHERE classid = classes);
   -- A key that was dropped has left no catalog row by which to tell.
@@ -142,22 +154,15 @@ BEGIN
   -- A forged note must not have somebody else's table read again, so it counts only if that was altered.
   altered := altered
     || @name@.touched(ARRAY(SELECT unnest(shortened || undefaulted) EXCEPT SELECT unnest(altered)));
-  IF current_setting('transaction_isolation') <> 'read committed' AND (tag = 'ALTER TYPE' OR EXISTS (
-    SELECT FROM pg_class WHERE oid = ANY (parents) AND (relhassubclass OR relkind IN ('p', 'f', 'c'))))
-  THEN
-    altered := altered
-      || @name@.touched(ARRAY(SELECT unnest(@name@.locked_tables()) EXCEPT SELECT unnest(altered)));
-  END IF;
-  differing := @name@.dependants('pg_type'::regclass, @name@.row_types(described || altered));
-  FOR given IN
-    SELECT classid, differs, array_agg(objid) AS ids
-    FROM unnest(catalogs, objects, changed) given (classid, objid, differs)
-    WHERE classid <> classes GROUP BY classid, differs
+  differing := @name@.dependants(types, @name@.row_types(described || altered), claims);
+  FOR given IN SELECT DISTINCT * FROM unnest(catalogs, objects) given (classid, objid) WHERE classid <> classes
   LOOP
-    IF given.differs THEN
-      differing := differing || @name@.dependants(given.classid, given.ids);
+    IF given.classid <> types THEN
+      described := described || @name@.dependants(given.classid, ARRAY[given.objid], NULL);
+    ELSIF tag = 'ALTER TYPE' AND @name@.relabelled(given.objid, labels) THEN
+      differing := differing || @name@.dependants(types, ARRAY[given.objid], claims);
     ELSE
-      described := described || @name@.dependants(given.classid, given.ids);
+      PERFORM @name@.announce_at_commit(given.objid);
     END IF;
   END LOOP;
   IF tag = 'ALTER TYPE' THEN
@@ -165,7 +170,8 @@ BEGIN
     differing := @name@.family(differing);
     altered := altered || @name@.touched(@name@.family(described));
   END IF;
-  IF tag IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'ALTER TYPE') THEN
+  altered := @name@.followed(altered);
+  IF altered <> '{}' AND tag IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'ALTER TYPE') THEN
     -- A new file alone, as after SET TABLESPACE, holds the same values.
     differing := differing || @name@.rewritten(altered, @name@.first_oid());
   END IF;

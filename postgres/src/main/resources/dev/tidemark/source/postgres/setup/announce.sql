@@ -1,19 +1,3 @@
--- Always empty. Being unlogged, it is in no publication.
-CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch () WITH (vacuum_truncate = false);
-
--- The id of the running subtransaction. No function gives it, and pg_locks costs as much as the
--- transaction has locks, but a new row bears it. Nobody else sees that row, so nobody waits for it.
-CREATE OR REPLACE FUNCTION @name@.subtransaction() RETURNS bigint
-LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
-DECLARE
-  place tid;
-  id xid;
-BEGIN
-  INSERT INTO @name@.tidemark_scratch DEFAULT VALUES RETURNING ctid, xmin INTO place, id;
-  DELETE FROM @name@.tidemark_scratch WHERE ctid = place;
-  RETURN id::text::bigint;
-END $$;
-
 -- Sorts tables into groups that describe() would tell apart only by their ids and names. Describing
 -- takes twenty times as long as this, and thousands of partitions make only a few groups.
 -- A trait is one catalog row, such as a column, with the tables that have it. Whatever describe()
@@ -21,6 +5,8 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.alike(relations oid[]) RETURNS SETOF oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off SET enable_sort = off AS $$
+DECLARE
+  reader CONSTANT oid := @name@.capture_role();
 BEGIN
   IF cardinality(relations) <= 1 THEN
     RETURN QUERY SELECT relations WHERE relations <> '{}';
@@ -34,7 +20,7 @@ BEGIN
     SELECT array_agg(attrelid), attnum, attgenerated <> '' FROM pg_attribute
     WHERE attrelid = ANY ((SELECT ids FROM present)::oid[]) AND attnum > 0 AND NOT attisdropped
     GROUP BY attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attgenerated,
-      atthasmissing, age(xmin) <= 0),
+      atthasmissing, @name@.mine(xmin), has_column_privilege(reader, attrelid, attnum, 'SELECT')),
   traits (tables) AS (
     SELECT tables FROM existing
     UNION ALL
@@ -71,14 +57,18 @@ BEGIN
   GROUP BY traits, place / 20000;
 END $$;
 
--- Logs the new definition of a group of alike tables. pgoutput streams a message under its top
--- transaction's id, so the message names its own subtransaction, which may yet be rolled back.
-CREATE OR REPLACE FUNCTION @name@.announce_alike(relations oid[], cause text) RETURNS void
-LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off AS $$
+-- What is logged about a group of alike tables. Null if there is no secret, as then no relay will
+-- read this part of the log.
+CREATE OR REPLACE FUNCTION @name@.announcement(relations oid[], cause text, older int) RETURNS json
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
 BEGIN
-  PERFORM @name@.emit('D', convert_to(json_build_object(
-    'subtransaction', @name@.subtransaction(), 'cause', cause,
-    'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe(relations[1]) END,
+  IF NOT @name@.has_secret() THEN
+    RETURN NULL;
+  END IF;
+  RETURN json_build_object(
+    'cause', cause,
+    'definition', CASE WHEN cause <> 'UNKNOWN' THEN @name@.describe_since(relations[1], older) END,
     'relations', relations::bigint[],
     'parents', CASE WHEN cause IN ('CREATED', 'ATTACHED') THEN ARRAY(
       SELECT json_build_object('schema', nspname, 'table', relname)
@@ -86,15 +76,36 @@ BEGIN
       JOIN pg_class c ON c.oid = relid JOIN pg_namespace n ON n.oid = relnamespace
       WHERE ordinality > 1 ORDER BY ordinality) END,
     'names', (SELECT json_object_agg(oid, relname) FROM pg_class
-              WHERE cause <> 'UNKNOWN' AND oid = ANY (relations)))::text, 'UTF8'));
-  -- Decoding orders a message by where its record ends, and a row by where its record begins. So
-  -- the next row would tie with this message, and across subtransactions it could be sent first.
-  PERFORM pg_logical_emit_message(true, '@name@', ''::text);
+              WHERE cause <> 'UNKNOWN' AND oid = ANY (relations)));
+END $$;
+
+-- Logs the new definition of a group of alike tables, which had "older" columns before the command.
+CREATE OR REPLACE FUNCTION @name@.announce_group(relations oid[], cause text, older int DEFAULT 32767)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  message CONSTANT text :=
+    @name@.latest('@name@.announcement(%L, %L, %s)', relations::text, cause, older::text);
+BEGIN
+  IF message IS NOT NULL THEN
+    PERFORM @name@.emit('D', convert_to(message, 'UTF8'));
+    -- Decoding orders a message by where its record ends, and a row by where its record begins. So
+    -- the next row would tie with this message, and across subtransactions it could be sent first.
+    PERFORM pg_logical_emit_message(true, '@name@', ''::text);
+  END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.announce(relations oid[], cause text) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  PERFORM @name@.announce_alike(tables, cause) FROM @name@.alike(relations) tables
+  PERFORM @name@.announce_group(tables, cause) FROM @name@.alike(relations) tables
   WHERE cardinality(relations) > 0;
+END $$;
+
+-- Those of these relations that are in one of Tidemark's publications.
+CREATE OR REPLACE FUNCTION @name@.followed(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+BEGIN
+  RETURN ARRAY(SELECT prrelid FROM pg_publication_rel WHERE prrelid = ANY (relations)
+               AND prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[]) GROUP BY prrelid);
 END $$;

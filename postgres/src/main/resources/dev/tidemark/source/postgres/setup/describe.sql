@@ -13,11 +13,14 @@ BEGIN
 END $$;
 
 -- The one description of a table, for capture, for reads and for the event triggers. It takes no
--- lock on the table. "recent" is true of every column that this transaction has touched.
-CREATE OR REPLACE FUNCTION @name@.describe(relation oid) RETURNS json
+-- lock on the table. A column is "recent" if this transaction has written it, and it is not among the
+-- first "older" that the table ever had.
+CREATE OR REPLACE FUNCTION @name@.describe_since(relation oid, older int) RETURNS json
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
+DECLARE
+  reader CONSTANT oid := @name@.capture_role();
 BEGIN
   RETURN (SELECT json_build_object(
     'relation', c.oid::bigint, 'schema', n.nspname, 'table', c.relname,
@@ -48,7 +51,12 @@ BEGIN
             AND d.refclassid = 'pg_class'::regclass AND d.refobjid = e.adrelid AND d.deptype = 'n'
           JOIN pg_attribute i ON i.attrelid = e.adrelid AND i.attnum = d.refobjsubid
           WHERE e.adrelid = a.attrelid AND e.adnum = a.attnum) END,
-        'generated', a.attgenerated::text, 'filled', a.atthasmissing, 'recent', age(a.xmin) <= 0
+        'generated', a.attgenerated::text, 'filled', a.atthasmissing,
+        'number', a.attnum, 'ungranted', NOT has_column_privilege(reader, a.attrelid, a.attnum, 'SELECT'),
+        'recent', a.attnum > older AND @name@.mine(a.xmin),
+        'parts', CASE WHEN b.typtype <> 'b' OR b.typelem <> 0 THEN ARRAY(
+          SELECT format_type(part, NULL) FROM unnest(@name@.parts(b.oid)) part WHERE part < 16384) END,
+        'unsettled', b.oid >= 16384 AND @name@.unsettled(b.oid)
       ) ORDER BY a.attnum), '[]')
       FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
       JOIN pg_type b ON b.oid = CASE WHEN t.typtype <> 'd' THEN t.oid ELSE (
@@ -75,4 +83,10 @@ BEGIN
       FROM pg_index i WHERE i.indrelid = c.oid AND i.indisvalid AND i.indpred IS NULL))
   FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
   WHERE c.oid = relation AND c.relkind = 'r');
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.describe(relation oid) RETURNS json
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN @name@.describe_since(relation, 32767);
 END $$;

@@ -63,22 +63,33 @@ BEGIN
     WHERE has_any_column_privilege(reader, member, 'SELECT') LIMIT 1);
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.grant_like(relation regclass, precedent oid) RETURNS void
-LANGUAGE plpgsql AS $$
+-- The statements that let Tidemark's role read a new partition as it does its precedent. Null if the
+-- partition is not to be captured.
+CREATE OR REPLACE FUNCTION @name@.grants_for(relation regclass) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
   namespace CONSTANT regnamespace := (SELECT relnamespace FROM pg_class WHERE oid = relation);
   reader CONSTANT regrole := @name@.capture_role();
+  precedent oid;
+  statements text := '';
 BEGIN
+  IF @name@.selected(relation) AND @name@.capturable(relation) AND @name@.shows_every_row(relation) THEN
+    precedent := @name@.precedent(relation);
+  END IF;
+  IF precedent IS NULL THEN
+    RETURN NULL;
+  END IF;
   IF NOT has_any_column_privilege(reader, relation, 'SELECT') THEN
-    EXECUTE format('GRANT SELECT %s ON %s TO %s', (
+    statements := format('GRANT SELECT %s ON %s TO %s;', (
       SELECT '(' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute
       WHERE NOT has_table_privilege(reader, precedent, 'SELECT')
         AND attrelid = precedent AND attnum > 0 AND NOT attisdropped
         AND has_column_privilege(reader, precedent, attnum, 'SELECT')), relation, reader);
   END IF;
   IF NOT has_schema_privilege(reader, namespace, 'USAGE') THEN
-    EXECUTE format('GRANT USAGE ON SCHEMA %s TO %s', namespace, reader);
+    statements := statements || format('GRANT USAGE ON SCHEMA %s TO %s;', namespace, reader);
   END IF;
+  RETURN statements;
 END $$;
 
 -- Logs a new partition's changes from here on. One that has never had a row has lost none.
@@ -90,7 +101,7 @@ BEGIN
   IF NOT @name@.add_to_spare(relation) THEN
     EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', relation);
   END IF;
-  PERFORM @name@.announce_alike(ARRAY[relation::oid], CASE
+  PERFORM @name@.announce_group(ARRAY[relation::oid], CASE
     WHEN pg_relation_size(relation) = 0 AND pg_relation_filenode(relation) = relation::oid
     THEN 'CREATED' ELSE 'ATTACHED' END);
 EXCEPTION WHEN lock_not_available THEN
@@ -103,15 +114,12 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.adopt(relation regclass) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
 DECLARE
-  precedent oid;
+  grants text;
 BEGIN
-  IF @name@.selected(relation) AND @name@.capturable(relation) AND @name@.shows_every_row(relation) THEN
-    precedent := @name@.precedent(relation);
-  END IF;
-  IF precedent IS NOT NULL THEN
-    -- Another transaction's partition can pass for a new one, and must not be waited for.
-    EXECUTE format('LOCK TABLE ONLY %s NOWAIT', relation);
-    PERFORM @name@.grant_like(relation, precedent);
+  grants := @name@.latest('@name@.grants_for(%s)', relation::oid::text);
+  IF grants IS NOT NULL THEN
+    -- One below an attached table may not be locked yet, and must not be waited for.
+    EXECUTE format('LOCK TABLE ONLY %s NOWAIT; %s', relation, grants);
     EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', relation);
     PERFORM @name@.publish_partition(relation)
     WHERE current_setting('@name@.publication_busy', true) IS DISTINCT FROM 'yes';
@@ -120,31 +128,31 @@ EXCEPTION WHEN OTHERS THEN
   RAISE WARNING 'Tidemark could not capture the partition % (%); run tidemark check', relation, SQLERRM;
 END $$;
 
--- Finds the partitions that a command has created or attached, with those below them. It reads the
--- catalog and no more, so it takes no lock and cannot fail. ATTACH reports only the parent.
-CREATE OR REPLACE FUNCTION @name@.on_partition() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+-- The partitions that a command has created or attached, with those below them. ATTACH reports only
+-- the parent.
+CREATE OR REPLACE FUNCTION @name@.new_partitions() RETURNS oid[] LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
-DECLARE
-  relation oid;
 BEGIN
-  FOR relation IN
+  RETURN ARRAY(
     WITH RECURSIVE commands AS (
       SELECT DISTINCT objid, command_tag FROM pg_event_trigger_ddl_commands()
       WHERE object_type = 'table'),
     added (member) AS (
       SELECT objid FROM commands WHERE command_tag = 'CREATE TABLE'
       UNION
-      SELECT inhrelid FROM commands JOIN pg_inherits i ON inhparent = objid WHERE age(i.xmin) <= 0
+      SELECT inhrelid FROM commands JOIN pg_inherits i ON inhparent = objid WHERE @name@.mine(i.xmin)
       UNION
       SELECT inhrelid FROM added JOIN pg_inherits ON inhparent = member)
     SELECT member FROM added JOIN pg_class c ON c.oid = member
     WHERE relispartition AND relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (
       SELECT FROM pg_publication_rel WHERE prrelid = member
         AND prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[]))
-    ORDER BY member
-  LOOP
-    PERFORM @name@.adopt(relation);
-  END LOOP;
+    ORDER BY member);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.on_partition() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
+BEGIN
+  PERFORM @name@.adopt(relation) FROM unnest(@name@.latest('@name@.new_partitions()')::oid[]) relation;
 END $$;

@@ -38,7 +38,7 @@ END $$;
 -- gives it a key as its identity. The application's writes matter more than the table's capture.
 -- A table with no key is left: PostgreSQL refuses its updates under any identity.
 CREATE OR REPLACE FUNCTION @name@.give_way(relations oid[]) RETURNS void
-LANGUAGE plpgsql SET lock_timeout = '500ms'
+LANGUAGE plpgsql STABLE SET lock_timeout = '500ms'
 SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   reader CONSTANT oid := (SELECT oid FROM pg_roles WHERE oid = @name@.capture_role() AND NOT rolsuper);
@@ -68,7 +68,7 @@ BEGIN
           SELECT attname FROM pg_attribute WHERE attrelid = prrelid AND attnum = ANY (prattrs))),
       indisprimary DESC, indexrelid LIMIT 1;
     CONTINUE WHEN NOT FOUND;
-    EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity);
+    PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity));
     -- The event triggers do this too, but may be off.
     PERFORM @name@.unpublish(relation);
     RAISE WARNING 'Tidemark no longer captures %, and has set its replica identity to %', relation, identity
@@ -99,18 +99,16 @@ END $$;
 
 -- For clashes that no DDL has brought: those from an upgrade of PostgreSQL, or from before 0.4.0.
 CREATE OR REPLACE FUNCTION @name@.protect_writes() RETURNS void
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 AS $$ SELECT @name@.give_way(array_agg(relation))
       FROM @name@.exposed(ARRAY(SELECT oid FROM pg_class WHERE relreplident = 'f')) relation
       HAVING count(*) > 0 $$;
 
 -- A clash comes with a publication, a generated column, or a table's move under a publication.
-CREATE OR REPLACE FUNCTION @name@.on_clash() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+CREATE OR REPLACE FUNCTION @name@.settle_clashes() RETURNS void LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
 BEGIN
-  PERFORM @name@.publish_generated_columns();
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> ALL ('{@publications@}')) THEN
     RETURN;
   END IF;
@@ -124,4 +122,11 @@ BEGIN
       WHERE classid = 'pg_class'::regclass OR prrelid IS NOT NULL)) relation
     HAVING count(*) > 0;
   END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.on_clash() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
+BEGIN
+  PERFORM @name@.publish_generated_columns();
+  PERFORM @name@.latest('@name@.settle_clashes()');
 END $$;

@@ -26,25 +26,19 @@ BEGIN
           LIMIT 1);
 END $$;
 
--- The publications that may have the table. Above READ COMMITTED, a transaction does not see what
--- was published after it began: in the main publication by a node, or in any by an ATTACH.
+-- The publications of Tidemark's that have the table.
 CREATE OR REPLACE FUNCTION @name@.holders(relation oid) RETURNS name[]
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
-  RETURN coalesce(
-    (SELECT array_agg(pubname) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-     WHERE prrelid = relation AND pubname = ANY ('{@publications@}')),
-    (SELECT array_agg(pubname) FROM pg_publication
-     WHERE pubname = ANY ('{@publications@}') AND pg_partition_root(relation) IS NOT NULL
-       AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)),
-    '{@name@}');
+  RETURN ARRAY(SELECT pubname FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+               WHERE prrelid = relation AND pubname = ANY ('{@publications@}'));
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.unpublish(relation oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   holder name;
 BEGIN
-  FOREACH holder IN ARRAY @name@.holders(relation) LOOP
+  FOREACH holder IN ARRAY @name@.latest('@name@.holders(%s)', relation::text)::name[] LOOP
     BEGIN
       EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, relation::regclass);
     EXCEPTION WHEN undefined_object THEN

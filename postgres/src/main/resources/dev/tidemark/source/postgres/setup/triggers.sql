@@ -1,22 +1,47 @@
--- Announces the published tables among those that a command has affected.
-CREATE OR REPLACE FUNCTION @name@.spread(tag text, catalogs oid[], objects oid[], changed boolean[])
-RETURNS void LANGUAGE plpgsql
+-- The published tables that a command has affected, in groups that are alike.
+CREATE OR REPLACE FUNCTION @name@.groups(
+  tag text, catalogs oid[], objects oid[], labels jsonb, claims jsonb) RETURNS json
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+  RETURN (SELECT json_agg(json_build_object(
+      'cause', cause, 'tables', tables, 'publishable', @name@.publishable(tables[1])))
+    FROM @name@.affected(tag, catalogs, objects, labels, claims),
+      @name@.alike(@name@.followed(relations)) tables);
+END $$;
+
+-- Announces them. Like its callers, this is STABLE and so runs under the command's own snapshot,
+-- which shows the catalog without what the command did. That tells which columns it has added.
+CREATE OR REPLACE FUNCTION @name@.spread(tag text, catalogs oid[], objects oid[])
+RETURNS void LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off AS $$
 DECLARE
+  labels jsonb;
+  claims jsonb;
   found record;
 BEGIN
-  FOR found IN
-    -- Above READ COMMITTED, this transaction may not see that a table has been published.
-    SELECT cause, tables FROM @name@.affected(tag, catalogs, objects, changed), @name@.alike(
-      CASE WHEN current_setting('transaction_isolation') = 'read committed'
-      THEN ARRAY(SELECT prrelid FROM pg_publication_rel WHERE prrelid = ANY (relations)
-                 AND prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[]) GROUP BY prrelid)
-      ELSE ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (relations)
-                 AND relkind = 'r' AND relpersistence = 'p' GROUP BY oid) END) tables
+  IF tag = 'ALTER TYPE' THEN
+    labels := nullif(current_setting('@name@.own_labels', true), '');
+  END IF;
+  -- A claim lasts until its transaction can be seen, so claims are read before the catalog.
+  IF @name@.latest('@name@.claim_types(%L)', objects::text)::boolean
+     OR tag = 'ALTER TYPE' OR objects IS NULL THEN
+    claims := @name@.claims();
+  END IF;
+  FOR found IN SELECT * FROM json_to_recordset(@name@.latest('@name@.groups(%L, %L, %L, %L, %L)',
+    tag, catalogs::text, objects::text, labels::text, claims::text)::json)
+    AS groups (cause text, tables oid[], publishable boolean)
   LOOP
-    PERFORM @name@.announce_alike(found.tables, found.cause);
-    IF NOT @name@.publishable(found.tables[1]) THEN
-      PERFORM @name@.unpublish_all(found.tables);
+    -- A generated column whose expression was dropped may come into view as if it were new.
+    PERFORM @name@.announce_group(array_agg(relation), found.cause, older) FROM (
+      SELECT relation, max(older) AS older FROM (
+        SELECT unnest(found.tables), 0
+        UNION ALL
+        SELECT oid, relnatts FROM pg_class
+        WHERE oid = ANY (found.tables) AND found.cause <> 'DEFAULT_DROPPED') widths (relation, older)
+      GROUP BY relation) tables
+    GROUP BY older;
+    IF NOT found.publishable THEN
+      PERFORM @name@.latest('@name@.unpublish_all(%L)', found.tables::text);
     END IF;
   END LOOP;
 END $$;
@@ -26,7 +51,7 @@ END $$;
 -- writers are queued behind this one, so it waits only briefly. Tables with a key as their identity
 -- can stay until a node takes them out. Others could not be updated, so their DDL must not commit.
 CREATE OR REPLACE FUNCTION @name@.unpublish_all(relations oid[]) RETURNS void
-LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+LANGUAGE plpgsql STABLE SET lock_timeout = '500ms' AS $$
 DECLARE
   holder name;
   members regclass[];
@@ -36,7 +61,8 @@ BEGIN
     FROM unnest(relations) relation, unnest(@name@.holders(relation)) publication GROUP BY publication
   LOOP
     BEGIN
-      EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, array_to_string(members, ', ONLY '));
+      PERFORM @name@.run(format(
+        'ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, array_to_string(members, ', ONLY ')));
     EXCEPTION WHEN undefined_object THEN
       PERFORM @name@.unpublish(relation) FROM unnest(members) relation;
     END;
@@ -55,7 +81,7 @@ END $$;
 -- Announces the tables that left the publication, alone or because they were dropped, and notes
 -- those that lost a column or a default. True if there are any of the latter.
 CREATE OR REPLACE FUNCTION @name@.follow_drops() RETURNS boolean
-LANGUAGE plpgsql SET enable_seqscan = off SET enable_sort = off SET jit = off AS $$
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET enable_sort = off SET jit = off AS $$
 DECLARE
   departed oid[];
   shortened oid[];
@@ -86,54 +112,60 @@ BEGIN
   RETURN coalesce(shortened, undefaulted) IS NOT NULL;
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.follow(event text, tag text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  labels jsonb;
+-- Has every table read again. Nothing need be said in a log that no relay will trust.
+CREATE OR REPLACE FUNCTION @name@.distrust_all() RETURNS void LANGUAGE sql STABLE AS $$
+  SELECT @name@.announce(ARRAY(
+    SELECT prrelid FROM pg_publication_rel
+    WHERE prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])), 'UNKNOWN')
+  WHERE @name@.guard() IS NOT NULL $$;
+
+-- A command that can be neither followed nor announced as unknown must not commit. For the event
+-- "commit" of deferred.sql, the tag is a type's id.
+CREATE OR REPLACE FUNCTION @name@.follow(event text, tag text) RETURNS void
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
   CASE event
   WHEN 'ddl_command_start' THEN
-    IF @name@.first_oid() IS NULL THEN
-      PERFORM set_config('@name@.first_oid', coalesce(@name@.signed(@name@.next_oid()), ''), true);
-    END IF;
-    PERFORM set_config('@name@.labels',
-      (SELECT coalesce(jsonb_object_agg(oid::text, enumlabel), '{}')::text FROM pg_enum), true)
+    PERFORM @name@.note_first_oid();
+    PERFORM set_config('@name@.own_labels', @name@.latest('@name@.own_labels()'), true)
     WHERE tag = 'ALTER TYPE';
   WHEN 'sql_drop' THEN
     -- ALTER TABLE fires one more trigger, which takes the notes.
-    IF @name@.follow_drops() AND tag <> 'ALTER TABLE' THEN
-      PERFORM @name@.spread(tag, NULL, NULL, NULL::boolean[]);
+    IF @name@.latest('@name@.follow_drops()')::boolean AND tag <> 'ALTER TABLE' THEN
+      PERFORM @name@.spread(tag, NULL::oid[], NULL::oid[]);
     END IF;
+  WHEN 'commit' THEN
+    PERFORM @name@.latest('@name@.announce_users(%L)', tag);
   ELSE
-    IF tag = 'ALTER TYPE' THEN
-      labels := current_setting('@name@.labels');
-    END IF;
-    PERFORM @name@.spread(tag, array_agg(classid), array_agg(objid), array_agg(EXISTS (
-      SELECT FROM pg_enum WHERE enumtypid = objid AND enumlabel <> labels ->> oid::text)))
+    PERFORM @name@.spread(tag, coalesce(array_agg(classid), '{}'), coalesce(array_agg(objid), '{}'))
     FROM pg_event_trigger_ddl_commands()
     WHERE classid IN ('pg_class'::regclass, 'pg_type'::regclass, 'pg_namespace'::regclass,
                       'pg_extension'::regclass);
   END CASE;
-EXCEPTION WHEN object_in_use THEN
+EXCEPTION WHEN object_in_use OR transaction_rollback OR insufficient_resources THEN
+  -- These pass, and the command can be tried again.
   RAISE;
+WHEN lock_not_available THEN
+  RAISE lock_not_available USING HINT = 'Try again.', MESSAGE =
+    'Tidemark must log this command, but another transaction has locked what it needs for that',
+    DETAIL = 'A job that refreshes all materialized views should leave out the schema @name@.';
 WHEN OTHERS THEN
-  -- The DDL must go through. Not knowing what it did, have every table read again.
   RAISE WARNING 'Tidemark could not follow this command (%), and will read its tables again', SQLERRM;
-  BEGIN
-    PERFORM @name@.announce(ARRAY(
-      SELECT prrelid FROM pg_publication_rel
-      WHERE prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])), 'UNKNOWN');
-  EXCEPTION WHEN OTHERS THEN
-    RAISE WARNING 'Tidemark could not say so either (%); run tidemark resnapshot --all', SQLERRM;
-  END;
+  PERFORM @name@.latest('@name@.distrust_all()');
 END $$;
 
--- Runs inside the application's DDL. It waits for nobody, unless a table must leave the publication.
+-- Runs inside the application's DDL, behind which writers may be queued.
 CREATE OR REPLACE FUNCTION @name@.on_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET lock_timeout = '500ms' AS $$
 BEGIN
   PERFORM @name@.follow(TG_EVENT, TG_TAG);
 END $$;
 
 -- Only now, as dropping fires the trigger, and those of earlier releases call these functions.
 DROP FUNCTION IF EXISTS @name@.spread(oid, oid, boolean), @name@.spread(oid[], oid[], boolean[]),
-  @name@.note(text, int, text), @name@.touched(oid, boolean);
+  @name@.spread(text, oid[], oid[], boolean[]), @name@.affected(text, oid[], oid[], boolean[]),
+  @name@.note(text, int, text), @name@.touched(oid, boolean), @name@.dependants(oid, oid[]),
+  @name@.locked_tables(), @name@.announce_alike(oid[], text), @name@.grant_like(regclass, oid),
+  @name@.subtransaction();
+DROP TABLE IF EXISTS @name@.tidemark_scratch;

@@ -25,8 +25,10 @@ END $$;
 -- An index has statistics only for an expression, and they keep a value only if several rows have it.
 DO $$
 BEGIN
-  IF to_regclass('@name@.tidemark_upgrade') IS NULL THEN
+  IF to_regtype('@name@.mended') IS NULL THEN
     CREATE DOMAIN @name@.mended AS int CHECK (@name@.mend_after_upgrade());
+  END IF;
+  IF to_regclass('@name@.tidemark_upgrade') IS NULL THEN
     CREATE MATERIALIZED VIEW @name@.tidemark_upgrade AS SELECT unnest('{1, 1}'::int[]) AS one;
     CREATE INDEX ON @name@.tidemark_upgrade ((one::@name@.mended));
   END IF;
