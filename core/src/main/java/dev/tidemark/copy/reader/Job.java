@@ -23,6 +23,9 @@ interface Job extends AutoCloseable {
   @Override
   default void close() {}
 
+  /** A mark has 16 MiB, and JSON can take six bytes for a character. */
+  int MAX_BOUNDS_CHARS = 1 << 20;
+
   static Job of(JobContext context) {
     return switch (context.localTask().task().work()) {
       case Work.Read read -> {
@@ -41,7 +44,8 @@ interface Job extends AutoCloseable {
   /**
    * A sample loses a bound for each part that lies inside a tie. Where ties hold a quarter of the
    * table, the index cannot spread the work, and no regions at all tell the planner to scan. So
-   * they do if the index does not follow the order in which the rows are stored.
+   * they do if the index does not follow the order in which the rows are stored, or if the bounds
+   * are too long to keep in a mark and in every checkpoint.
    */
   private static TaskRunner.Step survey(JobContext context, int parts) {
     List<Integer> columns = context.capture().chunkColumns();
@@ -51,6 +55,8 @@ interface Job extends AutoCloseable {
       bounds = snapshot.sample(columns, parts);
       scan =
           4 * bounds.size() < 3 * parts
+              || bounds.stream().flatMap(List::stream).mapToLong(String::length).sum()
+                  > MAX_BOUNDS_CHARS
               || snapshot.isScattered(columns, bounds.get(bounds.size() / 2));
     }
     return context.finish(

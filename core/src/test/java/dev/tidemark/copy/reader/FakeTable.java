@@ -37,6 +37,7 @@ final class FakeTable {
 
   final List<Row> rows = new ArrayList<>();
   final Map<String, Snapshot> shared = new HashMap<>();
+  String samplePadding = "";
   long rowsRead;
   boolean sharing = true;
   int snapshots;
@@ -82,7 +83,7 @@ final class FakeTable {
       long[] ids = Arrays.stream(ids(Range.ALL)).filter(id -> id != NULL).toArray();
       Set<List<String>> bounds = new LinkedHashSet<>();
       for (int part = 1; part <= parts && ids.length > 0; part++) {
-        bounds.add(List.of("" + ids[(int) ((ids.length - 1L) * part / parts)]));
+        bounds.add(List.of(samplePadding + ids[(int) ((ids.length - 1L) * part / parts)]));
       }
       return List.copyOf(bounds);
     }
