@@ -35,6 +35,11 @@ final class LaneMerger {
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       throw RecordLimit.exceeded();
+    } else if (lane.checksCharacters
+        && (RawCharacters.occurIn(capture.shape(), row.before())
+            || RawCharacters.occurIn(capture.shape(), row.after()))) {
+      lane.unfollow();
+      throw RawCharacters.found();
     } else if (next != null) {
       early(lane, next, row);
     } else if (lane.state() == TableState.LIVE && lane.placement.lanes() == 1) {
@@ -169,6 +174,9 @@ final class LaneMerger {
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
           RecordLimit.check(lane.capture(), segment);
+          if (lane.checksCharacters) {
+            RawCharacters.check(lane.capture().shape(), segment);
+          }
           if (corrections == null) {
             lane.emitter.rows(lane.lane(), segment, high.repair());
           } else {

@@ -109,8 +109,11 @@ final class LaneState {
   /** Whether its rows were kept through a restore or a loss, so that no record can follow them. */
   boolean owesTruncate;
 
-  /** The latest that was logged since the present copy, or the last one, began. */
+  /** The latest that the emitted rows are known to agree with. */
   @Nullable Fingerprint fingerprint;
+
+  /** Whether any shape that it has had in this run needs the check for {@link RawCharacters}. */
+  boolean checksCharacters;
 
   RowHasher hasher = new RowHasher(List.of());
 
@@ -221,6 +224,13 @@ final class LaneState {
       following.begin();
     }
     following.resume(shard.pos());
+    // A table that is to stop at a rewrite must also do so at one that the log did not announce.
+    if (!capture.settings().stopOnSchemaChange()
+        || approved
+        || !written
+        || capture().shape().relation() != capture.shape().relation()) {
+      fingerprint = null;
+    }
     dropCopy();
     setCapture(capture);
     next = null;
@@ -275,6 +285,7 @@ final class LaneState {
 
   /** Also voids any start that was based on the damaged lane. */
   void healed() {
+    fingerprint = damage == Damage.RESTORED ? null : fingerprint;
     damage = Damage.NONE;
     freeze();
     generation = shard.pos();
@@ -286,6 +297,7 @@ final class LaneState {
 
   void setNext(Shape shape) {
     Capture capture = new Capture(shape, placement, capture().settings(), List.of());
+    checksCharacters |= RawCharacters.mayOccurIn(shape);
     next = new Next(new Lane(capture, index), new RowHasher(shape.key()));
   }
 
@@ -375,6 +387,7 @@ final class LaneState {
   void setCapture(Capture capture) {
     lane = new Lane(capture, index, capture.settings().format().hasTruncate() ? 0 : freshSeq);
     hasher = new RowHasher(capture.shape().key());
+    checksCharacters |= RawCharacters.mayOccurIn(capture.shape());
     if (copy != null) {
       setCopy(copy.save(), copy.windows);
     }
@@ -421,7 +434,6 @@ final class LaneState {
   }
 
   void beginCopy(LaneCopy.Mode mode, long estimatedBytes, long estimatedRows) {
-    fingerprint = null;
     LaneCopy.Terms terms = beginGeneration(mode, estimatedBytes, estimatedRows);
     setCopy(LaneCopy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
   }

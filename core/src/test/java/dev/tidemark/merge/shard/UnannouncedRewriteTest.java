@@ -1,0 +1,74 @@
+package dev.tidemark.merge.shard;
+
+import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
+import static dev.tidemark.merge.shard.ScriptedTable.capture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Fingerprint;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The table's rows are rewritten while it is not being logged. */
+class UnannouncedRewriteTest {
+  private ScriptedShard shard;
+  private ScriptedTable table;
+
+  @BeforeEach
+  void takeAShard(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    table = new ScriptedTable(shard);
+  }
+
+  @Test
+  void aTableThatIsToStopDoesSoBeforeItsRepair() {
+    restartAfter(true, 2);
+
+    assertThat(shard.lane().error()).contains("on_schema_change");
+    assertThat(table.values()).containsExactly("old");
+
+    shard.mark(new Mark.Resnapshot(PLACEMENT));
+    table.start(table.capture, true);
+    fingerprint(2);
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  @Test
+  void itIsRepairedIfNothingWasRewritten() {
+    restartAfter(true, 1);
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  @Test
+  void anyOtherTableIsRepaired() {
+    restartAfter(false, 2);
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    assertThat(table.values()).containsExactly("old");
+  }
+
+  private void restartAfter(boolean stop, long file) {
+    Settings settings = new Settings(Format.JSON, stop, false, false, false);
+    table.capture = capture(PLACEMENT, settings, table.capture.shape().columns(), List.of());
+    table.goLive();
+    shard.insert("old");
+    fingerprint(1);
+    shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "no identity", true));
+    table.start(table.capture, true);
+    fingerprint(file);
+  }
+
+  private void fingerprint(long file) {
+    var column = new Fingerprint.Field(1, file, false);
+    var now = new Fingerprint(1, file, 0, List.of(column), List.of());
+    shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now)));
+    shard.settle();
+  }
+}
