@@ -45,4 +45,20 @@ but maintenance. An index build that waits for a scan holds up nobody, so it is 
 - An index build waits for one snapshot at a time. At one look every 100 ms, a scan on eleven
   connections would take over a second to end, so the loop looks every 2 ms just after it has ended one.
 
+## All that is held, and waited for
+| who | holds | who can wait for it | what ends the wait |
+|---|---|---|---|
+| A read | `ACCESS SHARE` on its table and the indexes that were planned with | DDL, `REINDEX`, `VACUUM FULL`, and all behind them | The watchdog |
+| | The same on catalogs and on the table's out-of-line storage | `VACUUM FULL` of a catalog, and so every login | They are given back within a few statements. If the node freezes just then, the watchdog. |
+| | A snapshot, and its virtual transaction id | `CREATE INDEX CONCURRENTLY` and its kin; a standby's replay | The watchdog, once a writer or replay is behind |
+| | A pin on a page of the table or of an index, while its client takes no rows | A vacuum; a standby's replay | The same |
+| | For a moment, an advisory lock for starting the watchdog | Other reads only | They wait 2 s at most. |
+| The watchdog | A snapshot, for up to 100 ms at a time (4 ms on a standby), and no lock | Index builds and replay | Its next `COMMIT` |
+| The WAL sender | The slot's catalog horizon. Catalog locks for one look-up at a time. | Nobody | |
+| | While it makes the slot, a snapshot | Index builds | The end of the transactions that it waits for. The watchdog does not end it. |
+
+A read waits for its table's lock and for catalogs, 5 s at most; a read of many small tables waits for no table. The watchdog waits for a catalog only if its own
+cache of it was flushed. The WAL sender waits for catalogs without limit, as starting over could cost more. `HeldByReadsIT`, `GivingWayIT` and `StandbyIT`
+test a read's rows against a writer, except the advisory lock. The last row has no test.
+
 The price is a `DO` statement that a DBA sees running for as long as the pipeline is connected.

@@ -5,6 +5,8 @@ A position is the end of a commit record, so nothing of a transaction can be rel
 commit. One slot has one decoding process, so while it sends a large transaction, every table waits.
 
 ## Streaming or not
+The relay streamed up to 0.4.0, and [no longer does](bugs/savepoint-rollback-stopped-the-relay.md).
+
 One `INSERT` of 3 million rows that took 5 to 7 s, with a mark every 20 ms (`PostgresCosts huge`,
 PostgreSQL 18.6, 71d19ee). One run each, side by side on a shared 32-core machine at load average 25.
 
@@ -12,7 +14,7 @@ PostgreSQL 18.6, 71d19ee). One run each, side by side on a shared 32-core machin
 |---|---|
 | Sent after the commit | 24.5 s |
 | Streamed, with a reader that is always waiting | 20.3 s |
-| Streamed, with a reader that lets the socket fill (chosen) | 15.1 s |
+| Streamed, with a reader that lets the socket fill | 15.1 s |
 
 The decoding process was the limit in all three, at 87% of a core. Streaming lets it start early;
 it cannot help when a bulk insert outruns it threefold.
@@ -46,7 +48,7 @@ WHERE data LIKE 'aborting%';
 - *Turn streaming off:* right, at the cost in the table above.
 - *Leave the stream to ask on the same connection:* the server would then decode the whole
   transaction again.
-- *Ask `pg_xact_status` over a second connection (chosen):* only at the commit of a streamed
+- *Ask `pg_xact_status` over a second connection (chosen at the time):* only at the commit of a streamed
   transaction that has subtransactions left. It borrows the connection kept spare for commands.
 
 ## Letting the socket fill
