@@ -240,9 +240,11 @@ final class LaneState {
 
   /** As {@link #follow}, for a table that has yet to be started. */
   void followCreated(Capture capture, boolean onTime) {
-    boolean wasKnown = isKnown();
+    // The start must still see that inherited rows await their truncate.
+    boolean likeNew =
+        !isKnown() || (hasInheritedRows() && capture.settings().format().hasTruncate());
     follow(capture, onTime);
-    unstarted = !wasKnown;
+    unstarted = likeNew;
     if (state != TableState.PENDING) {
       move(Transition.CREATE);
     }
@@ -416,6 +418,7 @@ final class LaneState {
   void fail(String reason, boolean retry) {
     move(Transition.FAIL);
     failure = new Failure(reason, retry);
+    approved = false;
   }
 
   /** Throws if the parts of the lane contradict its state. */
@@ -516,9 +519,11 @@ final class LaneState {
     }
   }
 
-  /** Whether consumers still hold the rows of a forgotten table that had this name. */
+  /**
+   * Whether consumers hold rows that the lane no longer counts, and that no truncate has voided.
+   */
   boolean hasInheritedRows() {
-    return !isKnown() && freshSeq != 0;
+    return freshSeq != 0 && !(isKnown() && canTruncate());
   }
 
   void dropCopy() {

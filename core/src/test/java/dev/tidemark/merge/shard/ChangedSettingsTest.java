@@ -4,6 +4,7 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
@@ -43,6 +44,35 @@ class ChangedSettingsTest {
 
     assertThat(shard.lane().retracting()).isFalse();
     assertThat(shard.lane().settings().decimalStrings()).isTrue();
+  }
+
+  @Test
+  void rowsThatAFreshCopyLeftStandingAreTruncatedOnceTheFormatCan() {
+    table.capture = debezium("text", false);
+    table.goLive();
+    shard.insert("old");
+    shard.mark(new Mark.FreshCopy(PLACEMENT));
+    table.capture = capture(PLACEMENT, Format.JSON, "c");
+    table.goLive();
+    shard.insert("new");
+    table.start(table.capture, true);
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("old", "truncate", "new");
+  }
+
+  @Test
+  void soAreKeptRowsWhenANewTableTakesTheirName() {
+    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
+    table.goLive();
+    shard.insert("old");
+    shard.drop();
+    table.capture = capture(PLACEMENT, Format.JSON, "c");
+    shard.mark(new Mark.Created(table.capture, false, null));
+    table.goLive();
+
+    assertThat(table.values()).containsExactly("old", "truncate");
   }
 
   private void changeDecimalStrings(String type) {

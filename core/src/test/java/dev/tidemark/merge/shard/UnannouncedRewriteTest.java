@@ -9,6 +9,7 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,19 @@ class UnannouncedRewriteTest {
     restartAfter(false, 2);
 
     assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    assertThat(table.values()).containsExactly("old");
+  }
+
+  @Test
+  void aResnapshotThatCouldNotStartApprovesNoLaterChange() {
+    restartAfter(true, 1);
+    shard.mark(new Mark.Resnapshot(PLACEMENT));
+    shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "no identity", true));
+    var renamed = List.of(Samples.column("other", "text"));
+    table.start(capture(PLACEMENT, table.capture.settings(), renamed, List.of()), true);
+    shard.settle();
+
+    assertThat(shard.lane().error()).contains("on_schema_change");
     assertThat(table.values()).containsExactly("old");
   }
 
