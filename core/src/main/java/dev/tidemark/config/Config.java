@@ -6,6 +6,9 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.ExclusionMemory;
+import dev.tidemark.source.ExclusionRules;
+import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.SourceOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * A pipeline's configuration, with every default filled in.
@@ -147,6 +151,15 @@ public record Config(
     return tables.values().stream().anyMatch(table -> !table.excludeColumns().isEmpty());
   }
 
+  /** Differs between configs whose {@code exclude_columns} do. Zero if none is set. */
+  public int exclusionsHash() {
+    return excludingSections.patterns().stream()
+        .mapToInt(section ->
+            (section + new TreeSet<>(requireNonNull(tables.get(section)).excludeColumns()))
+                .hashCode())
+        .sum();
+  }
+
   public boolean includes(TableName table) {
     return source.include().matches(table) && !source.exclude().matches(table);
   }
@@ -209,6 +222,12 @@ public record Config(
             .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop)));
   }
 
+  public ExclusionRules exclusionRules() {
+    return new ExclusionRules(
+        table -> table(table).excludeColumns(),
+        table -> excludingSection(table).equals(Optional.of(table.toString())));
+  }
+
   public SourceOptions sourceOptions() {
     return new SourceOptions(
         source.url(),
@@ -219,7 +238,7 @@ public record Config(
         source.acceptRisks(),
         node.spillDirectory(),
         source.maxConnections(),
-        (_, _) -> List.of(),
+        new Exclusions(exclusionRules(), ExclusionMemory.NONE),
         new MissedExclusions(source.include(), source.exclude()),
         new SourceOptions.Patterns(source.include().patterns(), source.exclude().patterns()));
   }

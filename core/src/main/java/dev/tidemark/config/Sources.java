@@ -1,6 +1,7 @@
 package dev.tidemark.config;
 
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.SourceProvider;
@@ -15,11 +16,11 @@ public final class Sources {
     return open(config.sourceOptions());
   }
 
-  /** For reading rows: a renamed table keeps its excluded columns out, going by the catalog. */
+  /** For reading rows: a column stays out wherever the catalog says that it is withheld. */
   public static Source open(Config config, Catalog catalog) {
-    return config.excludesColumns()
-        ? open(config.sourceOptions().withFormerNames(new FormerNames(catalog)::of))
-        : open(config);
+    Exclusions exclusions =
+        new Exclusions(config.exclusionRules(), new CatalogMemory(config, catalog));
+    return open(config.sourceOptions().with(exclusions));
   }
 
   private static Source open(SourceOptions options) {

@@ -36,6 +36,11 @@ public interface Session extends AutoCloseable {
     return List.of();
   }
 
+  /** The columns that those of these relations which exist have now. It changes nothing. */
+  default List<TableColumns> columns(List<Long> relations) {
+    return List.of();
+  }
+
   /** Stops logging these tables' changes for Tidemark, where the source can. */
   void release(List<TableName> tables);
 

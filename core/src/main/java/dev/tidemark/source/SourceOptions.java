@@ -4,10 +4,8 @@ import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * What a source is told about the pipeline that uses it.
@@ -15,11 +13,9 @@ import java.util.stream.Stream;
  * @param replicas the URLs of standbys that are to serve the reads
  * @param pipeline the pipeline's name; several may capture one database
  * @param included whether a table is captured
- * @param excludedColumns the columns to keep out of a table's shape and images. A table that lacks
- *     one of them is refused, as it may have been renamed.
+ * @param excludedColumns what the config lists for a name
  * @param maxConnections for the whole cluster
- * @param formerNames the names under which a relation was captured before it got this one, latest
- *     first
+ * @param exclusions the columns to keep out of a table's shape and images
  * @param acceptedRisks names of the unsafe server settings that the user accepts
  */
 public record SourceOptions(
@@ -31,7 +27,7 @@ public record SourceOptions(
     Set<String> acceptedRisks,
     Path spillDirectory,
     int maxConnections,
-    BiFunction<Long, TableName, List<TableName>> formerNames,
+    Exclusions exclusions,
     ExclusionCheck exclusionCheck,
     Patterns patterns) {
 
@@ -59,12 +55,12 @@ public record SourceOptions(
         acceptedRisks,
         spillDirectory,
         maxConnections,
-        (_, _) -> List.of(),
+        Exclusions.of(excludedColumns),
         ExclusionCheck.NONE,
         new Patterns(List.of("*"), List.of()));
   }
 
-  public SourceOptions withFormerNames(BiFunction<Long, TableName, List<TableName>> names) {
+  public SourceOptions with(Exclusions others) {
     return new SourceOptions(
         url,
         replicas,
@@ -74,18 +70,19 @@ public record SourceOptions(
         acceptedRisks,
         spillDirectory,
         maxConnections,
-        names,
+        others,
         exclusionCheck,
         patterns);
   }
 
-  /** The table's own excluded columns, or else those that it had under an earlier name. */
+  /** As {@link Exclusions#names}. */
   public Set<String> excluded(long relation, TableName name) {
-    return Stream.concat(Stream.of(name), formerNames.apply(relation, name).stream())
-        .map(excludedColumns)
-        .filter(columns -> !columns.isEmpty())
-        .findFirst()
-        .orElse(Set.of());
+    return exclusions.names(relation, name);
+  }
+
+  /** Whether the table is included, and its own name has excluded columns. */
+  public boolean listsColumns(TableName name) {
+    return included.test(name) && !excludedColumns.apply(name).isEmpty();
   }
 
   /** Leaves out the URL, which may hold a password. */

@@ -107,6 +107,7 @@ final class CoordinatorRoles {
           nowMillis -> {
             coordinatorState.setTablesStepMillis(nowMillis);
             try {
+              keeper.setExclusionsAgreed(coordinatorState.exclusionsAgreed());
               keeper.step(nowMillis, this::awaitWriters);
             } finally {
               coordinatorState.setTablesStepMillis(Long.MAX_VALUE);

@@ -9,6 +9,7 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.TableColumns;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,6 +34,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   @Override
   public List<Description> capture(List<TableName> tables) {
     return session.capture(tables);
+  }
+
+  @Override
+  public List<TableColumns> columns(List<Long> relations) {
+    return session.columns(relations);
   }
 
   @Override

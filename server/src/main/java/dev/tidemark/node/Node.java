@@ -82,7 +82,9 @@ public final class Node implements AutoCloseable {
     Preflight.checkFixedSettings(config, pipeline);
     SecureRandom random = new SecureRandom();
     String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
-    identity = new NodeIdentity(id, hostName(), ProcessHandle.current().pid(), http);
+    identity =
+        new NodeIdentity(
+            id, hostName(), ProcessHandle.current().pid(), http, config.exclusionsHash());
     control = new ControlTopics(pipeline, id);
     roleSupervisor = new RoleSupervisor(config, pipeline, source, inbox, this::fail);
     Quotas quotas =

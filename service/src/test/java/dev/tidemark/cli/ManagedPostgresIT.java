@@ -54,6 +54,7 @@ class ManagedPostgresIT {
       aTableOfAnotherOwnerFailsAlone();
       grantsOnTheCapturedColumnsAreEnough();
       aNewColumnWithoutAGrantNamesIt();
+      aNewColumnWithoutAGrantReachesNoTopic();
     }
   }
 
@@ -153,6 +154,20 @@ class ManagedPostgresIT {
     assertThat(operator.ok("verify")).contains("Exact: 35 tables, 40,003 rows");
     assertThat(postgres.query("SELECT has_column_privilege('capture', 'people', 'mail', 'SELECT')"))
         .isEqualTo("f");
+  }
+
+  private void aNewColumnWithoutAGrantReachesNoTopic() throws SQLException {
+    asAdministrator("ALTER TABLE tiny ADD salary text; INSERT INTO tiny VALUES (2, 'not granted')");
+    Programs.await("the table fails", () -> tablesIn("failed").toString().contains("salary"));
+    assertThat(operator.tail("public.tiny").toString())
+        .contains("\"id\":2")
+        .doesNotContain("not granted");
+
+    asAdministrator("GRANT SELECT (salary) ON tiny TO capture");
+
+    Programs.await("it is live again", () -> tablesIn("live").size() == 35);
+    operator.ok("verify", "tiny");
+    assertThat(operator.tail("public.tiny").toString()).contains("not granted");
   }
 
   private void aNewColumnWithoutAGrantNamesIt() throws SQLException {

@@ -1,22 +1,18 @@
 package dev.tidemark.endtoend;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static dev.tidemark.endtoend.Secrets.filesThatHold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ExcludedColumnsIT {
   @Test
-  void anExcludedColumnReachesNoTopicUnderAnyNameOfItsTable() throws IOException {
+  void anExcludedColumnReachesNoTopicUnderAnyNameOfItsTable() {
     try (Rig rig =
         Rig.on(Kind.POSTGRES)
             .nodes(1)
@@ -79,7 +75,7 @@ class ExcludedColumnsIT {
   }
 
   @Test
-  void aTableThatExcludeWasMeantForWaits() throws IOException {
+  void aTableThatExcludeWasMeantForWaits() {
     try (Rig rig =
         Rig.on(Kind.POSTGRES)
             .nodes(1)
@@ -147,18 +143,5 @@ class ExcludedColumnsIT {
                     .anyMatch(lane ->
                         lane.placement().table().table().equals(table)
                             && lane.digest().rows() == rows));
-  }
-
-  /** Trimmed records count too, so this reads the broker's disk. */
-  private static List<String> filesThatHold(Rig rig, String text) throws IOException {
-    List<String> found = new ArrayList<>();
-    try (var files = Files.walk(rig.directory().resolve("broker"))) {
-      for (Path file : files.filter(path -> path.toString().endsWith("0.log")).toList()) {
-        if (Files.readString(file, ISO_8859_1).contains(text)) {
-          found.add(file.toString());
-        }
-      }
-    }
-    return found;
   }
 }

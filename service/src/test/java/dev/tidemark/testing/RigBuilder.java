@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** What a {@link Rig} is made of. */
 public final class RigBuilder {
@@ -41,6 +42,10 @@ public final class RigBuilder {
     return switch (value) {
       case String text -> '"' + text + '"';
       case List<?> items -> items.stream().map(RigBuilder::toml).toList().toString();
+      case Map<?, ?> table ->
+          table.entrySet().stream()
+              .map(entry -> toml(entry.getKey()) + " = " + toml(entry.getValue()))
+              .collect(Collectors.joining(", ", "{", "}"));
       default -> value.toString();
     };
   }

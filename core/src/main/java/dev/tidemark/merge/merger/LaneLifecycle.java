@@ -107,7 +107,8 @@ final class LaneLifecycle {
 
   static void altered(LaneState lane, Entry.Altered altered) {
     switch (altered.now()) {
-      case Description.Usable(Shape shape) when shape.name().equals(lane.placement.table()) ->
+      case Description.Usable(Shape shape)
+          when shape.name().equals(lane.placement.table()) && !reveals(lane, shape) ->
           reshape(lane, shape, altered.imagesChanged());
       case Description.Refused(TableName name, String reason)
           when name.equals(lane.placement.table()) -> {
@@ -214,6 +215,15 @@ final class LaneLifecycle {
     if (!retire.dropped() || empty(lane)) {
       lane.move(Transition.RETIRE);
     }
+  }
+
+  /**
+   * Only a start brings in a column that was withheld. The emitted rows lack its values, so it must
+   * not pass for a new one, and it is not for a relay to decide that it may be emitted.
+   */
+  private static boolean reveals(LaneState lane, Shape shape) {
+    LaneState.Next next = lane.next();
+    return shape.reveals((next == null ? lane.lane() : next.lane()).capture().shape());
   }
 
   private static void reshape(LaneState lane, Shape shape, boolean imagesChanged) {

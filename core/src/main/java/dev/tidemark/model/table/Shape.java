@@ -1,5 +1,8 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -12,6 +15,7 @@ import java.util.List;
  * @param key the primary key; empty if there is none, if part of it is excluded, or if two rows may
  *     share it between one change and the next
  * @param indexes the leading columns of each index that can serve a range of values
+ * @param omitted the names of the columns that are left out; empty in what 0.4.0 and earlier stored
  */
 public record Shape(
     TableName name,
@@ -19,7 +23,26 @@ public record Shape(
     int layout,
     List<Column> columns,
     List<Integer> key,
-    List<List<Integer>> indexes) {
+    List<List<Integer>> indexes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> omitted) {
+
+  /** For a table that has no other columns. */
+  public Shape(
+      TableName name,
+      long relation,
+      int layout,
+      List<Column> columns,
+      List<Integer> key,
+      List<List<Integer>> indexes) {
+    this(name, relation, layout, columns, key, indexes, List.of());
+  }
+
+  /** Whether it may have a column that the table had, but withheld, under {@code older}. */
+  public boolean reveals(Shape older) {
+    return columns.stream().map(Column::name).anyMatch(older.omitted::contains)
+        || (columns.size() > older.columns.size() && omitted.size() < older.omitted.size());
+  }
 
   /** Whether an image under {@code older} means the same, and hashes the same, under this shape. */
   public boolean continues(Shape older) {

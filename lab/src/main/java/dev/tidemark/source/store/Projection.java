@@ -10,6 +10,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableColumns;
 import dev.tidemark.store.protocol.ColumnSpec;
 import dev.tidemark.store.protocol.TableDefinition;
 import dev.tidemark.store.protocol.TableSpec;
@@ -32,7 +33,7 @@ final class Projection {
     TableSpec spec = table.spec();
     TableName name = name(table);
     relation = table.relation();
-    Set<String> excluded = options.excluded(relation, name);
+    Set<String> excluded = options.exclusions().among(columns(table));
     keeps = new boolean[spec.columns().size()];
     for (int column = 0; column < keeps.length; column++) {
       keeps[column] = !excluded.contains(spec.columns().get(column).name());
@@ -41,10 +42,13 @@ final class Projection {
       }
     }
     List<String> missing =
-        excluded.stream().filter(column -> spec.columnIndex(column) < 0).sorted().toList();
+        options.exclusions().required(relation, name).stream()
+            .filter(column -> spec.columnIndex(column) < 0)
+            .sorted()
+            .toList();
     description =
         missing.isEmpty()
-            ? new Description.Usable(shape(name, table))
+            ? new Description.Usable(shape(name, table, excluded))
             : new Description.Refused(
                 name,
                 "%s has no column %s, which may have been renamed; correct exclude_columns"
@@ -53,6 +57,19 @@ final class Projection {
 
   static TableName name(TableDefinition table) {
     return new TableName(table.spec().schema(), table.spec().name());
+  }
+
+  /** The store cannot rename a column, so its name can stand for its number. */
+  static TableColumns columns(TableDefinition table) {
+    return new TableColumns(
+        table.relation(),
+        name(table),
+        table.spec().columns().stream()
+            .map(ColumnSpec::name)
+            .map(name ->
+                new TableColumns.Member(
+                    Hashing.xxh3_64().hashCharsToInt(name) | 1, name, Set.of(), false))
+            .toList());
   }
 
   long relation() {
@@ -85,7 +102,7 @@ final class Projection {
     return new Slice(buffer.array(), 0, length);
   }
 
-  private Shape shape(TableName name, TableDefinition table) {
+  private Shape shape(TableName name, TableDefinition table, Set<String> withheld) {
     TableSpec spec = table.spec();
     List<Column> columns = kept.stream().map(spec.columns()::get).map(Projection::column).toList();
     HashStream64 hash = Hashing.xxh3_64().hashStream();
@@ -97,7 +114,8 @@ final class Projection {
             .filter(index -> !index.isEmpty())
             .distinct()
             .toList();
-    return new Shape(name, table.relation(), hash.getAsInt() | 1, columns, key, indexes);
+    return new Shape(
+        name, table.relation(), hash.getAsInt() | 1, columns, key, indexes, List.copyOf(withheld));
   }
 
   /** An index's columns up to the first excluded one, in the shape's numbers. */

@@ -11,6 +11,7 @@ import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableColumns;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.client.StoreSnapshot;
 import dev.tidemark.store.protocol.StoreException;
@@ -74,6 +75,7 @@ final class StoreSession implements Session {
   /** The store logs every table, so this only describes. */
   @Override
   public List<Description> capture(List<TableName> tables) {
+    options.exclusions().refresh();
     Map<TableName, Long> relations = new HashMap<>();
     list().forEach(table -> relations.put(table.name(), table.relation()));
     List<Long> wanted = tables.stream().map(name -> relations.getOrDefault(name, 0L)).toList();
@@ -84,7 +86,13 @@ final class StoreSession implements Session {
   }
 
   @Override
+  public List<TableColumns> columns(List<Long> relations) {
+    return Calls.get(() -> client.describe(relations)).stream().map(Projection::columns).toList();
+  }
+
+  @Override
   public List<Shape> shapes(List<Long> relations) {
+    options.exclusions().refresh();
     return Calls.get(() -> client.describe(relations)).stream()
         .flatMap(table -> new Projection(table, options).description().usableShape().stream())
         .toList();
@@ -139,6 +147,7 @@ final class StoreSession implements Session {
   }
 
   private Optional<Snapshot> begin(Shape shape, Supplier<Replicas.Placed> open) {
+    options.exclusions().refresh();
     Replicas.Placed placed;
     try {
       placed = open.get();

@@ -3,7 +3,9 @@ package dev.tidemark.source.store;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.LogExclusions;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceOptions;
@@ -12,6 +14,7 @@ import dev.tidemark.store.client.LogReader;
 import dev.tidemark.store.client.StoreClient;
 import dev.tidemark.store.protocol.TableDefinition;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class StoreTail implements LogTail {
   private final StoreClient client;
   private final SourceOptions options;
+  private final LogExclusions exclusions;
   private final long start;
   private final long end;
   private final long boot;
@@ -27,11 +31,21 @@ final class StoreTail implements LogTail {
   private final Map<Long, Projection> byVersion = new HashMap<>();
   private final ByteWriter beforeBuffer = new ByteWriter(256);
   private final ByteWriter afterBuffer = new ByteWriter(256);
+  private long revision;
 
   StoreTail(StoreClient client, SourceOptions options) {
     this.client = client;
-    this.options = options;
     start = client.takeCursor(options.pipeline());
+    List<Long> listed =
+        client.list().stream()
+            .filter(table -> options.listsColumns(new TableName(table.schema(), table.name())))
+            .map(table -> table.relation())
+            .toList();
+    exclusions =
+        options
+            .exclusions()
+            .inLog(start, client.describe(listed).stream().map(Projection::columns).toList());
+    this.options = options.with(exclusions);
     end = client.status().logEnd();
     boot = UUID.fromString(client.look(0).run()).getLeastSignificantBits();
     reader = client.log(start);
@@ -59,7 +73,7 @@ final class StoreTail implements LogTail {
 
   @Override
   public void poll(LogListener listener, int waitMillis) {
-    Calls.run(() -> reader.poll(new Forwarder(listener), waitMillis));
+    Calls.run(() -> reader.poll(new Forwarder(exclusions.watching(listener)), waitMillis));
   }
 
   @Override
@@ -93,6 +107,10 @@ final class StoreTail implements LogTail {
 
     @Override
     public void change(TableDefinition table, @Nullable Slice before, @Nullable Slice after) {
+      if (revision != exclusions.revision()) {
+        revision = exclusions.revision();
+        byVersion.clear();
+      }
       Projection projection = byVersion.get(table.version());
       if (projection == null) {
         projection = new Projection(table, options);
@@ -118,12 +136,14 @@ final class StoreTail implements LogTail {
         case CREATED -> {}
         case TRUNCATED -> begun().truncate(table.relation());
         case DROPPED -> begun().altered(table.relation(), new Description.Dropped(), true);
-        case ALTERED, REWRITTEN ->
-            begun()
-                .altered(
-                    table.relation(),
-                    new Projection(table, options).description(),
-                    cause == TableDefinition.Cause.REWRITTEN);
+        case ALTERED, REWRITTEN -> {
+          exclusions.learn(List.of(Projection.columns(table)));
+          begun()
+              .altered(
+                  table.relation(),
+                  new Projection(table, options).description(),
+                  cause == TableDefinition.Cause.REWRITTEN);
+        }
       }
     }
 

@@ -11,6 +11,8 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.postgres.catalog.ColumnLookup;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
 import dev.tidemark.source.postgres.catalog.Inventory;
@@ -123,11 +125,18 @@ final class PostgresSession implements Session {
 
   @Override
   public List<Description> capture(List<TableName> tables) {
+    options.exclusions().refresh();
     return new Publication(database, installation, options).capture(tables);
   }
 
   @Override
+  public List<TableColumns> columns(List<Long> relations) {
+    return new ColumnLookup(database).of(relations);
+  }
+
+  @Override
   public List<Shape> shapes(List<Long> relations) {
+    options.exclusions().refresh();
     String sql =
         """
         SELECT definition FROM unnest(?::bigint[]) id, @name@.describe(id::oid) definition
@@ -148,6 +157,7 @@ final class PostgresSession implements Session {
 
   @Override
   public List<Fingerprint> fingerprints(List<Long> relations) {
+    options.exclusions().refresh();
     return relations.isEmpty()
         ? List.of()
         : new Fingerprints(database, names, options).take(relations);
@@ -173,6 +183,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Snapshot snapshot(Shape shape) {
+    options.exclusions().refresh();
     return standbyReads.snapshot(shape).orElseGet(() -> snapshots().begin(shape, ""));
   }
 
@@ -183,6 +194,7 @@ final class PostgresSession implements Session {
 
   @Override
   public void readWhole(List<Shape> shapes, Consumer<Slice> images, Consumer<Token> ends) {
+    options.exclusions().refresh();
     if (!standbyReads.readWhole(shapes, images, ends)) {
       new WholeTables(database, copier(), names, options).read(shapes, images, ends);
     }
@@ -190,6 +202,7 @@ final class PostgresSession implements Session {
 
   @Override
   public Optional<Snapshot> join(Shape shape, String shared) {
+    options.exclusions().refresh();
     standbyReads.passOver();
     String adopt = "SET TRANSACTION SNAPSHOT " + Names.literal(shared);
     try {

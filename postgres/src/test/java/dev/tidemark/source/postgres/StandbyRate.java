@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.ExclusionCheck;
+import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
@@ -43,7 +44,7 @@ final class StandbyRate {
                 Set.of(),
                 Path.of("."),
                 100,
-                (_, _) -> List.of(),
+                Exclusions.of(_ -> Set.of()),
                 ExclusionCheck.NONE,
                 new SourceOptions.Patterns(List.of("*"), List.of())));
     Shape shape;

@@ -9,6 +9,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.ExclusionCheck;
+import dev.tidemark.source.Exclusions;
 import dev.tidemark.source.LogRecorder;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.Session;
@@ -68,15 +69,17 @@ final class TestDatabase implements AutoCloseable {
             List.copyOf(replicas),
             pipeline,
             table -> true,
-            table ->
-                excludedColumns.getOrDefault(
-                    table.toString().replaceFirst("^public\\.", ""), Set.of()),
+            this::excludedColumnsOf,
             Set.of(acceptedRisks),
             Path.of(System.getProperty("java.io.tmpdir")),
             maxConnections,
-            (_, _) -> List.of(),
+            Exclusions.of(this::excludedColumnsOf),
             ExclusionCheck.NONE,
             new SourceOptions.Patterns(List.of("*"), List.of())));
+  }
+
+  private Set<String> excludedColumnsOf(TableName table) {
+    return excludedColumns.getOrDefault(table.toString().replaceFirst("^public\\.", ""), Set.of());
   }
 
   /** The first call sets capture up. */

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
@@ -11,11 +12,9 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.TableException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ final class MarkChooser {
 
   private final Config config;
   private final LongPredicate routed;
-  private final Set<TableName> audited = new HashSet<>();
+  private final Map<TableName, Integer> auditedLayouts = new HashMap<>();
   private final Map<TableName, List<Long>> suspicions = new HashMap<>();
   private final Map<TableName, Long> retryMillis = new HashMap<>();
 
@@ -42,13 +41,18 @@ final class MarkChooser {
     this.config = config;
   }
 
-  /** The config changes only with the coordinator, so each table is audited once. */
-  boolean audited(TableName table) {
-    return audited.contains(table);
+  /** The config changes only with the coordinator, so each layout of a table is audited once. */
+  boolean audited(TableName table, List<LaneProgress> lanes) {
+    Integer layout = auditedLayouts.get(table);
+    return layout != null && lanes.stream().allMatch(lane -> lane.layout() == layout);
+  }
+
+  void auditAgain() {
+    auditedLayouts.clear();
   }
 
   void forget(TableName table) {
-    audited.remove(table);
+    auditedLayouts.remove(table);
     suspicions.remove(table);
     retryMillis.remove(table);
   }
@@ -80,7 +84,7 @@ final class MarkChooser {
   private Decision accept(PendingTable table, Shape shape, int epoch) {
     if (table.need() == RequiredAction.AUDIT
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
-      audited.add(table.name());
+      auditedLayouts.put(table.name(), shape.layout());
       suspicions.remove(table.name());
       return new Decision(table.placement(), null, 0);
     }
@@ -108,7 +112,7 @@ final class MarkChooser {
             PendingTable.written(table.lanes()),
             table.listing().bytes(),
             table.listing().rows());
-    audited.add(table.name());
+    auditedLayouts.put(table.name(), shape.layout());
     return new Decision(table.placement(), start, restMillis(table));
   }
 

@@ -11,6 +11,7 @@ import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ final class Placements {
   private final int shards;
   private final Map<TableName, Placement> placed = new TreeMap<>();
 
-  private final Set<Long> relations = new HashSet<>();
+  private final Map<Long, Set<TableName>> names = new HashMap<>();
 
   Placements(Catalog catalog, int shards) {
     this.catalog = catalog;
@@ -37,7 +38,7 @@ final class Placements {
   void refresh() {
     List<Route> routes = catalog.routes();
     placed.clear();
-    relations.clear();
+    names.clear();
     remember(routes);
   }
 
@@ -61,7 +62,11 @@ final class Placements {
   }
 
   boolean isRouted(long relation) {
-    return relations.contains(relation);
+    return names.containsKey(relation);
+  }
+
+  boolean hadOtherName(long relation, TableName name) {
+    return names.getOrDefault(relation, Set.of()).stream().anyMatch(other -> !other.equals(name));
   }
 
   @Nullable Placement of(TableName table) {
@@ -103,7 +108,10 @@ final class Placements {
   }
 
   private void remember(List<Route> known) {
-    known.forEach(route -> relations.add(route.relation()));
+    known.forEach(route ->
+        names
+            .computeIfAbsent(route.relation(), _ -> new HashSet<>())
+            .add(route.placement().table()));
     known.forEach(route -> placed.put(route.placement().table(), route.placement()));
   }
 }

@@ -17,7 +17,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the captured tables the same as the source's included ones. Whatever goes wrong with a
@@ -46,7 +48,9 @@ public final class TableReconciler implements AutoCloseable {
   private final DroppedTableCleaner droppedTableCleaner;
   private final boolean forgetsDroppedTables;
   private final Map<TableName, Listing> included = new TreeMap<>();
+  private Set<Long> releasedRelations = Set.of();
   private ExclusionGuard exclusions;
+  private boolean exclusionsAgreed;
   private long nextListMillis = Long.MIN_VALUE;
   private long nextLookMillis = Long.MIN_VALUE;
 
@@ -77,6 +81,17 @@ public final class TableReconciler implements AutoCloseable {
     exclusions = ExclusionGuard.among(config, List.of());
   }
 
+  /**
+   * While nodes differ in {@code exclude_columns}, this one's may be the older, so no column that
+   * is withheld is let in again.
+   */
+  public void setExclusionsAgreed(boolean agreed) {
+    if (agreed && !exclusionsAgreed) {
+      markChooser.auditAgain();
+    }
+    exclusionsAgreed = agreed;
+  }
+
   public void step(long nowMillis) {
     step(nowMillis, () -> {});
   }
@@ -92,6 +107,9 @@ public final class TableReconciler implements AutoCloseable {
       return;
     }
     nextListMillis = nowMillis + LIST_MILLIS;
+    if (!isBoundSource()) {
+      return;
+    }
     included.clear();
     // A table is placed only once it exists. So if the placements are read before the source's
     // list, a placed table that is not in the list must be gone.
@@ -107,11 +125,18 @@ public final class TableReconciler implements AutoCloseable {
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
     placements.place(included.values(), config, exclusions.trusts(firstTables));
     retire(listed, nowMillis);
+    releaseRenamed(listed);
     hear(inOrder(pendingTables()), betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
     if (forgetsDroppedTables) {
       droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
     }
+  }
+
+  /** Until the relay has met a replaced source, the catalog's ids are those of another database. */
+  private boolean isBoundSource() {
+    return catalog.binding().filter(bound -> !bound.isUnknown()).stream()
+        .allMatch(bound -> bound.identity().equals(session.identity()));
   }
 
   private List<PendingTable> pendingTables() {
@@ -126,7 +151,7 @@ public final class TableReconciler implements AutoCloseable {
           need = RequiredAction.RETRY;
         }
         if (need != RequiredAction.NOTHING
-            && !(need == RequiredAction.AUDIT && markChooser.audited(table.name()))) {
+            && !(need == RequiredAction.AUDIT && markChooser.audited(table.name(), lanes))) {
           pendingTables.add(new PendingTable(table, placement, lanes, need));
         }
       }
@@ -172,6 +197,24 @@ public final class TableReconciler implements AutoCloseable {
     decisionWriter.publish(decisions, nowMillis);
   }
 
+  /** A captured table that has gone to a name which is not included must not be logged either. */
+  private void releaseRenamed(List<Listing> listed) {
+    List<Listing> outside =
+        listed.stream()
+            .filter(table -> !included.containsKey(table.name()))
+            .filter(table -> placements.hadOtherName(table.relation(), table.name()))
+            .toList();
+    List<TableName> fresh =
+        outside.stream()
+            .filter(table -> !releasedRelations.contains(table.relation()))
+            .map(Listing::name)
+            .toList();
+    if (!fresh.isEmpty()) {
+      session.release(fresh);
+    }
+    releasedRelations = outside.stream().map(Listing::relation).collect(Collectors.toSet());
+  }
+
   /** A table that was only renamed emits its rows again under the new name, so it keeps none. */
   private static boolean keepsRows(List<LaneProgress> lanes, List<Listing> listed) {
     return lanes.stream()
@@ -200,13 +243,20 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   private List<Decision> choose(List<PendingTable> batch, int epoch) {
+    ExclusionReview review =
+        new ExclusionReview(
+            session,
+            config,
+            catalog,
+            exclusionsAgreed,
+            batch.stream().map(PendingTable::listing).toList());
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
     return batch.stream()
         .map(table ->
             markChooser.choose(
                 table,
-                descriptions.getOrDefault(table.name(), new Description.Dropped()),
+                review.of(descriptions.getOrDefault(table.name(), new Description.Dropped())),
                 epoch,
                 exclusions))
         .toList();

@@ -220,7 +220,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public String identity() {
-    return "fake";
+    return "identity";
   }
 
   @Override

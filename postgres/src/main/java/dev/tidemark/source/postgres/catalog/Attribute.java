@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the columns that it is generated from; null in what 0.3.0 logged
  * @param delimiter what separates its items, if it is an array and that is no comma
  * @param filled whether rows older than the column read as its default
+ * @param number its {@code attnum}; zero in what 0.4.0 and earlier logged
+ * @param ungranted whether Tidemark's role may not select it
  * @param recent whether the describing transaction may have added or altered it
  */
 public record Attribute(
@@ -35,6 +37,8 @@ public record Attribute(
     @Nullable List<String> inputs,
     @Nullable Character delimiter,
     boolean filled,
+    int number,
+    boolean ungranted,
     boolean recent) {
 
   /** The encodings whose bytes sort as they do once converted to UTF-8. */

@@ -5,6 +5,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableColumns;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,13 +54,42 @@ public record Definition(
     return new TableName(schema, table);
   }
 
-  /** The columns of an image. Before version 18 the log has no generated ones, so none has. */
+  /** The columns of an image. */
   public List<Attribute> captured(SourceOptions options) {
-    Set<String> excluded = generatedColumns().widen(options.excluded(relation, name()));
+    Set<String> excluded = options.exclusions().among(columns());
     return attributes.stream()
-        .filter(attribute -> !excluded.contains(attribute.name()))
-        .filter(attribute -> logsGenerated || attribute.generated().isEmpty())
+        .filter(each -> isLogged(each) && !excluded.contains(each.name()))
         .toList();
+  }
+
+  /** The columns that the log has, and images do not. */
+  public List<String> withheld(SourceOptions options) {
+    Set<String> excluded = options.exclusions().among(columns());
+    return attributes.stream()
+        .filter(this::isLogged)
+        .map(Attribute::name)
+        .filter(excluded::contains)
+        .toList();
+  }
+
+  /** A column that was captured before it lost its grant is not taken out of the emitted rows. */
+  public TableColumns columns() {
+    return new TableColumns(
+        relation,
+        name(),
+        attributes.stream()
+            .map(each ->
+                new TableColumns.Member(
+                    each.number(),
+                    each.name(),
+                    each.inputs() == null || !logsGenerated ? Set.of() : Set.copyOf(each.inputs()),
+                    each.ungranted() && each.recent() && isLogged(each)))
+            .toList());
+  }
+
+  /** Before version 18 the log has no generated columns. */
+  private boolean isLogged(Attribute column) {
+    return logsGenerated || column.generated().isEmpty();
   }
 
   public List<String> capturedAmong(List<String> columns, SourceOptions options) {
@@ -106,7 +136,8 @@ public record Definition(
         ranged.add(List.copyOf(places.subList(0, usable)));
       }
     }
-    return new Shape(name(), relation, layout.value(), columns, key, List.copyOf(ranged));
+    return new Shape(
+        name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(options));
   }
 
   public Optional<String> moneyColumn(SourceOptions options) {
@@ -121,7 +152,12 @@ public record Definition(
         attributes.stream().filter(a -> a.generated().equals("v")).map(Attribute::name).toList();
     List<String> columns = attributes.stream().map(Attribute::name).toList();
     return CaptureProblems.inTable(
-            name(), logged, fullIdentity, virtual, columns, options.excluded(relation, name()))
+            name(),
+            logged,
+            fullIdentity,
+            virtual,
+            columns,
+            options.exclusions().required(relation, name()))
         .or(() ->
             captured(options).stream()
                 .filter(column ->

@@ -59,8 +59,7 @@ record DdlChange(
    * trigger cannot tell a new column from one that was only altered, and errs towards a new read.
    */
   private boolean imagesChanged(Definition table, SourceOptions options) {
-    boolean hidesGenerated =
-        !table.logsGenerated() || !options.excluded(relation, table.name()).isEmpty();
+    boolean hidesGenerated = !table.logsGenerated() || !table.withheld(options).isEmpty();
     boolean surfaced = cause == Cause.DEFAULT_DROPPED && hidesGenerated;
     return cause == Cause.VALUES
         || table.captured(options).reversed().stream()

@@ -2,7 +2,6 @@ package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceException;
-import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Wire;
 
@@ -26,17 +25,11 @@ final class LogDecoder implements AutoCloseable {
   private long commitMicros;
 
   /** {@code recentTxid} is any full id within 2³¹ of those in the log. */
-  LogDecoder(
-      Wire wire,
-      LogText text,
-      Messages messages,
-      SourceOptions options,
-      Relations relations,
-      long recentTxid) {
+  LogDecoder(Wire wire, LogText text, Messages messages, Relations relations, long recentTxid) {
     this.wire = wire;
     this.messages = messages;
     rows = new RowDecoder(wire, text, relations);
-    transaction = new TransactionBuffer(options, relations);
+    transaction = new TransactionBuffer(relations);
     txid = recentTxid;
   }
 

@@ -5,7 +5,6 @@ import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.Timeline;
-import dev.tidemark.source.postgres.catalog.GeneratedColumns;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LogText;
 import dev.tidemark.source.postgres.connection.Names;
@@ -86,7 +85,7 @@ public final class PostgresTail implements LogTail {
     database.execute(
         "SET lock_timeout = 0; SET wal_sender_timeout = " + SERVER_PATIENCE.toMillis());
     LogText text = LogText.of(database);
-    Relations relations = new Relations(options, GeneratedColumns.take(database));
+    Relations relations = new Relations(database, options, start);
     wire = database.wire();
     wire.narrowIfNear();
     wire.pauseBy(pause::nextMicros);
@@ -103,7 +102,7 @@ public final class PostgresTail implements LogTail {
         throw wire.readError();
       }
     }
-    decoder = new LogDecoder(wire, text, messages, options, relations, recentTxid);
+    decoder = new LogDecoder(wire, text, messages, relations, recentTxid);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.LogExclusions;
 import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
@@ -13,7 +14,9 @@ import java.util.Set;
 /**
  * A table as the log last described it, and which of its columns are captured.
  *
- * @param obstacle present if its rows may hold an excluded column under another name
+ * @param obstacle present if it is not included, or its rows may hold an excluded column under
+ *     another name
+ * @param revision of the exclusions by which this was decided
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Relation(
@@ -21,7 +24,8 @@ record Relation(
     List<Field> fields,
     int layout,
     boolean[] captured,
-    Optional<Problem> obstacle) {
+    Optional<Problem> obstacle,
+    long revision) {
   record Field(String name, int typeId, int modifier) {
     /** Shares the name with the same column's other descriptions on this node. */
     Field {
@@ -29,14 +33,17 @@ record Relation(
     }
   }
 
+  /** {@code logged} are the exclusions of {@code options}. */
   static Relation of(
       int id,
       TableName name,
       List<Field> fields,
       SourceOptions options,
+      LogExclusions logged,
       GeneratedColumns generatedColumns) {
-    Set<String> excluded = options.excluded(Integer.toUnsignedLong(id), name);
-    Set<String> withheld = generatedColumns.widen(excluded);
+    long relation = Integer.toUnsignedLong(id);
+    boolean wanted = options.included().test(name) || logged.isWanted(relation, name);
+    Set<String> withheld = generatedColumns.widen(logged.names(relation, name));
     boolean[] captured = new boolean[fields.size()];
     Layout layout = new Layout();
     for (int column = 0; column < captured.length; column++) {
@@ -52,6 +59,10 @@ record Relation(
         fields,
         layout.value(),
         captured,
-        CaptureProblems.lostExclusion(name, names, excluded));
+        wanted
+            ? CaptureProblems.lostExclusion(name, names, logged.required(relation, name))
+            : Optional.of(
+                new Problem(name + " is not included", "name it in source.include", false)),
+        logged.revision());
   }
 }

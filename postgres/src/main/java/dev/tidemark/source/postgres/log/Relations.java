@@ -1,12 +1,17 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.LogExclusions;
+import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.ColumnLookup;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.GeneratedColumns;
+import dev.tidemark.source.postgres.connection.Database;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,26 +25,51 @@ import org.jspecify.annotations.Nullable;
  */
 final class Relations {
   private final SourceOptions options;
+  private final LogExclusions exclusions;
   private final Map<Integer, Relation> relations = new HashMap<>();
   private final Map<Long, GeneratedColumns> generatedColumns;
 
-  Relations(SourceOptions options, Map<Long, GeneratedColumns> generatedColumns) {
-    this.options = options;
-    this.generatedColumns = new HashMap<>(generatedColumns);
+  /** For the log above {@code startPos}. */
+  Relations(Database database, SourceOptions options, long startPos) {
+    exclusions = options.exclusions().inLog(startPos, new ColumnLookup(database).ofListed(options));
+    this.options = options.with(exclusions);
+    generatedColumns = new HashMap<>(GeneratedColumns.take(database));
+  }
+
+  /** Those by which the log's own definitions are to be described. */
+  SourceOptions options() {
+    return options;
+  }
+
+  /** All that is decoded must be delivered through this. */
+  LogListener watching(LogListener listener) {
+    return exclusions.watching(listener);
   }
 
   @Nullable Relation get(int id) {
-    return relations.get(id);
+    Relation known = relations.get(id);
+    if (known != null && known.revision() != exclusions.revision()) {
+      describe(id, known.name(), known.fields());
+      return relations.get(id);
+    }
+    return known;
   }
 
   void describe(int id, TableName name, List<Relation.Field> fields) {
     GeneratedColumns known =
         generatedColumns.getOrDefault(Integer.toUnsignedLong(id), GeneratedColumns.NONE);
-    relations.put(id, Relation.of(id, name, fields, options, known));
+    relations.put(id, Relation.of(id, name, fields, options, exclusions, known));
   }
 
-  /** Rows may follow in the same transaction, or it may be rolled back, so both versions count. */
-  void proposed(Definition table) {
+  /** Follows a command as soon as it is read, as rows may follow in the same transaction. */
+  void proposed(List<DdlChange> alterations) {
+    List<Definition> tables =
+        alterations.stream().map(DdlChange::definition).filter(Objects::nonNull).toList();
+    exclusions.learn(tables.stream().map(Definition::columns).toList());
+    tables.forEach(this::addGeneratedColumns);
+  }
+
+  private void addGeneratedColumns(Definition table) {
     if (!table.generatedColumns().equals(GeneratedColumns.NONE)) {
       generatedColumns.merge(table.relation(), table.generatedColumns(), GeneratedColumns::and);
     }
@@ -62,7 +92,7 @@ final class Relations {
   private void committed(Definition table) {
     if (table.attributes().stream().allMatch(column -> column.inputs() != null)) {
       generatedColumns.remove(table.relation());
-      proposed(table);
+      addGeneratedColumns(table);
     }
     Relation old = relations.get((int) table.relation());
     if (old != null) {

@@ -10,7 +10,6 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +36,9 @@ final class TransactionBuffer implements AutoCloseable {
   private record Refusal(TableName name, String reason) {}
 
   /** {@code relations} hears of each new definition when it is read, and once it has committed. */
-  TransactionBuffer(SourceOptions options, Relations relations) {
+  TransactionBuffer(Relations relations) {
     this.relations = relations;
-    this.options = options;
+    options = relations.options();
     spill = new SpilledEvents(options.spillDirectory());
   }
 
@@ -56,9 +55,7 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   void addAnnouncement(TriggerMessage announcement, Slice json) {
-    for (DdlChange alteration : announcement.alterations()) {
-      Optional.ofNullable(alteration.definition()).ifPresent(relations::proposed);
-    }
+    relations.proposed(announcement.alterations());
     add(ALTERATION, 0, 0, json, null);
   }
 
@@ -68,7 +65,8 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
-  boolean deliver(LogListener listener, long pos, long txid, long commitMicros) {
+  boolean deliver(LogListener target, long pos, long txid, long commitMicros) {
+    LogListener listener = relations.watching(target);
     begun = false;
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);

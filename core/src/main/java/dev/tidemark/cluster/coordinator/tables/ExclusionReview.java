@@ -1,0 +1,182 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import dev.tidemark.config.CatalogMemory;
+import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Withholding;
+import dev.tidemark.model.table.Withholding.Withheld;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.ExclusionMemory;
+import dev.tidemark.source.ExclusionMemory.Known;
+import dev.tidemark.source.ExclusionRules;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Session.Listing;
+import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.TableColumns.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Brings the catalog's records of withheld columns in line with the config, before their tables are
+ * published or started. Any node may add to a record, but only this lets a column in again.
+ */
+final class ExclusionReview {
+  private final Session session;
+  private final Config config;
+  private final boolean agreed;
+  private final ExclusionRules rules;
+  private final ExclusionMemory memory;
+  private final Map<Long, Withholding> reviewed = new HashMap<>();
+  private final Map<Long, String> objections = new HashMap<>();
+  private long pos;
+
+  /**
+   * Reviews these tables. Only if all nodes have {@code agreed} on the config can it lift a list.
+   */
+  ExclusionReview(
+      Session session, Config config, Catalog catalog, boolean agreed, List<Listing> tables) {
+    this.agreed = agreed;
+    this.session = session;
+    this.config = config;
+    rules = config.exclusionRules();
+    memory = new CatalogMemory(config, catalog);
+    for (boolean stored = false; !stored; ) {
+      stored = attempt(tables);
+    }
+  }
+
+  /**
+   * What is left of the source's description of a table. Nothing if the table has changed since the
+   * review, so that a relay with another config would not know to withhold some column.
+   */
+  Description of(Description description) {
+    if (!(description instanceof Description.Usable(Shape shape))) {
+      return description;
+    }
+    String objection = objections.get(shape.relation());
+    if (objection != null) {
+      return new Description.Refused(shape.name(), objection);
+    }
+    Withholding record = reviewed.get(shape.relation());
+    List<String> recorded =
+        record == null
+            ? List.of()
+            : record.columns().stream().filter(Withheld::inForce).map(Withheld::name).toList();
+    return recorded.containsAll(shape.omitted()) ? description : new Description.Dropped();
+  }
+
+  /** The records are read before the columns, so what a relay adds later makes this fail. */
+  private boolean attempt(List<Listing> tables) {
+    Known known = memory.read();
+    List<Long> relations =
+        tables.stream().filter(table -> matters(known, table)).map(Listing::relation).toList();
+    pos = 0;
+    objections.clear();
+    List<Withholding> changed = new ArrayList<>();
+    for (TableColumns table :
+        relations.isEmpty() ? List.<TableColumns>of() : session.columns(relations)) {
+      Withholding record = review(known, table);
+      reviewed.put(table.relation(), record);
+      if (!record.equals(known.byRelation().get(table.relation()))) {
+        changed.add(record.next());
+      }
+    }
+    return changed.isEmpty() || memory.revise(changed);
+  }
+
+  private boolean matters(Known known, Listing table) {
+    Withholding record = rules.recordOf(known, table.relation(), table.name());
+    return record.version() != 0
+        || known.byName().containsKey(table.name())
+        || !rules.listed(record, table.name()).isEmpty();
+  }
+
+  private Withholding review(Known known, TableColumns table) {
+    Withholding named = named(rules.tightened(known, table, ExclusionRules.PRESENT), table.name());
+    Set<String> listed = rules.listed(named, table.name());
+    List<Withheld> columns = new ArrayList<>();
+    for (Withheld old : named.columns()) {
+      // Until all nodes list a column's new name, the old one is what keeps it out.
+      Withheld withheld =
+          agreed && old.inForce() && listed.contains(old.name())
+              ? new Withheld(old.number(), old.name(), old.name(), 0)
+              : old;
+      columns.add(
+          !withheld.inForce() || stays(withheld, listed, table)
+              ? withheld
+              : withheld.endedAt(pos()));
+    }
+    // A column may have lost one cause and kept another, as one generated from two others can.
+    return rules.tightened(named.with(named.formerNames(), columns), table, ExclusionRules.PRESENT);
+  }
+
+  /**
+   * A table keeps the lists of its former names until the section of its present one is written or
+   * edited. A list that was there before the table came was not meant for it.
+   */
+  private Withholding named(Withholding record, TableName name) {
+    boolean sameName = name.equals(record.name());
+    List<String> section = sameName && !agreed ? record.section() : rules.section(name);
+    List<TableName> former =
+        new ArrayList<>(ExclusionRules.both(record.formerNames(), List.of(record.name())));
+    former.remove(name);
+    if (sameName && section != null && !section.equals(record.section())) {
+      former.clear();
+    }
+    return new Withholding(
+        record.relation(), record.version(), name, section, List.copyOf(former), record.columns());
+  }
+
+  private boolean stays(Withheld withheld, Set<String> listed, TableColumns table) {
+    Member column =
+        table.columns().stream()
+            .filter(one -> one.number() == withheld.number() && one.name().equals(withheld.name()))
+            .findAny()
+            .orElse(null);
+    String cause = withheld.listedAs();
+    if (column == null || cause == null) {
+      return column != null && column.ungranted();
+    }
+    if (listed.contains(cause) || !agreed) {
+      return true;
+    }
+    Optional<String> objection = objection(table.name(), column, cause);
+    objection.ifPresent(reason -> objections.putIfAbsent(table.relation(), reason));
+    return objection.isPresent();
+  }
+
+  /** Why the config's silence on a column may not mean that it is to be captured. */
+  private Optional<String> objection(TableName table, Member column, String cause) {
+    if (!column.name().equals(cause) && column.inputs().isEmpty()) {
+      return Optional.of(
+          ("the column %s of %s holds what was excluded as %s; add it to exclude_columns, from which"
+                  + " it can be taken again once the table is live")
+              .formatted(column.name(), table, cause));
+    }
+    boolean moved =
+        config.excludingSection(table).isEmpty()
+            && config.tables().values().stream()
+                .anyMatch(section -> section.excludeColumns().contains(cause));
+    return moved
+        ? Optional.of(
+            ("the column %s of %s was excluded, and another section still excludes that name; give"
+                    + " the table a section with exclude_columns, which may be [] to capture it")
+                .formatted(cause, table))
+        : Optional.empty();
+  }
+
+  /** Above every change that the columns which were just read do not fit. */
+  private long pos() {
+    if (pos == 0) {
+      pos = session.mark(List.of(new Mark.Heartbeat(session.token(), 0).encode()));
+    }
+    return pos;
+  }
+}

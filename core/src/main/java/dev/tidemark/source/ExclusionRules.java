@@ -1,0 +1,171 @@
+package dev.tidemark.source;
+
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Withholding;
+import dev.tidemark.model.table.Withholding.Withheld;
+import dev.tidemark.source.ExclusionMemory.Known;
+import dev.tidemark.source.TableColumns.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds what one node's config excludes to what is known to be withheld. Nothing here ever takes a
+ * column off a record, so any node may apply these rules, to the present or to the log of any time.
+ *
+ * @param lists the {@code exclude_columns} that hold for a name
+ * @param hasSection whether that list is in a section of exactly that name
+ */
+public record ExclusionRules(
+    Function<TableName, Set<String>> lists, Predicate<TableName> hasSection) {
+  /** As a position in the log: no column is withheld for an earlier time's sake. */
+  public static final long PRESENT = Long.MAX_VALUE;
+
+  /** What lasts longer is stronger, and then what a config has asked for. */
+  private static final Comparator<Withheld> STRENGTH =
+      Comparator.comparingLong((Withheld one) -> one.inForce() ? Long.MAX_VALUE : one.untilPos())
+          .thenComparing(one -> one.listedAs() != null);
+
+  /** The relation's record, or else one that withholds nothing yet. */
+  public Withholding recordOf(Known known, long relation, TableName name) {
+    Withholding stored = known.byRelation().get(relation);
+    if (stored != null) {
+      return stored;
+    }
+    List<TableName> formerNames =
+        known.routedNames().getOrDefault(relation, List.of()).stream()
+            .filter(former -> lists.apply(name).isEmpty() && !lists.apply(former).isEmpty())
+            .toList();
+    return new Withholding(relation, 0, name, section(name), formerNames, List.of());
+  }
+
+  /** As {@link Withholding#section}. */
+  public @Nullable List<String> section(TableName name) {
+    return hasSection.test(name) ? List.copyOf(new TreeSet<>(lists.apply(name))) : null;
+  }
+
+  /** The names that the config excludes for this name, and for the record's. */
+  public Set<String> listed(Withholding record, TableName name) {
+    Set<String> listed = new TreeSet<>(lists.apply(name));
+    listed.addAll(lists.apply(record.name()));
+    record.formerNames().forEach(former -> listed.addAll(lists.apply(former)));
+    return listed;
+  }
+
+  /** Those that the table must have. Of a former name's, a column that was once found may go. */
+  public Set<String> required(Withholding record, TableName name) {
+    Set<String> required = listed(record, name);
+    record.columns().stream()
+        .map(Withheld::listedAs)
+        .filter(Objects::nonNull)
+        .forEach(required::remove);
+    required.addAll(lists.apply(name));
+    return required;
+  }
+
+  /** The table's record, with all that must be withheld in the log above {@code pos}. */
+  public Withholding tightened(Known known, TableColumns table, long pos) {
+    Withholding record = recordOf(known, table.relation(), table.name());
+    Withholding namesake = known.byName().get(table.name());
+    if (record.version() == 0 && namesake != null) {
+      record = inherited(record, namesake, table);
+    }
+    return tightened(record, table, pos);
+  }
+
+  public Withholding tightened(Withholding record, TableColumns table, long pos) {
+    Set<String> listed = listed(record, table.name());
+    List<Withheld> columns = new ArrayList<>(record.columns());
+    for (Member column : table.columns()) {
+      strongest(columns, one -> isOf(one, column) && one.holdsAbove(pos))
+          .ifPresent(cause -> add(columns, like(cause, column)));
+      if (listed.contains(column.name())) {
+        add(columns, new Withheld(column.number(), column.name(), column.name(), 0));
+      }
+    }
+    for (Member column : table.columns()) {
+      for (Member input : column.inputs().isEmpty() ? List.<Member>of() : table.columns()) {
+        if (column.inputs().contains(input.name())) {
+          strongest(
+                  columns, one -> isOf(one, input) && one.listedAs() != null && one.holdsAbove(pos))
+              .ifPresent(cause -> add(columns, like(cause, column)));
+        }
+      }
+      if (column.ungranted()) {
+        add(columns, new Withheld(column.number(), column.name(), null, 0));
+      }
+    }
+    boolean otherName = !table.name().equals(record.name()) && !lists.apply(table.name()).isEmpty();
+    return record.with(
+        otherName ? both(record.formerNames(), List.of(table.name())) : record.formerNames(),
+        List.copyOf(columns));
+  }
+
+  public static boolean isOf(Withheld withheld, Member column) {
+    return column.number() == 0
+        ? withheld.name().equals(column.name())
+        : withheld.number() == column.number();
+  }
+
+  public static List<TableName> both(List<TableName> some, List<TableName> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().toList();
+  }
+
+  /**
+   * A restore gives tables and columns new ids, so they are found by name. A column may be back at
+   * an earlier name. Within one history, a namesake with none of these columns is another table.
+   */
+  private static Withholding inherited(
+      Withholding blank, Withholding namesake, TableColumns table) {
+    List<Withheld> found = new ArrayList<>();
+    for (Withheld old : namesake.columns()) {
+      if (old.inForce() && old.listedAs() != null) {
+        Stream.concat(Stream.of(old), namesake.columns().reversed().stream())
+            .filter(alias -> alias.number() == old.number())
+            .flatMap(
+                alias -> table.columns().stream().filter(one -> one.name().equals(alias.name())))
+            .findFirst()
+            .ifPresent(column -> add(found, like(old, column)));
+      }
+    }
+    return found.isEmpty() && namesake.relation() != 0
+        ? blank
+        : new Withholding(
+            blank.relation(),
+            0,
+            blank.name(),
+            namesake.section(),
+            both(blank.formerNames(), namesake.formerNames()),
+            found);
+  }
+
+  private static Withheld like(Withheld cause, Member column) {
+    return new Withheld(column.number(), column.name(), cause.listedAs(), cause.untilPos());
+  }
+
+  /** Keeps one entry for each name of each column. */
+  private static void add(List<Withheld> columns, Withheld added) {
+    for (int index = 0; index < columns.size(); index++) {
+      Withheld old = columns.get(index);
+      if (old.number() == added.number() && old.name().equals(added.name())) {
+        if (STRENGTH.compare(added, old) > 0) {
+          columns.set(index, added);
+        }
+        return;
+      }
+    }
+    columns.add(added);
+  }
+
+  private static Optional<Withheld> strongest(List<Withheld> columns, Predicate<Withheld> wanted) {
+    return columns.stream().filter(wanted).max(STRENGTH);
+  }
+}

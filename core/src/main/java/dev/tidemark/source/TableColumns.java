@@ -1,0 +1,18 @@
+package dev.tidemark.source;
+
+import dev.tidemark.model.table.TableName;
+import java.util.List;
+import java.util.Set;
+
+/** All the columns that a table has at one time, whether or not they are excluded. */
+public record TableColumns(long relation, TableName name, List<Member> columns) {
+  /**
+   * One column.
+   *
+   * @param number survives a rename, and is not given to another column. Zero if it is not known,
+   *     as in what releases up to 0.4.0 logged.
+   * @param inputs the columns that it is generated from
+   * @param ungranted whether Tidemark may not read it
+   */
+  public record Member(int number, String name, Set<String> inputs, boolean ungranted) {}
+}

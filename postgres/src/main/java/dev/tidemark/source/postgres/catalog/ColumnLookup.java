@@ -1,0 +1,69 @@
+package dev.tidemark.source.postgres.catalog;
+
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableColumns;
+import dev.tidemark.source.TableColumns.Member;
+import dev.tidemark.source.postgres.connection.Database;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds tables' columns as they are now. It takes no lock on the tables. */
+public record ColumnLookup(Database database) {
+  private static final String COLUMNS =
+      """
+      SELECT c.oid, n.nspname, c.relname, a.attnum, a.attname,
+        NOT has_column_privilege(c.oid, a.attnum, 'SELECT')
+      FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+      JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+      WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid, a.attnum
+      """;
+
+  private record Table(long relation, TableName name) {}
+
+  /** Of the included tables whose present names have {@code exclude_columns}. */
+  public List<TableColumns> ofListed(SourceOptions options) {
+    return of(
+        database
+            .query(
+                "SELECT c.oid, n.nspname, c.relname" + Inventory.TABLES + " AND c.relkind = 'r'",
+                row -> new Table(row.getLong(1), new TableName(row.getString(2), row.getString(3))))
+            .stream()
+            .filter(table -> options.listsColumns(table.name()))
+            .map(Table::relation)
+            .toList());
+  }
+
+  public List<TableColumns> of(List<Long> relations) {
+    record Found(Table table, int number, String name, boolean ungranted) {}
+    long[] wanted = relations.stream().mapToLong(Long::longValue).toArray();
+    Map<Long, GeneratedColumns> generated = GeneratedColumns.take(database, wanted);
+    Map<Table, List<Member>> tables = new LinkedHashMap<>();
+    for (Found found :
+        database.query(
+            COLUMNS,
+            row ->
+                new Found(
+                    new Table(row.getLong(1), new TableName(row.getString(2), row.getString(3))),
+                    row.getInt(4),
+                    row.getString(5),
+                    row.getBoolean(6)),
+            (Object) wanted)) {
+      Set<String> inputs =
+          generated
+              .getOrDefault(found.table().relation(), GeneratedColumns.NONE)
+              .inputs()
+              .getOrDefault(found.name(), Set.of());
+      tables
+          .computeIfAbsent(found.table(), _ -> new ArrayList<>())
+          .add(new Member(found.number(), found.name(), inputs, found.ungranted()));
+    }
+    List<TableColumns> all = new ArrayList<>();
+    tables.forEach(
+        (table, columns) -> all.add(new TableColumns(table.relation(), table.name(), columns)));
+    return all;
+  }
+}

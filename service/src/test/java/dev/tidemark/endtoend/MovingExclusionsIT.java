@@ -1,0 +1,147 @@
+package dev.tidemark.endtoend;
+
+import static dev.tidemark.endtoend.Secrets.filesThatHold;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.progress.TableState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An exclusion stays with its column, whatever becomes of its name, its table's and the config. */
+class MovingExclusionsIT {
+  private static final String ASIDE =
+      "ALTER TABLE cards RENAME pan TO pan_old; ALTER TABLE cards ADD pan text";
+
+  @AutoClose private final Secrets secrets = new Secrets(1);
+
+  @BeforeEach
+  void createCards() {
+    secrets.sql("SELECT lo_create(0)");
+    secrets.createCards("cards");
+    secrets.exclude(Map.of("cards", List.of("pan")));
+  }
+
+  @Test
+  void aColumnThatIsRenamedAsideStaysOutAndDoesNotFollowItsOldNameBackIn() {
+    start();
+    secrets.sql(ASIDE, "INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
+    secrets.awaitLive();
+    secrets.rig.killNodes();
+    secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
+    start();
+    secrets.assertNoLeak();
+
+    secrets.exclude(Map.of("cards", List.of()));
+    secrets.rig.restartNodesInTurn();
+    secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
+    secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'visible')");
+    secrets.assertNoLeak();
+  }
+
+  @Test
+  void aTableThatIsSwappedBackKeepsItsExclusions() {
+    secrets.sql("CREATE TABLE spare (LIKE cards); ALTER TABLE spare REPLICA IDENTITY FULL");
+    start();
+    for (int turn = 0; turn < 2; turn++) {
+      secrets.sql(
+          "INSERT INTO cards VALUES ('visible', 'withheld')",
+          "ALTER TABLE cards RENAME TO tmp; ALTER TABLE spare RENAME TO cards; ALTER TABLE tmp RENAME TO spare");
+      secrets.awaitLive();
+    }
+    secrets.assertNoLeak();
+  }
+
+  @Test
+  void theBacklogStaysCleanWhenASectionIsRenamedWithItsTable() {
+    start();
+    secrets.rig.killNodes();
+    secrets.sql(
+        "ALTER TABLE cards ADD country text; ALTER TABLE cards ADD cvv text",
+        "UPDATE cards SET country = 'visible', cvv = 'withheld'",
+        "ALTER TABLE cards RENAME TO payment_cards");
+    secrets.exclude(Map.of("payment_cards", List.of("pan", "cvv")));
+    start();
+    secrets.assertNoLeak();
+  }
+
+  @Test
+  void aGeneratedColumnThatIsDroppedWhileNoRelayRunsStaysOut() {
+    secrets.sql("ALTER TABLE cards ADD folded text GENERATED ALWAYS AS (lower(pan)) STORED");
+    start();
+    secrets.rig.killNodes();
+    secrets.sql(
+        "INSERT INTO cards VALUES ('visible', 'withheld')", "ALTER TABLE cards DROP folded");
+    start();
+    secrets.assertNoLeak();
+  }
+
+  @Test
+  void aTableThatLeavesForAnExcludedNameIsNoLongerLogged() {
+    secrets.sql("CREATE TABLE other (a text, b text); ALTER TABLE other REPLICA IDENTITY FULL");
+    start();
+    secrets.sql(
+        "CREATE SCHEMA scratch; ALTER TABLE other SET SCHEMA scratch",
+        "INSERT INTO scratch.other VALUES ('unwanted', 'unwanted')");
+    secrets.rig.watch().awaitCaughtUp();
+
+    assertThat(filesThatHold(secrets.rig, "unwanted")).isEmpty();
+    String published = "SELECT 1 FROM pg_publication_tables WHERE tablename = 'other'";
+    secrets.rig.watch().await("it is released", () -> secrets.server().query(published) == null);
+  }
+
+  @Test
+  void aColumnThatIsNoLongerExcludedIsCopiedAndNoEventIsLost() {
+    start();
+    secrets.rig.killNodes();
+    secrets.sql("ALTER TABLE cards ADD reference text", "INSERT INTO cards VALUES ('visible')");
+    secrets.exclude(Map.of());
+    start();
+
+    secrets.rig.run("verify").succeeded();
+    assertThat(filesThatHold(secrets.rig, "withheld")).anyMatch(file -> file.contains("cards"));
+    assertThat(secrets.lanes("cards").getFirst().gap()).isNull();
+  }
+
+  @Test
+  void exclusionsGoByNameIntoADatabaseWhoseTablesHaveEachOthersIds() {
+    String orders =
+        "CREATE TABLE orders (holder text, pan text); ALTER TABLE orders REPLICA IDENTITY FULL;"
+            + " INSERT INTO orders VALUES ('visible', 'an honest pan')";
+    String id = "SELECT '%s'::regclass::oid";
+    secrets.sql(orders);
+    start();
+    secrets.sql(ASIDE, "ALTER TABLE cards RENAME TO old_cards");
+    secrets.awaitLive();
+    secrets.rig.killNodes();
+    String cardsId = secrets.server().query(id.formatted("old_cards"));
+
+    secrets.server().stop();
+    secrets.rig.source().reinitialize();
+    secrets.server().resume();
+    secrets.sql(
+        "DO $$ BEGIN WHILE lo_create(0)::bigint + 1 < %s LOOP END LOOP; END $$".formatted(cardsId));
+    secrets.sql(
+        orders,
+        """
+        CREATE TABLE old_cards (holder text, pan text, pan_old text);
+        ALTER TABLE old_cards REPLICA IDENTITY FULL;
+        INSERT INTO old_cards VALUES ('visible', 'withheld', 'withheld')
+        """,
+        "INSERT INTO orders VALUES ('visible', 'a restored pan')");
+    assertThat(secrets.server().query(id.formatted("orders"))).isEqualTo(cardsId);
+    secrets.rig.startNodes();
+    secrets.await("orders", lane -> lane.state() == TableState.LIVE && lane.digest().rows() == 2);
+    secrets.awaitLive();
+
+    assertThat(filesThatHold(secrets.rig, "a restored pan")).isNotEmpty();
+    secrets.assertNoLeak();
+  }
+
+  private void start() {
+    secrets.rig.startNodes();
+    secrets.awaitLive();
+  }
+}
