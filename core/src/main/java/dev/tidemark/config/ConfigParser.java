@@ -172,7 +172,7 @@ final class ConfigParser {
         section.flag("debezium_schemas", false),
         section.flag("tombstones", false),
         section.flag("decimal_strings", false),
-        section.choice("transactions", "auto", "always").equals("always"),
+        section.choice("transactions", "always", "auto").equals("always"),
         Optional.of("forget_dropped_tables")
             .filter(section.keys()::contains)
             .map(key -> section.flag(key, true)));
