@@ -106,18 +106,8 @@ record KafkaPartitions(
     brokerClient.pause(millis);
   }
 
-  /** One broker may not have heard of a fresh topic, so a missing one takes the word of two. */
   private Set<TopicPartition> existing(Set<Destination> destinations) {
-    Set<TopicPartition> found = partitions(destinations);
-    Set<TopicPartition> absent = new HashSet<>(found);
-    absent.removeAll(brokerClient.leaders(found).keySet());
-    Set<String> missing =
-        TopicMetadata.missing(
-            brokerClient, absent.stream().map(TopicPartition::topic).distinct().toList());
-    found.removeIf(partition ->
-        missing.contains(partition.topic())
-            || (absent.contains(partition) && brokerClient.isDenied(partition)));
-    return found;
+    return brokerClient.existing(partitions(destinations));
   }
 
   private static Set<Destination> destinations(Set<TopicPartition> partitions) {

@@ -38,8 +38,15 @@ public final class BrokerClient implements AutoCloseable {
   private static final int POLL_MILLIS = 100;
   private static final int DOUBT_MILLIS = 500;
 
+  /** Long enough to pass over two silent addresses. */
+  private static final int FIND_MILLIS = 8000;
+
   /** A write that only waited for a lost broker's replicas is answered within this. */
   private static final int GRACE_MILLIS = 250;
+
+  /** What a broker says of a topic, when it leaves out a partition that is not to be waited for. */
+  private static final Set<Errors> NOT_THERE =
+      Set.of(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.TOPIC_AUTHORIZATION_FAILED);
 
   private final Set<Node> used = new HashSet<>();
   private final Map<String, Integer> refusedBytes = new HashMap<>();
@@ -104,11 +111,33 @@ public final class BrokerClient implements AutoCloseable {
    * Kafka's client keeps the later of two leaders, so a second broker's word exposes it.
    */
   public void confirmLeaders(Collection<TopicPartition> partitions) {
+    askTwo(partitions);
+  }
+
+  /**
+   * As {@link #confirmLeaders}, and returns the partitions less those that both brokers now call
+   * missing or denied.
+   */
+  public Set<TopicPartition> existing(Collection<TopicPartition> partitions) {
+    Set<TopicPartition> found = new HashSet<>();
+    for (MetadataResponse answer : askTwo(partitions)) {
+      Map<String, Errors> errors = answer.errors();
+      Cluster cluster = answer.buildCluster();
+      partitions.stream()
+          .filter(one ->
+              cluster.partition(one) != null
+                  || !NOT_THERE.contains(errors.getOrDefault(one.topic(), Errors.NONE)))
+          .forEach(found::add);
+    }
+    return found;
+  }
+
+  private List<MetadataResponse> askTwo(Collection<TopicPartition> partitions) {
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
     metadata.want(names);
-    for (MetadataResponse answer : TopicMetadata.ofTwo(this, names)) {
-      metadata.updateWithCurrentRequestVersion(answer, true, now());
-    }
+    List<MetadataResponse> answers = names.isEmpty() ? List.of() : TopicMetadata.ofTwo(this, names);
+    answers.forEach(answer -> metadata.updateWithCurrentRequestVersion(answer, true, now()));
+    return answers;
   }
 
   /** The smallest batch that each topic has refused as too large on this client. */
@@ -134,13 +163,18 @@ public final class BrokerClient implements AutoCloseable {
     return metadata.absence(partition);
   }
 
-  public boolean isDenied(TopicPartition partition) {
-    return absence(partition) == Errors.TOPIC_AUTHORIZATION_FAILED;
-  }
-
   public @Nullable Node anyBroker() {
     heedBrokerMonitor();
     return metadata.fetch().nodes().isEmpty() ? null : client.leastLoadedNode(now()).node();
+  }
+
+  /** Whether any broker answers this new client within a few seconds. */
+  public boolean findsBroker() {
+    long until = now() + FIND_MILLIS;
+    while (metadata.lastSuccessfulUpdate() == 0 && now() < until) {
+      refresh();
+    }
+    return metadata.lastSuccessfulUpdate() != 0;
   }
 
   /** Connects if need be. If this is false, a request would not have left. */

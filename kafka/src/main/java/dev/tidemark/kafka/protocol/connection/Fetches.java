@@ -62,11 +62,11 @@ public final class Fetches {
 
   /** Above every write that was acknowledged before the call, even just after a new election. */
   public long end(TopicPartition partition) {
-    return offset(partition, ListOffsetsRequest.LATEST_TIMESTAMP);
+    return offset(partition, OffsetLookup.END);
   }
 
   public long start(TopicPartition partition) {
-    return offset(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    return offset(partition, OffsetLookup.START);
   }
 
   /**
@@ -88,59 +88,24 @@ public final class Fetches {
   public Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
     return offsets(
         partitions,
-        ListOffsetsRequest.LATEST_TIMESTAMP,
+        OffsetLookup.END,
         brokerClient.retries("read the ends of topics"));
   }
 
-  private long offset(TopicPartition partition, long timestamp) {
-    return requireNonNull(offsets(Set.of(partition), timestamp, retries(partition)).get(partition));
+  private long offset(TopicPartition partition, OffsetLookup lookup) {
+    return requireNonNull(offsets(Set.of(partition), lookup, retries(partition)).get(partition));
   }
 
   private Map<TopicPartition, Long> offsets(
-      Set<TopicPartition> partitions, long timestamp, Retries retries) {
+      Set<TopicPartition> partitions, OffsetLookup lookup, Retries retries) {
     Map<TopicPartition, Long> found = new HashMap<>();
     Set<TopicPartition> left = new HashSet<>(partitions);
     while (!left.isEmpty()) {
-      Errors error = Errors.NETWORK_EXCEPTION;
-      Map<TopicPartition, Node> leaders = brokerClient.leaders(left);
-      Map<Node, List<ListOffsetsRequestData.ListOffsetsTopic>> questions = new HashMap<>();
-      for (TopicPartition partition : left) {
-        Node leader = leaders.get(partition);
-        if (leader == null) {
-          error = brokerClient.absence(partition);
-          continue;
-        }
-        var wanted =
-            new ListOffsetsRequestData.ListOffsetsPartition()
-                .setPartitionIndex(partition.partition())
-                .setTimestamp(timestamp);
-        questions
-            .computeIfAbsent(leader, _ -> new ArrayList<>())
-            .add(
-                new ListOffsetsRequestData.ListOffsetsTopic()
-                    .setName(partition.topic())
-                    .setPartitions(List.of(wanted)));
-      }
-      Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-      questions.forEach((leader, topics) ->
-          requests.put(
-              leader,
-              ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
-                  .setTargetTimes(topics)));
-      for (AbstractResponse answer : brokerClient.call(requests).values()) {
-        for (var topic : ((ListOffsetsResponse) answer).topics()) {
-          var result = topic.partitions().getFirst();
-          TopicPartition partition = new TopicPartition(topic.name(), result.partitionIndex());
-          if (result.errorCode() == Errors.NONE.code()) {
-            found.put(partition, result.offset());
-            left.remove(partition);
-          } else {
-            error = Errors.forCode(result.errorCode());
-          }
-        }
-      }
+      OffsetLookup.Answer answer = lookup.ask(brokerClient, left);
+      found.putAll(answer.offsets());
+      left.removeAll(found.keySet());
       if (!left.isEmpty()) {
-        retries.failed(error);
+        retries.failed(answer.error());
       }
     }
     return found;
@@ -191,16 +156,23 @@ public final class Fetches {
           FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, Map.of(partition, wanted))
               .isolationLevel(isolation);
       FetchResponse response = (FetchResponse) call(partition, request, retries);
-      Errors error = response.error();
-      if (error == Errors.NONE) {
-        var result = response.data().responses().getFirst().partitions().getFirst();
-        error = Errors.forCode(result.errorCode());
-        if (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE) {
-          return error == Errors.NONE ? Optional.of(result) : Optional.empty();
-        }
+      FetchResponseData.PartitionData result = only(response);
+      Errors error = Errors.forCode(result.errorCode());
+      if (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE) {
+        return error == Errors.NONE ? Optional.of(result) : Optional.empty();
       }
       retries.failed(error);
     }
+  }
+
+  /** The answer for the one partition that was asked for. Over a quota, a broker leaves it out. */
+  static FetchResponseData.PartitionData only(FetchResponse response) {
+    Errors error =
+        response.error() == Errors.NONE ? Errors.THROTTLING_QUOTA_EXCEEDED : response.error();
+    return response.data().responses().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .findFirst()
+        .orElseGet(() -> new FetchResponseData.PartitionData().setErrorCode(error.code()));
   }
 
   public Optional<Slice> last(TopicPartition partition) {

@@ -24,7 +24,7 @@ final class MetadataCache extends Metadata {
 
   private final BrokerMonitor brokerMonitor;
   private final Set<String> wanted = new HashSet<>();
-  private final Set<String> answered = new HashSet<>();
+  private final Set<String> unknown = new HashSet<>();
   private Set<String> forgotten = Set.of();
   private BrokerMonitor.@Nullable Loss heeded;
 
@@ -44,7 +44,7 @@ final class MetadataCache extends Metadata {
     if (wanted.size() > MANY_TOPICS) {
       forgotten = Set.copyOf(wanted);
       wanted.clear();
-      answered.clear();
+      unknown.clear();
     }
   }
 
@@ -63,10 +63,11 @@ final class MetadataCache extends Metadata {
       int requestVersion, MetadataResponse answer, boolean partial, long nowMillis) {
     super.update(requestVersion, answer, partial, nowMillis);
     if (!partial) {
-      answered.clear();
+      unknown.clear();
       brokerMonitor.hear(answer, nowMillis);
     }
-    answer.topicMetadata().forEach(topic -> answered.add(topic.topic()));
+    answer.topicMetadata().forEach(topic -> unknown.remove(topic.topic()));
+    unknown.addAll(answer.topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
   }
 
   /** Takes in a loss that another client has heard of, and returns the brokers that are gone. */
@@ -93,13 +94,17 @@ final class MetadataCache extends Metadata {
         && cluster.nodeById(broker.id()) == null;
   }
 
-  /** Why the partition has no leader here. Only a broker's word makes a topic count as missing. */
+  /**
+   * Why the partition has no leader here. Only a broker's word makes a topic count as missing, as
+   * Kafka's client forgets all topics when it has lost all brokers. That word may be an old one.
+   */
   Errors absence(TopicPartition partition) {
     Cluster cluster = fetch();
     if (cluster.unauthorizedTopics().contains(partition.topic())) {
       return Errors.TOPIC_AUTHORIZATION_FAILED;
     }
-    if (cluster.isBootstrapConfigured() || !answered.contains(partition.topic())) {
+    if (cluster.isBootstrapConfigured()
+        || !(unknown.contains(partition.topic()) || cluster.topics().contains(partition.topic()))) {
       return Errors.NETWORK_EXCEPTION;
     }
     return cluster.partition(partition) == null

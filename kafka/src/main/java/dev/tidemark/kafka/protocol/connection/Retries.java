@@ -80,11 +80,9 @@ public final class Retries {
         switch (error) {
           case PRODUCER_FENCED, INVALID_PRODUCER_EPOCH -> "another node has taken the shard";
           case NETWORK_EXCEPTION -> "Kafka does not answer";
+          case THROTTLING_QUOTA_EXCEEDED -> "this Kafka user is over its quota; raise the quota";
           default -> error.name() + ": " + error.message();
         };
-    String message = "cannot " + what + ": " + cause;
-    return error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-        ? new PipelineException(message, error.exception())
-        : new PipelineException(message);
+    return new PipelineException("cannot " + what + ": " + cause, error.exception());
   }
 }

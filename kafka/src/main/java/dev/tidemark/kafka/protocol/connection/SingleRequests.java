@@ -109,10 +109,7 @@ public final class SingleRequests {
     if (!(brokerClient.call(leader, request) instanceof FetchResponse answer)) {
       return failure(leader == null ? brokerClient.absence(partition) : Errors.NETWORK_EXCEPTION);
     }
-    if (answer.error() != Errors.NONE) {
-      return failure(answer.error());
-    }
-    var result = answer.data().responses().getFirst().partitions().getFirst();
+    var result = Fetches.only(answer);
     return switch (Errors.forCode(result.errorCode())) {
       case NONE -> new Answer(Errors.NONE, first(FetchResponse.recordsOrFail(result)));
       case OFFSET_OUT_OF_RANGE -> new Answer(Errors.NONE, Optional.empty());

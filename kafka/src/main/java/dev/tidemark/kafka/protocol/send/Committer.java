@@ -20,6 +20,7 @@ public final class Committer implements Sender.Worker {
   private final Transactions transactions;
   private final Runnable recreateTopics;
   private final Writes writes;
+  private final Map<TopicPartition, Long> uncommitted = new HashMap<>();
   private final Map<TopicPartition, Long> ends = new HashMap<>();
 
   /** Takes over the link, which is that of the transactions. */
@@ -41,11 +42,13 @@ public final class Committer implements Sender.Worker {
   @Override
   public void work(Sender.Turn turn) {
     transactions.join(turn.queues().keySet(), recreateTopics);
-    // The commit's marker will take one more offset.
     Writes.await(writes.store(turn.queues(), turn.release()))
-        .forEach((at, last) -> ends.put(at, last.end() + 1));
+        .forEach((at, last) -> uncommitted.put(at, last.end()));
     if (turn.commits()) {
-      transactions.commit();
+      transactions.commit(uncommitted);
+      // The commit's marker takes one more offset.
+      uncommitted.forEach((at, end) -> ends.put(at, end + 1));
+      uncommitted.clear();
       turn.afterCommit().forEach(Runnable::run);
       // Before the next turn is taken, so that it carries what arrives meanwhile.
       transactions.awaitCompletion();

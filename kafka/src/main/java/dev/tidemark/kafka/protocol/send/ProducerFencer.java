@@ -30,10 +30,10 @@ import org.slf4j.LoggerFactory;
  * So the coordinator's state tells how the last transaction of epoch {@code e} ended:
  *
  * <pre>
- * CompleteCommit         committed, if it was open before that was said
- * CompleteAbort          aborted
- * Empty, epoch e + 1     committed
- * Empty, a later epoch   unknown
+ * CompleteCommit, epoch e      committed, if it was open before that was said
+ * CompleteAbort, epoch e + 1   aborted
+ * Empty, epoch e + 1           committed
+ * a later epoch                unknown
  * </pre>
  *
  * <p>Each request is therefore preceded by a look. The outcome stays unknown only if the
@@ -101,7 +101,7 @@ public final class ProducerFencer {
         int raised = state.producerEpoch() - open.producerEpoch();
         if (is(state, "Empty") && raised == 1) {
           end(open, true);
-        } else if (is(state, "CompleteAbort") && raised > 0) {
+        } else if (is(state, "CompleteAbort") && raised == 1) {
           end(open, false);
         }
       }
@@ -169,14 +169,7 @@ public final class ProducerFencer {
   }
 
   private Set<TransactionMarkers.Open> leftOpen(long producerId) {
-    List<TopicPartition> suspects =
-        markers.missing(past.partitions().get(), producerId).stream()
-            .map(TransactionMarkers.Open::partition)
-            .toList();
-    if (!suspects.isEmpty()) {
-      brokerClient.confirmLeaders(suspects);
-    }
-    return markers.missing(suspects, producerId);
+    return markers.missing(past.partitions().get(), producerId);
   }
 
   private void end(TransactionMarkers.Open open, boolean commit) {

@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.protocol.send;
 
+import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
+import dev.tidemark.kafka.protocol.connection.OffsetLookup;
+import static java.util.Objects.requireNonNull;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import java.util.Collection;
@@ -41,53 +44,65 @@ final class TransactionMarkers {
     this.brokerClient = brokerClient;
   }
 
-  /** Waits for partitions that have no leader, and passes over those that are missing or denied. */
+  /**
+   * What is left out stays closed whichever replica leads next. Waits for partitions that have no
+   * leader, or a marker that is not replicated, and passes over those that are missing or denied.
+   */
   Set<Open> missing(Collection<TopicPartition> partitions, long producerId) {
     Set<Open> open = new HashSet<>();
     Set<TopicPartition> left = new HashSet<>(partitions);
     Retries retries = brokerClient.retries("look for open transactions");
     while (!left.isEmpty()) {
-      Errors error = Errors.NETWORK_EXCEPTION;
-      Map<TopicPartition, Node> leaders = brokerClient.leaders(left);
-      for (TopicPartition partition : List.copyOf(left)) {
-        if (!leaders.containsKey(partition)) {
-          error = brokerClient.absence(partition);
-          if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION
-              || error == Errors.TOPIC_AUTHORIZATION_FAILED) {
-            left.remove(partition);
-            error = Errors.NETWORK_EXCEPTION;
-          }
+      left.retainAll(brokerClient.existing(left));
+      // In this order, each transaction below the end shows as open, is stable, or waits for its
+      // marker to be replicated.
+      Map<TopicPartition, Long> ends = OffsetLookup.END.ask(brokerClient, left).offsets();
+      Map<TopicPartition, PartitionResponse> described = describe(ends.keySet());
+      OffsetLookup.Answer stable = OffsetLookup.STABLE.ask(brokerClient, left);
+      described.forEach((partition, result) -> {
+        List<Open> all = openIn(partition, result);
+        long closedBelow =
+            all.stream()
+                .mapToLong(Open::startOffset)
+                .reduce(requireNonNull(ends.get(partition)), Math::min);
+        if (result.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code()
+            || (result.errorCode() == Errors.NONE.code()
+                && stable.offsets().getOrDefault(partition, -1L) >= closedBelow)) {
+          left.remove(partition);
+          all.stream().filter(one -> one.producerId() == producerId).forEach(open::add);
         }
-      }
-      for (AbstractResponse answer : brokerClient.call(requests(leaders)).values()) {
-        for (var topic : ((DescribeProducersResponse) answer).data().topics()) {
-          for (var result : topic.partitions()) {
-            TopicPartition partition = new TopicPartition(topic.name(), result.partitionIndex());
-            if (result.errorCode() != Errors.NONE.code()
-                && result.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code()) {
-              error = Errors.forCode(result.errorCode());
-              continue;
-            }
-            left.remove(partition);
-            for (var state : result.activeProducers()) {
-              if (state.producerId() == producerId && state.currentTxnStartOffset() >= 0) {
-                open.add(
-                    new Open(
-                        partition,
-                        producerId,
-                        state.producerEpoch(),
-                        state.coordinatorEpoch(),
-                        state.currentTxnStartOffset()));
-              }
-            }
-          }
-        }
-      }
+      });
       if (!left.isEmpty()) {
-        retries.failed(error);
+        boolean answered = stable.offsets().keySet().containsAll(left);
+        retries.failed(answered ? Errors.NOT_ENOUGH_REPLICAS : stable.error());
       }
     }
     return open;
+  }
+
+  private Map<TopicPartition, PartitionResponse> describe(Set<TopicPartition> partitions) {
+    Map<TopicPartition, PartitionResponse> described = new HashMap<>();
+    for (var answer : brokerClient.call(requests(brokerClient.leaders(partitions))).values()) {
+      for (var topic : ((DescribeProducersResponse) answer).data().topics()) {
+        for (PartitionResponse result : topic.partitions()) {
+          described.put(new TopicPartition(topic.name(), result.partitionIndex()), result);
+        }
+      }
+    }
+    return described;
+  }
+
+  private static List<Open> openIn(TopicPartition partition, PartitionResponse result) {
+    return result.activeProducers().stream()
+        .filter(state -> state.currentTxnStartOffset() >= 0)
+        .map(state ->
+            new Open(
+                partition,
+                state.producerId(),
+                state.producerEpoch(),
+                state.coordinatorEpoch(),
+                state.currentTxnStartOffset()))
+        .toList();
   }
 
   /**

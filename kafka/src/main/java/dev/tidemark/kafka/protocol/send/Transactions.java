@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.protocol.send;
 
+import dev.tidemark.kafka.protocol.connection.OffsetLookup;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
@@ -35,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * is never sent again: the producer epoch ends, and the next one learns from the checkpoint what
  * happened.
  *
- * <p>Kafka can lose {@link TransactionMarkers}. No transaction begins before the last has all of
- * its markers, so only the last can lack any, and the next producer epoch's {@link ProducerFencer}
+ * <p>Kafka can lose {@link TransactionMarkers}. No transaction begins before all markers of the last
+ * are replicated, so only the last can lack any, and the next producer epoch's {@link ProducerFencer}
  * writes them.
  *
  * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. So
@@ -70,7 +73,10 @@ public final class Transactions {
   private volatile ProducerEpoch own;
   private @Nullable ProducerEpoch spare;
   private long renewNanos;
-  private List<TopicPartition> unsettled = List.of();
+
+  /** Where the last commit's records end, in the partitions that may yet lose its marker. */
+  private final Map<TopicPartition, Long> unsettled = new HashMap<>();
+
   private long committedNanos;
 
   /** Whether there has been a commit, and no transaction has begun since. */
@@ -178,8 +184,8 @@ public final class Transactions {
     return spare == null;
   }
 
-  /** Call only when every batch has been acknowledged. */
-  void commit() {
+  /** Call only when every batch has been acknowledged, with the offsets after the last ones. */
+  void commit(Map<TopicPartition, Long> ends) {
     EndTxnRequestData request =
         new EndTxnRequestData()
             .setTransactionalId(id())
@@ -195,7 +201,7 @@ public final class Transactions {
       if (response == null) {
         throw retries.fatal(error);
       } else if (error == Errors.NONE) {
-        unsettled = List.copyOf(joined);
+        unsettled.putAll(ends);
         committedNanos = System.nanoTime();
         lookMillis = Math.min(MAX_LOOK_MILLIS, (committedNanos - startNanos) / 6_000_000);
         lastWasCommit = true;
@@ -220,7 +226,7 @@ public final class Transactions {
     }
   }
 
-  /** Returns once the last commit has reached all its partitions. */
+  /** Returns once the last commit's markers are replicated wherever it has records. */
   void settle() {
     Retries retries = brokerClient.retries("complete a commit for " + id());
     long startNanos = System.nanoTime();
@@ -229,27 +235,39 @@ public final class Transactions {
       markerMillis = markerMillis * 3 / 4;
     }
     while (!unsettled.isEmpty()) {
-      Set<TransactionMarkers.Open> open = markers.missing(unsettled, own.producerId());
-      open.removeIf(one -> one.producerEpoch() != own.producerEpoch());
-      unsettled = open.stream().map(TransactionMarkers.Open::partition).toList();
-      if (!open.isEmpty()) {
+      Map<TopicPartition, Long> stable =
+          OffsetLookup.STABLE.ask(brokerClient, unsettled.keySet()).offsets();
+      unsettled.entrySet().removeIf(end -> stable.getOrDefault(end.getKey(), 0L) >= end.getValue());
+      if (!unsettled.isEmpty()) {
         markerMillis =
             Math.min(MAX_MARKER_MILLIS, (System.nanoTime() - committedNanos) / 1_000_000);
         brokerClient.pause(lookMillis);
         retries.failed(Errors.CONCURRENT_TRANSACTIONS);
-        if (System.nanoTime() - startNanos > OVERDUE_NANOS && areLost(open)) {
-          throw new PipelineException("Kafka lost part of a commit for " + id());
-        } else if (isStuck()) {
-          changeOver(open);
+        if (System.nanoTime() - startNanos > OVERDUE_NANOS) {
+          settleOverdue();
         }
       }
     }
   }
 
   /** What is still open after the coordinator has sent all its markers will get none. */
-  private boolean areLost(Set<TransactionMarkers.Open> before) {
-    return !isCompleting()
-        && !Collections.disjoint(before, markers.missing(unsettled, own.producerId()));
+  private void settleOverdue() {
+    if (!isCompleting()) {
+      if (!leftOpen().isEmpty()) {
+        throw new PipelineException("Kafka lost part of a commit for " + id());
+      }
+      unsettled.clear();
+    } else if (isStuck()) {
+      changeOver(leftOpen());
+    } else {
+      brokerClient.refresh();
+    }
+  }
+
+  private Set<TransactionMarkers.Open> leftOpen() {
+    Set<TransactionMarkers.Open> open = markers.missing(unsettled.keySet(), own.producerId());
+    open.removeIf(one -> one.producerEpoch() != own.producerEpoch());
+    return open;
   }
 
   private boolean isCompleting() {
@@ -270,7 +288,7 @@ public final class Transactions {
     open.forEach(one -> markers.write(one, true));
     own = requireNonNull(spare);
     spare = null;
-    unsettled = List.of();
+    unsettled.clear();
     sequenceNumbers = new SequenceNumbers(own);
     renewNanos = System.nanoTime() + SHORT_RUN.toNanos();
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.connection;
 
+import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -52,6 +53,18 @@ class MetadataCacheTest {
     assertThat(map.absence(PARTITION)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
     assertThat(map.updateRequested()).isTrue();
     assertThat(map.heedBrokerMonitor(4)).isEmpty();
+  }
+
+  @Test
+  void aTopicThatWasForgottenInAnOutageIsNotMissing() {
+    map.want(List.of("t"));
+    hear(map, ledBy(1, brokers(0, 1)), 1);
+    map.bootstrap(List.of(InetSocketAddress.createUnresolved("b0", 9092)));
+    hear(newMap(), brokers(0), 2);
+
+    map.heedBrokerMonitor(3);
+
+    assertThat(map.absence(PARTITION)).isEqualTo(Errors.NETWORK_EXCEPTION);
   }
 
   @Test

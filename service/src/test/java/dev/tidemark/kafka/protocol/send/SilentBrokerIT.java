@@ -78,19 +78,19 @@ class SilentBrokerIT {
               PARTITION.topic(), Map.of(0, List.of(leader, coordinator, (leader + 1) % 3)));
       clients.admin().createTopics(List.of(topic)).all().get();
 
-      write(brokerClient, owner, "first");
+      var first = write(brokerClient, owner, "first");
       Programs.signal(brokers.get(leader).process().pid(), "STOP");
-      owner.commit();
-      write(brokerClient, owner, "second");
-      owner.commit();
-      write(brokerClient, owner, "abandoned");
+      owner.commit(first);
+      var second = write(brokerClient, owner, "second");
+      owner.commit(second);
+      var abandoned = write(brokerClient, owner, "abandoned");
       assertThat(owner.id()).isEqualTo(ID + "-spare");
 
       brokers.get(leader).close();
       Transactions successor = new Transactions(brokerClient, ID, TIMEOUT_MILLIS, past);
-      assertThatThrownBy(owner::commit).hasMessageContaining("another node");
-      write(brokerClient, successor, "third");
-      successor.commit();
+      assertThatThrownBy(() -> owner.commit(abandoned)).hasMessageContaining("another node");
+      var third = write(brokerClient, successor, "third");
+      successor.commit(third);
       successor.settle();
       assertThat(Observe.committed(pipeline, PARTITION.topic(), 0))
           .map(record -> new String(record.value(), UTF_8))
@@ -100,10 +100,12 @@ class SilentBrokerIT {
     }
   }
 
-  private static void write(BrokerClient brokerClient, Transactions owner, String value) {
+  /** Returns where the record ends. */
+  private static Map<TopicPartition, Long> write(BrokerClient brokerClient, Transactions owner, String value) {
     owner.join(List.of(PARTITION), () -> {});
     var batch = owner.number(PARTITION, EncodedBatch.of(Slice.utf8(value)));
-    new Appends(brokerClient, owner.id(), () -> {}).append(Map.of(PARTITION, batch));
+    var offsets = new Appends(brokerClient, owner.id(), () -> {}).append(Map.of(PARTITION, batch));
+    return Map.of(PARTITION, offsets.get(PARTITION) + 1);
   }
 
   private static List<InetSocketAddress> freeAddresses() {

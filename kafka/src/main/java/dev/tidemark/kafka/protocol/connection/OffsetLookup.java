@@ -1,0 +1,76 @@
+package dev.tidemark.kafka.protocol.connection;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/** Asks partitions' leaders for an offset, once. A new leader has none until it is replicated. */
+public enum OffsetLookup {
+  START(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED),
+
+  /** The end of what is replicated. */
+  END(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED),
+
+  /** Below this, every transaction has its marker, and that marker is replicated. */
+  STABLE(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
+
+  /** {@code error} is why one of the partitions was left out, if any was. */
+  public record Answer(Map<TopicPartition, Long> offsets, Errors error) {}
+
+  private final long timestamp;
+  private final IsolationLevel isolation;
+
+  OffsetLookup(long timestamp, IsolationLevel isolation) {
+    this.timestamp = timestamp;
+    this.isolation = isolation;
+  }
+
+  public Answer ask(BrokerClient brokerClient, Collection<TopicPartition> partitions) {
+    Errors error = Errors.NETWORK_EXCEPTION;
+    Map<TopicPartition, Node> leaders = brokerClient.leaders(partitions);
+    Map<Node, List<ListOffsetsTopic>> questions = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      Node leader = leaders.get(partition);
+      if (leader == null) {
+        error = brokerClient.absence(partition);
+        continue;
+      }
+      var wanted =
+          new ListOffsetsPartition()
+              .setPartitionIndex(partition.partition())
+              .setTimestamp(timestamp);
+      questions
+          .computeIfAbsent(leader, _ -> new ArrayList<>())
+          .add(new ListOffsetsTopic().setName(partition.topic()).setPartitions(List.of(wanted)));
+    }
+    Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
+    questions.forEach((leader, topics) ->
+        requests.put(
+            leader, ListOffsetsRequest.Builder.forConsumer(false, isolation).setTargetTimes(topics)));
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (AbstractResponse answer : brokerClient.call(requests).values()) {
+      for (var topic : ((ListOffsetsResponse) answer).topics()) {
+        for (var result : topic.partitions()) {
+          if (result.errorCode() == Errors.NONE.code()) {
+            offsets.put(new TopicPartition(topic.name(), result.partitionIndex()), result.offset());
+          } else {
+            error = Errors.forCode(result.errorCode());
+          }
+        }
+      }
+    }
+    return new Answer(offsets, error);
+  }
+}
