@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -73,6 +75,9 @@ public final class ControlTopics implements AutoCloseable {
   private volatile boolean closed;
   private boolean readingMail;
   private long nextMailOffset;
+  private @Nullable Refusal refusal;
+
+  private record Refusal(String reason, long nanos) {}
 
   /** Receives what a poll brings. */
   public interface Listener {
@@ -95,9 +100,11 @@ public final class ControlTopics implements AutoCloseable {
     reader = new ControlReader(pipeline);
   }
 
-  /** Finds the brokers, and hears the latest cluster states. Call it once, before anything else. */
+  /** Finds the brokers, and hears the latest cluster states. It must succeed before all else. */
   public void join(Listener listener) {
-    brokerWatch.start();
+    if (!brokerWatch.isAlive()) {
+      brokerWatch.start();
+    }
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     try {
       long end = reader.followFromBehind(lead, BACKLOG_RECORDS, 0, START_TIMEOUT);
@@ -105,7 +112,7 @@ public final class ControlTopics implements AutoCloseable {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new TimeoutException("no answer in " + START_TIMEOUT.toSeconds() + " s");
         }
-        poll(20, listener);
+        read(20, listener);
       }
     } catch (KafkaException e) {
       throw new PipelineException("cannot read " + lead.topic() + ": " + e.getMessage(), e);
@@ -206,16 +213,33 @@ public final class ControlTopics implements AutoCloseable {
     readingMail = toMail;
   }
 
+  /** Outlasts a refusal, such as a right that is missing for a while. See {@link #trouble}. */
   public void poll(long waitMillis, Listener listener) {
     try {
-      LivingBrokers living = unheededBrokers.getAndSet(null);
-      if (living != null) {
-        reader.keepTo(living);
-      }
-      reader.poll(waitMillis, record -> dispatch(record, listener));
+      read(waitMillis, listener);
     } catch (KafkaException e) {
-      throw new PipelineException("cannot read the control topics: " + e.getMessage(), e);
+      boolean isNews = trouble().isEmpty();
+      refusal = new Refusal("cannot read the control topics: " + e.getMessage(), System.nanoTime());
+      if (isNews) {
+        trouble().ifPresent(LOG::warn);
+      }
+      LockSupport.parkNanos(Duration.ofMillis(waitMillis).toNanos());
     }
+  }
+
+  /** Why reading has failed in the last seconds, if it has. */
+  public Optional<String> trouble() {
+    return Optional.ofNullable(refusal)
+        .filter(last -> System.nanoTime() - last.nanos() < LOOK_INTERVAL.toNanos())
+        .map(Refusal::reason);
+  }
+
+  private void read(long waitMillis, Listener listener) {
+    LivingBrokers living = unheededBrokers.getAndSet(null);
+    if (living != null) {
+      reader.keepTo(living);
+    }
+    reader.poll(waitMillis, record -> dispatch(record, listener));
   }
 
   private void dispatch(ConsumerRecord<byte[], byte[]> record, Listener listener) {

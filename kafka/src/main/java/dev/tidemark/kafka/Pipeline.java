@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -109,6 +110,15 @@ public final class Pipeline implements AutoCloseable {
     topics.createFixed();
     if (!catalog.isLost()) {
       tables.upgrade();
+    }
+  }
+
+  /** Whether some broker answers, however Kafka fares as a whole. */
+  public boolean isReachable() {
+    try (BrokerClient brokerClient = clients.brokerClient("probe")) {
+      return brokerClient.findsBroker();
+    } catch (KafkaException e) {
+      return false;
     }
   }
 
@@ -248,6 +258,8 @@ public final class Pipeline implements AutoCloseable {
     // users of a shared one. So this question gets a client of its own.
     try (BrokerClient brokerClient = clients.brokerClient("quota")) {
       return QuotaProbe.isExceeded(brokerClient, partitions);
+    } catch (KafkaException e) {
+      throw PipelineException.of("ask for the quota", e);
     }
   }
 

@@ -5,6 +5,7 @@ import java.security.UnrecoverableKeyException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
 
 /** Kafka did not do what was asked. The message is one line for an operator. */
 public sealed class PipelineException extends RuntimeException implements Retryable
@@ -17,6 +18,12 @@ public sealed class PipelineException extends RuntimeException implements Retrya
 
   public PipelineException(String message, Throwable cause) {
     super(message, cause);
+  }
+
+  /** Whether Kafka was silent or not ready, as opposed to having said no. */
+  public boolean isPassing() {
+    return getCause() instanceof RetriableException
+        || getCause() instanceof java.util.concurrent.TimeoutException;
   }
 
   /**

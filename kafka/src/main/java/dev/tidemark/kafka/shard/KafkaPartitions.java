@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Fetches;
-import dev.tidemark.kafka.protocol.connection.TopicMetadata;
 import dev.tidemark.kafka.protocol.read.TailReader;
 import dev.tidemark.kafka.protocol.send.Committer;
 import dev.tidemark.kafka.protocol.send.PendingBatch;

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -88,6 +89,8 @@ final class ForeignTopicCheck {
           })
           .map(TopicPartition::topic)
           .toList();
+    } catch (KafkaException e) {
+      throw PipelineException.of("read the ends of topics", e);
     }
   }
 

@@ -19,7 +19,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -28,8 +27,6 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /**
  * Reads exactly the asked part of a partition, whether committed or not. A consumer would read
@@ -86,10 +83,7 @@ public final class Fetches {
 
   /** As {@link #end}, with one request to each leader. */
   public Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
-    return offsets(
-        partitions,
-        OffsetLookup.END,
-        brokerClient.retries("read the ends of topics"));
+    return offsets(partitions, OffsetLookup.END, brokerClient.retries("read the ends of topics"));
   }
 
   private long offset(TopicPartition partition, OffsetLookup lookup) {

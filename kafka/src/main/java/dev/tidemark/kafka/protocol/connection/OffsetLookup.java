@@ -58,7 +58,8 @@ public enum OffsetLookup {
     Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
     questions.forEach((leader, topics) ->
         requests.put(
-            leader, ListOffsetsRequest.Builder.forConsumer(false, isolation).setTargetTimes(topics)));
+            leader,
+            ListOffsetsRequest.Builder.forConsumer(false, isolation).setTargetTimes(topics)));
     Map<TopicPartition, Long> offsets = new HashMap<>();
     for (AbstractResponse answer : brokerClient.call(requests).values()) {
       for (var topic : ((ListOffsetsResponse) answer).topics()) {

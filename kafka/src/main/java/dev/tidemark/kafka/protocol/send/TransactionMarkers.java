@@ -1,9 +1,9 @@
 package dev.tidemark.kafka.protocol.send;
 
-import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
-import dev.tidemark.kafka.protocol.connection.OffsetLookup;
 import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.OffsetLookup;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,10 +14,10 @@ import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;

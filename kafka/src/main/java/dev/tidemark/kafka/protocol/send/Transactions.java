@@ -1,22 +1,21 @@
 package dev.tidemark.kafka.protocol.send;
 
-import dev.tidemark.kafka.protocol.connection.OffsetLookup;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.OffsetLookup;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import dev.tidemark.merge.delivery.Takeover;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -38,9 +37,9 @@ import org.slf4j.LoggerFactory;
  * is never sent again: the producer epoch ends, and the next one learns from the checkpoint what
  * happened.
  *
- * <p>Kafka can lose {@link TransactionMarkers}. No transaction begins before all markers of the last
- * are replicated, so only the last can lack any, and the next producer epoch's {@link ProducerFencer}
- * writes them.
+ * <p>Kafka can lose {@link TransactionMarkers}. No transaction begins before all markers of the
+ * last are replicated, so only the last can lack any, and the next producer epoch's {@link
+ * ProducerFencer} writes them.
  *
  * <p>A marker on its way to a broker that dies silently blocks its transactional id for 30 s. So
  * there is a spare id, and the owner writes the markers itself and goes on under that. Every owner

@@ -76,7 +76,8 @@ class LostMarkersIT {
         brokerClient.refresh();
         return brokerClient.leaders(partitions).isEmpty();
       });
-      List.of(0, 1, 3, 4, 5).forEach(lane -> owners.get(lane).commit(Map.of(partitions.get(lane), 1L)));
+      List.of(0, 1, 3, 4, 5)
+          .forEach(lane -> owners.get(lane).commit(Map.of(partitions.get(lane), 1L)));
       // Successors that had looked before: one aborts, one fences, and two fence at once.
       List.of(2, 3, 4, 4).forEach(lane -> fenceOnce(brokerClient, owners.get(lane).id()));
       brokers.getLast().restart();

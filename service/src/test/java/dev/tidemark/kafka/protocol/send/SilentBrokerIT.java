@@ -101,7 +101,8 @@ class SilentBrokerIT {
   }
 
   /** Returns where the record ends. */
-  private static Map<TopicPartition, Long> write(BrokerClient brokerClient, Transactions owner, String value) {
+  private static Map<TopicPartition, Long> write(
+      BrokerClient brokerClient, Transactions owner, String value) {
     owner.join(List.of(PARTITION), () -> {});
     var batch = owner.number(PARTITION, EncodedBatch.of(Slice.utf8(value)));
     var offsets = new Appends(brokerClient, owner.id(), () -> {}).append(Map.of(PARTITION, batch));
