@@ -8,11 +8,24 @@ public interface LogTail extends AutoCloseable {
   /** Every commit with a position above this one will be delivered. */
   long start();
 
+  /**
+   * What an earlier tail last confirmed, as far as this copy of the source knows, even if the log
+   * from there on is gone. Zero if there is no such record. No other event ever moves it.
+   */
+  default long confirmedBefore() {
+    return 0;
+  }
+
   /** Where the log ended when the tail opened: at or above every position ever delivered. */
   long end();
 
   /** Differs each time that the server is started, which is when its history can have changed. */
   long boot();
+
+  /** As {@link Primary#server}. */
+  default String server() {
+    return "";
+  }
 
   default Timeline timeline() {
     return Timeline.NONE;

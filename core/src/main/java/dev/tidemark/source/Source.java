@@ -35,6 +35,17 @@ public interface Source {
    */
   LogTail tail(String owner);
 
+  /** The latest primary that this process has met or heard of. It asks no server. */
+  default Optional<Primary> latestPrimary() {
+    return Optional.empty();
+  }
+
+  /**
+   * Tells it which primary the pipeline has on record. Connections to those that it replaces are
+   * ended, and new ones refused unless the source has been restored. A repeat changes nothing.
+   */
+  default void expect(Primary recorded) {}
+
   /** For each standby that reads may go to, by its address, a way to open a watch on it. */
   default Map<String, Supplier<StandbyWatch>> standbys(String owner) {
     return Map.of();

@@ -49,6 +49,7 @@ final class Database {
       long pos,
       long txid,
       long confirmed,
+      long confirmedByTail,
       Timeline timeline) {}
 
   final World world;
@@ -70,6 +71,10 @@ final class Database {
   String identity = "first";
   long pos = 100;
   long confirmed = -1;
+
+  /** What a tail last confirmed. It outlasts the log, but not the slot. */
+  long confirmedByTail;
+
   long downUntil;
   int crashes;
   Timeline timeline = new Timeline(1, Map.of());
@@ -150,16 +155,18 @@ final class Database {
     relations.replaceAll(Relation::copy);
   }
 
-  /** Drops the log that nobody has confirmed, and the slot with it. */
+  /** Drops the log that nobody has confirmed. The slot is void, or gone altogether. */
   void expireLog() {
     List.copyOf(connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
     log.clear();
     confirmed = -1;
+    confirmedByTail = pos % 2 == 0 ? confirmedByTail : 0;
   }
 
   Backup backUp() {
     List<Relation> copies = relations.stream().map(Relation::copy).toList();
-    return new Backup(copies, List.copyOf(log.values()), pos, nextTxid, confirmed, timeline);
+    return new Backup(
+        copies, List.copyOf(log.values()), pos, nextTxid, confirmed, confirmedByTail, timeline);
   }
 
   /** About half of all backups stand for a standby that lagged, and is now promoted. */
@@ -172,6 +179,7 @@ final class Database {
     pos = backup.pos();
     nextTxid = backup.txid();
     confirmed = backup.confirmed();
+    confirmedByTail = backup.confirmedByTail();
     timeline = backup.timeline();
     if (backup.txid() % 2 == 0) {
       world.count("promotion");

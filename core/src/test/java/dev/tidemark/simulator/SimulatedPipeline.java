@@ -35,7 +35,7 @@ record SimulatedPipeline(Broker broker, Host host)
     return broker.call(
         host,
         () -> {
-          if (broker.binding == null || broker.binding.epoch() < binding.epoch()) {
+          if (broker.binding == null || binding.supersedes(broker.binding)) {
             broker.binding = binding;
           }
           return broker.binding;

@@ -35,6 +35,7 @@ record SimulatedSource(Database database, Host host) implements Source {
     private final Connection connection;
     private final String identity;
     private final long start;
+    private final long confirmedBefore;
     private final long end;
     private final long boot;
     private final Timeline timeline;
@@ -45,6 +46,8 @@ record SimulatedSource(Database database, Host host) implements Source {
       this.connection = connection;
       List.copyOf(database.connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
       connection.tailing = true;
+      confirmedBefore = database.confirmedByTail;
+      database.confirmedByTail = database.confirmed < 0 ? 0 : confirmedBefore;
       database.confirmed = database.confirmed < 0 ? database.pos : database.confirmed;
       identity = database.identity;
       start = database.confirmed;
@@ -75,6 +78,11 @@ record SimulatedSource(Database database, Host host) implements Source {
     }
 
     @Override
+    public long confirmedBefore() {
+      return confirmedBefore;
+    }
+
+    @Override
     public long end() {
       return end;
     }
@@ -99,6 +107,7 @@ record SimulatedSource(Database database, Host host) implements Source {
     @Override
     public void confirm(long pos) {
       connection.check();
+      database.confirmedByTail = pos > database.confirmed ? pos : database.confirmedByTail;
       database.confirmed = Math.max(database.confirmed, pos);
       database.log.headMap(database.confirmed, true).clear();
     }

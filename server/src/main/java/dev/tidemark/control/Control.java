@@ -123,12 +123,22 @@ public final class Control implements AutoCloseable {
     Catalog.Binding binding =
         (pipeline.exists() ? pipeline.catalog().binding() : Optional.<Catalog.Binding>empty())
             .orElseThrow(() -> new IllegalStateException("no node has read the source's log yet"));
+    source.expect(binding.primary());
     Session session = source.connect(Source.COMMAND);
     try {
       if (!binding.identity().equals(session.identity())) {
         throw new IllegalStateException(
             "the database at %s is not the one that this pipeline follows, at %s"
                 .formatted(source.address(), binding.address()));
+      }
+      if (binding.timeline() != 0
+          && (binding.boot() == 0
+              || source
+                  .latestPrimary()
+                  .filter(now -> now.replaces(binding.primary()))
+                  .isPresent())) {
+        throw new IllegalStateException(
+            "the source has failed over, and no node reads the new primary's log yet");
       }
       return session;
     } catch (RuntimeException e) {

@@ -6,20 +6,20 @@ import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.node.Worker.Role;
 import dev.tidemark.node.Worker.Run;
+import java.util.function.IntSupplier;
 
 /** Runs beside the relay. It restores a lost catalog, and has the relay bind the source anew. */
 final class CatalogWatch {
   private static final long INTERVAL_MILLIS = 2000;
 
-  /** A relay that is just connecting misses a restart, and one that follows needs time to bind. */
-  private static final long RESTART_MILLIS = 20_000;
-
   private final Config config;
   private final Pipeline pipeline;
   private final Runnable restartRelay;
-  private long nextRestartMillis = Long.MIN_VALUE;
+  private final IntSupplier relayEpoch;
 
-  CatalogWatch(Config config, Pipeline pipeline, Runnable restartRelay) {
+  /** {@code relayEpoch} is zero while no relay writes, as one that starts reads the catalog. */
+  CatalogWatch(Config config, Pipeline pipeline, IntSupplier relayEpoch, Runnable restartRelay) {
+    this.relayEpoch = relayEpoch;
     this.config = config;
     this.pipeline = pipeline;
     this.restartRelay = restartRelay;
@@ -38,9 +38,9 @@ final class CatalogWatch {
           "Kafka has lost the tables' former names, by which a renamed table keeps its exclude_columns;"
               + " list those under each table's present name, then run tidemark resnapshot --restore-catalog");
     }
-    Catalog.Binding binding = pipeline.catalog().binding().orElse(null);
-    if (binding != null && binding.isUnknown() && Clock.nowMillis() >= nextRestartMillis) {
-      nextRestartMillis = Clock.nowMillis() + RESTART_MILLIS;
+    int relayed = relayEpoch.getAsInt();
+    int bound = pipeline.catalog().binding().map(Catalog.Binding::epoch).orElse(0);
+    if (relayed != 0 && relayed != bound && relayed == relayEpoch.getAsInt()) {
       restartRelay.run();
     }
   }

@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.cluster.Membership;
 import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Primary;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
@@ -148,6 +149,16 @@ final class Gate implements Source {
   @Override
   public String address() {
     return source.address();
+  }
+
+  @Override
+  public Optional<Primary> latestPrimary() {
+    return source.latestPrimary();
+  }
+
+  @Override
+  public void expect(Primary recorded) {
+    source.expect(recorded);
   }
 
   /** The gate counts only the primary's connections. */

@@ -17,6 +17,16 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   }
 
   @Override
+  public long confirmedBefore() {
+    return tail.confirmedBefore();
+  }
+
+  @Override
+  public String server() {
+    return tail.server();
+  }
+
+  @Override
   public long end() {
     return tail.end();
   }

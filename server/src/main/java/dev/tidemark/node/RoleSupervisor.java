@@ -44,6 +44,7 @@ final class RoleSupervisor {
   private final RoleHealth roleHealth;
   private volatile long leaseEndsMillis;
   private volatile boolean prepared;
+  private volatile int relayEpoch;
   private @Nullable Assignment assignment;
   private @Nullable CoordinatorRoles coordinatorRoles;
 
@@ -136,11 +137,12 @@ final class RoleSupervisor {
 
   private List<Role> roles(Assignment roster) {
     List<Role> roles = new ArrayList<>();
+    roles.add(new PrimaryWatch(pipeline, gates.relay).role());
     if (roster.relay().equals(self)) {
       roles.add(
           new Role(
               RELAY, 0, () -> prepared && gates.relay.hasRoom(), this::relay, gates.relay::abort));
-      roles.add(new CatalogWatch(config, pipeline, gates.relay::abort).role());
+      roles.add(new CatalogWatch(config, pipeline, () -> relayEpoch, gates.relay::abort).role());
     }
     if (coordinatorRoles != null) {
       roles.addAll(coordinatorRoles.roleSupervisor());
@@ -176,7 +178,13 @@ final class RoleSupervisor {
             pipeline.catalog(),
             new NewTablePlacer(config, pipeline.catalog(), pipeline.shards()),
             config.node().spillDirectory());
-    return new Run(relay::step, relay::close);
+    relayEpoch = relay.epoch();
+    return new Run(
+        relay::step,
+        () -> {
+          relayEpoch = 0;
+          relay.close();
+        });
   }
 
   private ShardRunner merger(int shard) {

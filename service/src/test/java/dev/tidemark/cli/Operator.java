@@ -34,6 +34,10 @@ final class Operator implements AutoCloseable {
     Files.writeString(config, toml);
   }
 
+  Path folder() {
+    return folder;
+  }
+
   LocalCluster cluster() {
     return new LocalCluster(folder);
   }

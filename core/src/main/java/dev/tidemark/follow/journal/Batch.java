@@ -43,7 +43,9 @@ public record Batch(
    * @param headPos the furthest transaction that the shard held when the relay began, and {@code
    *     headStamp} is its stamp
    * @param timeline the branch of the source's log; zero if it is not known
-   * @param forkPos if not zero, a failover has undone what the shard held above this position
+   * @param forkPos if not zero, the source may lack what the shard held above this position
+   * @param openedPos where the source's log ended when the relay began; zero if it is not known
+   * @param journaledPos a relay has told the source that every shard durably holds this much
    */
   public record Lineage(
       int epoch,
@@ -52,7 +54,34 @@ public record Batch(
       long headPos,
       long headStamp,
       int timeline,
-      long forkPos) {
+      long forkPos,
+      long openedPos,
+      long journaledPos) {
+    /** As in batches of versions 2 and 3. */
+    public Lineage(
+        int epoch,
+        long boot,
+        long comparedPos,
+        long headPos,
+        long headStamp,
+        int timeline,
+        long forkPos) {
+      this(epoch, boot, comparedPos, headPos, headStamp, timeline, forkPos, 0, 0);
+    }
+
+    public Lineage journaled(long pos) {
+      return new Lineage(
+          epoch,
+          boot,
+          comparedPos,
+          headPos,
+          headStamp,
+          timeline,
+          forkPos,
+          openedPos,
+          Math.max(journaledPos, pos));
+    }
+
     /** For a log that has no timelines. */
     public Lineage(int epoch, long boot, long comparedPos, long headPos, long headStamp) {
       this(epoch, boot, comparedPos, headPos, headStamp, 0, 0);

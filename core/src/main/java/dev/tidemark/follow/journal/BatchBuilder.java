@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * batch    = lineage | floor | from.pos | from.entries | to.pos | to.entries | stamp
  *            | previous.pos | previous.stamp | entry*
  * lineage  = epoch | boot | compared pos | head pos | head stamp | timeline | fork pos
+ *            | opened pos | journaled pos
  * begin    = 1 | pos | txid | commit time
  * row      = 2 | number | relation | layout: 4 | sized before | sized after
  * truncate = 3 | number | relation
@@ -23,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * commit   = 6
  * </pre>
  *
- * <p>Version 2 had no previous transaction, and version 1 also no timeline and no fork position.
+ * <p>Version 3 had no opened and no journaled position. Version 2 also had no previous transaction,
+ * and version 1 no timeline and no fork position.
  */
 public final class BatchBuilder {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final int DESCRIPTION_VERSION = 1;
   static final int BEGIN = 1;
   static final int ROW = 2;
@@ -93,7 +95,9 @@ public final class BatchBuilder {
             lineage.headPos(),
             lineage.headStamp(),
             lineage.timeline(),
-            lineage.forkPos())
+            lineage.forkPos(),
+            lineage.openedPos(),
+            lineage.journaledPos())
         .forEach(header::writeVarLong);
     LongStream.of(floor, from.pos(), from.entries(), to.pos(), to.entries(), stamp)
         .forEach(header::writeVarLong);

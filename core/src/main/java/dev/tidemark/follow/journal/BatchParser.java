@@ -37,7 +37,9 @@ public final class BatchParser {
             in.readVarLong(),
             in.readVarLong(),
             hasTimeline ? (int) in.readVarLong() : 0,
-            hasTimeline ? in.readVarLong() : 0);
+            hasTimeline ? in.readVarLong() : 0,
+            version > 3 ? in.readVarLong() : 0,
+            version > 3 ? in.readVarLong() : 0);
     long floor = in.readVarLong();
     Cursor from = new Cursor(in.readVarLong(), in.readVarLong());
     Cursor to = new Cursor(in.readVarLong(), in.readVarLong());

@@ -1,9 +1,12 @@
 package dev.tidemark.follow.journal;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
+import dev.tidemark.source.Primary;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +23,7 @@ public interface Catalog {
   Optional<Binding> binding();
 
   /**
-   * Returns the binding in force: this one, unless its epoch or a higher one was taken. It always
+   * Returns the binding in force: this one, if it {@link Binding#supersedes} the last. It always
    * writes, so neither it nor a later call can be answered by a replica that was behind before it.
    */
   Binding bind(Binding binding);
@@ -72,8 +75,42 @@ public interface Catalog {
     return Stream.concat(buried, live.stream()).toList();
   }
 
-  /** The source at this address, with this identity, is in its {@code epoch}th history. */
-  record Binding(String address, String identity, int epoch) {
+  /**
+   * The source at this address, with this identity, is in its {@code epoch}th history.
+   *
+   * @param revision counts the changes within the epoch
+   * @param timeline the latest that any node has met, on {@code server}; zero if none is on record
+   * @param boot the run of the source that a relay has last shown to have this history; else zero
+   * @param provedPos if not zero, that run is only known to share the earlier log up to here
+   */
+  record Binding(
+      String address,
+      String identity,
+      int epoch,
+      int revision,
+      int timeline,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String server,
+      long boot,
+      long provedPos) {
+    public Binding(String address, String identity, int epoch) {
+      this(address, identity, epoch, 0, 0, "", 0, 0);
+    }
+
+    /** Of two changes to the same binding, the first stands. */
+    public boolean supersedes(Binding other) {
+      return epoch != other.epoch ? epoch > other.epoch : revision > other.revision;
+    }
+
+    public Primary primary() {
+      return new Primary(identity, timeline, server);
+    }
+
+    /** After a failover to this primary, whose log no relay has compared yet. */
+    public Binding failedOverTo(Primary next) {
+      return new Binding(
+          address, identity, epoch, revision + 1, next.timeline(), next.server(), 0, 0);
+    }
+
     /** Stands in for a binding that was lost. The next relay begins a new epoch above it. */
     public static Binding unknown(int epoch) {
       return new Binding("", "", epoch);

@@ -14,6 +14,12 @@ public final class Epochs {
     return Math.addExact(epoch, HISTORIES);
   }
 
+  /** An epoch above both of these, in a history that neither has. */
+  public static int afterRestore(int one, int other) {
+    int history = Math.max(one % HISTORIES, other % HISTORIES) + 1;
+    return Math.max(one, other) / HISTORIES * HISTORIES + history;
+  }
+
   public static boolean shareHistory(int one, int other) {
     return one % HISTORIES == other % HISTORIES;
   }

@@ -11,6 +11,9 @@ public final class Sequencer {
     /** The log above {@code from} and up to {@code to} is lost. It may end an open transaction. */
     void gap(long from, long to);
 
+    /** Kafka has gone back in time. What is passed over next may have been emitted once. */
+    default void journalLost(int epoch) {}
+
     /** The source has another history, which goes on from this position. */
     void restart(int epoch, long pos);
 
@@ -111,20 +114,31 @@ public final class Sequencer {
     epoch = newEpoch;
   }
 
-  /** Moves over what lies before the batch, unless a relay can still send it. */
+  /**
+   * Moves over what lies before the batch, unless a relay can still send it. A merger that cannot
+   * know what was made of the log before also passes over all that is older than the relay, as that
+   * may have been emitted, or hold marks that go by a catalog which is gone.
+   */
   private boolean skipTo(Batch batch, Listener listener) {
-    Cursor resume = Cursor.after(batch.from().pos());
-    if (batch.lineage().epoch() > epoch) {
-      listener.restart(batch.lineage().epoch(), resume.pos());
-    } else if (Cursor.after(batch.floor()).compareTo(cursor) > 0) {
-      long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
-      long forkPos = batch.lineage().forkPos();
-      listener.gap(forkPos == 0 ? reached : Math.min(reached, forkPos), resume.pos());
-    } else {
+    Batch.Lineage lineage = batch.lineage();
+    boolean restarts = lineage.epoch() > epoch;
+    boolean lost = Cursor.after(lineage.journaledPos()).compareTo(cursor) > 0;
+    long resumePos = Math.max(batch.from().pos(), restarts || lost ? lineage.openedPos() : 0);
+    if (!restarts && Cursor.after(batch.floor()).compareTo(cursor) <= 0) {
       return false;
     }
-    epoch = batch.lineage().epoch();
-    cursor = resume;
+    if (lost && epoch != 0) {
+      listener.journalLost(epoch);
+    }
+    if (restarts) {
+      listener.restart(lineage.epoch(), resumePos);
+    } else {
+      long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
+      long forkPos = lineage.forkPos();
+      listener.gap(forkPos == 0 ? reached : Math.min(reached, forkPos), resumePos);
+    }
+    epoch = lineage.epoch();
+    cursor = Cursor.after(resumePos);
     last = null;
     return true;
   }

@@ -21,6 +21,7 @@ final class Batcher {
   private final List<Feed> inTransaction = new ArrayList<>();
 
   private long floor;
+  private long journaledPos;
   private @Nullable Feed latest;
   private long latestNumber;
 
@@ -64,6 +65,7 @@ final class Batcher {
 
   void confirmed(long pos) {
     floor = pos;
+    journaledPos = pos;
   }
 
   void begin(Entry.Begin begin) {
@@ -121,7 +123,8 @@ final class Batcher {
   }
 
   private void send(Feed feed, Cursor to, long stamp) {
-    outbox.append(feed.shard, feed.builder.finish(feed.lineage, floor, feed.from, to, stamp), to);
+    Batch.Lineage lineage = feed.lineage.journaled(journaledPos);
+    outbox.append(feed.shard, feed.builder.finish(lineage, floor, feed.from, to, stamp), to);
     feed.from = to;
   }
 }

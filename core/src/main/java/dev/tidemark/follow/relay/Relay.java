@@ -28,6 +28,7 @@ public final class Relay implements AutoCloseable {
 
   private final Outbox outbox;
   private final LogTail tail;
+  private final int epoch;
   private final Batcher batcher;
   private final LogListener router;
   private final Deque<Round> rounds = new ArrayDeque<>();
@@ -64,6 +65,7 @@ public final class Relay implements AutoCloseable {
     long start;
     try {
       RestoreDetector history = new RestoreDetector(catalog, journal);
+      history.primary().ifPresent(source::expect);
       opened = source.tail(owner);
       Catalog.Binding binding = history.open(source.address(), opened);
       if (history.compare(binding, opened)) {
@@ -76,6 +78,7 @@ public final class Relay implements AutoCloseable {
       }
       tail = opened;
       start = history.start(binding, tail);
+      epoch = history.accept(binding, tail).epoch();
       batcher = new Batcher(outbox, history.lineages(binding, tail), start, splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.
       List<Catalog.Route> routes = catalog.routes();
@@ -93,6 +96,11 @@ public final class Relay implements AutoCloseable {
     flushedPos = start;
     roundPos = start;
     durablePos = start;
+  }
+
+  /** The epoch in which it writes. It must start over if the catalog has another. */
+  public int epoch() {
+    return epoch;
   }
 
   /** Does a slice of work, waiting briefly if there is none. */

@@ -8,6 +8,7 @@ import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Primary;
 import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * Notices that the source no longer has the log that the journal was made from, because it was
@@ -27,6 +29,11 @@ import java.util.TreeMap;
  * that position. Nothing is sent before that is known, as it could fill a hole in the journal with
  * another history's changes. The journal is read before the tail opens, so that another relay's
  * newer batches cannot make the source look short.
+ *
+ * <p>If a restarted source cannot send those transactions again, only two things vouch for it: a
+ * timeline that descends from the journal's, or its record of what a relay confirmed. The gap then
+ * begins no later than that record. With neither, it looks just like a restored backup, and is
+ * taken for one.
  *
  * <p>A failover that lost commits is told apart by its timeline, which says where the two logs
  * part. Positions may not fall within an epoch, so the new log is passed over up to the journal's
@@ -41,65 +48,33 @@ final class RestoreDetector {
    */
   private static final long OVERTAKE_MICROS = 30_000_000;
 
-  /**
-   * A shard's furthest transaction, and what its last batch says of the source's run. A batch that
-   * only repeats passes on the head that it knew.
-   */
-  private record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
-    static final Head NONE = new Head(0, 0, 0, 0, 0);
-
-    static Head of(Batch batch) {
-      Batch.Lineage lineage = batch.lineage();
-      boolean further = batch.to().pos() > lineage.headPos();
-      return new Head(
-          further ? batch.to().pos() : lineage.headPos(),
-          further ? batch.stamp() : lineage.headStamp(),
-          lineage.boot(),
-          lineage.comparedPos(),
-          lineage.timeline());
-    }
-
-    /** Where the tail's log parts from the one that has this head; zero if it has the head too. */
-    long forkPos(LogTail tail) {
-      long fork = tail.timeline().forks().getOrDefault(timeline, Long.MAX_VALUE);
-      return fork < pos ? fork : 0;
-    }
-
-    /** Only a head that the tail sends again can have been compared. */
-    Batch.Lineage lineage(int epoch, LogTail tail, boolean forked) {
-      long comparedNow = pos > tail.start() && !forked ? pos : 0;
-      return new Batch.Lineage(
-          epoch,
-          tail.boot(),
-          boot == tail.boot() ? comparedPos : comparedNow,
-          pos,
-          stamp,
-          tail.timeline().id(),
-          forkPos(tail));
-    }
-  }
-
   private final List<Head> heads = new ArrayList<>();
   private final Set<Long> boots = new HashSet<>();
   private final Catalog catalog;
   private final Optional<Catalog.Binding> bound;
   private final NavigableMap<Long, Long> expectedStamps = new TreeMap<>();
   private List<Head> undone = List.of();
+  private int journalEpoch;
+  private long provedPos;
 
   RestoreDetector(Catalog catalog, JournalWriter journal) {
     this.catalog = catalog;
     this.bound = catalog.binding();
     for (int shard = 0; shard < journal.shards(); shard++) {
+      Optional<Batch> any = journal.last(shard).flatMap(BatchParser::parseIfIntact);
+      journalEpoch = Math.max(journalEpoch, any.map(batch -> batch.lineage().epoch()).orElse(0));
       Optional<Batch> last =
-          journal
-              .last(shard)
-              .flatMap(BatchParser::parseIfIntact)
-              .filter(batch -> Epochs.shareHistory(batch.lineage().epoch(), epoch()));
+          any.filter(batch -> Epochs.shareHistory(batch.lineage().epoch(), epoch()));
       last.ifPresent(batch -> boots.add(batch.lineage().boot()));
-      Head head = last.map(Head::of).orElse(Head.NONE);
-      heads.add(head);
-      expectedStamps.put(head.pos(), head.stamp());
+      heads.add(last.map(Head::of).orElse(Head.NONE));
     }
+  }
+
+  /** The latest primary on record. A binding of 0.4.0 has none, but its journal has a timeline. */
+  Optional<Primary> primary() {
+    int relayed = heads.stream().mapToInt(Head::timeline).max().orElse(0);
+    return bound.map(binding ->
+        binding.timeline() == 0 ? new Primary(binding.identity(), relayed, "") : binding.primary());
   }
 
   /** What each shard's batches are to say about their history. */
@@ -107,38 +82,106 @@ final class RestoreDetector {
     return heads.stream()
         .map(head ->
             (Epochs.shareHistory(binding.epoch(), epoch()) ? head : Head.NONE)
-                .lineage(binding.epoch(), tail, !undone.isEmpty()))
+                .lineage(binding.epoch(), tail, !undone.isEmpty(), provedPos))
         .toList();
   }
 
-  /** Returns the binding under which this tail may be relayed. */
+  /** Returns the binding under which this tail may be compared, and then relayed. */
   Catalog.Binding open(String address, LogTail tail) {
     Catalog.Binding binding = bound.orElse(null);
-    boolean same =
-        binding != null && (binding.isUnknown() || binding.identity().equals(tail.identity()));
     if (binding != null && !binding.admits(address, tail.identity())) {
       throw new WrongSourceException(binding.address(), address);
     }
-    undone = heads.stream().filter(head -> same && head.forkPos(tail) != 0).toList();
-    if (!undone.isEmpty()) {
-      expectedStamps.clear();
+    // What was read may be out of date by now, and must then not begin an epoch.
+    bound.ifPresent(this::bind);
+    if (binding == null || !mayContinue(binding, tail)) {
+      return beginEpoch(address, tail, epoch());
     }
-    if (binding != null && same && expectedStamps.higherKey(tail.end()) == null) {
-      expectedStamps.headMap(tail.start(), true).clear();
-      // An unknown binding means that the catalog was lost and rebuilt, so it may lack routes, and
-      // a table's changes would be dropped without a trace. A new epoch has every table repaired.
-      return bind(
-          binding.isUnknown()
-              ? new Catalog.Binding(address, tail.identity(), Epochs.renewed(epoch()))
-              : binding);
+    undone = heads.stream().filter(head -> head.forkPos(tail) != 0).toList();
+    heads.stream()
+        .filter(head -> head.pos() > tail.start() && head.forkPos(tail) == 0)
+        .forEach(head -> expectedStamps.put(head.pos(), head.stamp()));
+    if (binding.boot() == tail.boot()) {
+      provedPos = binding.provedPos();
+    } else if (!heads.stream().allMatch(head -> isProved(head, tail))) {
+      provedPos = tail.confirmedBefore();
     }
-    expectedStamps.clear();
-    return bind(new Catalog.Binding(address, tail.identity(), epoch() + 1));
+    // An unknown binding means that the catalog was lost and rebuilt, so it may lack routes, and
+    // a table's changes would be dropped without a trace. A new epoch has every table repaired.
+    int epoch = binding.isUnknown() ? Epochs.renewed(epoch()) : epoch();
+    return revise(binding, address, epoch, tail, binding.boot(), binding.provedPos());
+  }
+
+  /** Records that this run has passed every comparison, as the proof may not be there later. */
+  Catalog.Binding accept(Catalog.Binding binding, LogTail tail) {
+    return revise(binding, binding.address(), binding.epoch(), tail, tail.boot(), provedPos);
+  }
+
+  /** Whether the source has the journal's history, unless its stamps say otherwise. */
+  private boolean mayContinue(Catalog.Binding binding, LogTail tail) {
+    boolean same = binding.isUnknown() || binding.identity().equals(tail.identity());
+    return same
+        && journalEpoch <= binding.epoch()
+        && heads.stream().allMatch(head -> mayHave(tail, head, binding));
+  }
+
+  private boolean mayHave(LogTail tail, Head head, Catalog.Binding binding) {
+    if (head.isForeignTo(tail) || (head.forkPos(tail) == 0 && head.pos() > tail.end())) {
+      return false;
+    }
+    return binding.boot() == tail.boot()
+        || isProved(head, tail)
+        || (!head.equals(Head.NONE) && tail.confirmedBefore() != 0);
+  }
+
+  /**
+   * A log that has one head has the earlier ones too. A shard with no head may have come any
+   * distance, so only a run that has been relayed before is known to have its changes.
+   */
+  private boolean isProved(Head head, LogTail tail) {
+    if (head.equals(Head.NONE)) {
+      return boots.contains(tail.boot());
+    }
+    return head.isAncestorOf(tail)
+        || heads.stream()
+            .filter(other -> other.pos() >= head.pos() && other.forkPos(tail) == 0)
+            .anyMatch(other -> other.boot() == tail.boot() || other.pos() > tail.start());
+  }
+
+  /** The epoch is above any in the journal, which a catalog that has gone back may not know of. */
+  private Catalog.Binding beginEpoch(String address, LogTail tail, int lastEpoch) {
+    int epoch = Epochs.afterRestore(lastEpoch, journalEpoch);
+    return bind(
+        new Catalog.Binding(
+            address,
+            tail.identity(),
+            epoch,
+            0,
+            tail.timeline().id(),
+            tail.server(),
+            tail.boot(),
+            0));
+  }
+
+  private Catalog.Binding revise(
+      Catalog.Binding last, String address, int epoch, LogTail tail, long boot, long proved) {
+    IntFunction<Catalog.Binding> next =
+        revision ->
+            new Catalog.Binding(
+                address,
+                tail.identity(),
+                epoch,
+                revision,
+                tail.timeline().id(),
+                tail.server(),
+                boot,
+                proved);
+    return next.apply(last.revision()).equals(last) ? last : bind(next.apply(last.revision() + 1));
   }
 
   private Catalog.Binding bind(Catalog.Binding next) {
     if (!catalog.bind(next).equals(next)) {
-      throw new SourceException("another relay bound the source first");
+      throw new SourceException("another node bound the source first");
     }
     return next;
   }
@@ -151,7 +194,7 @@ final class RestoreDetector {
     if (expectedStamps.isEmpty() || boots.equals(Set.of(tail.boot()))) {
       return false;
     }
-    LogListener comparer = new BeginListener(begin -> check(binding, begin));
+    LogListener comparer = new BeginListener(begin -> check(binding, tail, begin));
     while (!expectedStamps.isEmpty()) {
       tail.poll(comparer, WAIT_MILLIS);
     }
@@ -173,7 +216,7 @@ final class RestoreDetector {
           if (begin.pos() > furthest.forkPos(tail) && begin.pos() <= furthest.pos()) {
             promotedMicros[0] = Math.min(promotedMicros[0], begin.commitMicros());
             if (begin.commitMicros() - promotedMicros[0] > OVERTAKE_MICROS) {
-              throw restored(binding);
+              throw restored(binding, tail);
             }
           }
         });
@@ -183,18 +226,18 @@ final class RestoreDetector {
     return reached[0];
   }
 
-  private void check(Catalog.Binding binding, Entry.Begin begin) {
+  private void check(Catalog.Binding binding, LogTail tail, Entry.Begin begin) {
     if (expectedStamps.isEmpty() || begin.pos() < expectedStamps.firstKey()) {
       return;
     }
     if (!Map.entry(begin.pos(), begin.stamp()).equals(expectedStamps.pollFirstEntry())) {
-      throw restored(binding);
+      throw restored(binding, tail);
     }
   }
 
   /** Begins a new epoch, in which the next relay starts. */
-  private SourceException restored(Catalog.Binding binding) {
-    catalog.bind(new Catalog.Binding(binding.address(), binding.identity(), binding.epoch() + 1));
+  private SourceException restored(Catalog.Binding binding, LogTail tail) {
+    beginEpoch(binding.address(), tail, binding.epoch());
     return new SourceException("the source was restored; every table will be copied again");
   }
 

@@ -74,6 +74,11 @@ final class Router implements LogListener {
   public void mark(Slice bytes) {
     number++;
     Mark mark = Mark.decode(bytes);
+    if (mark instanceof Mark.ForTable one
+        && one.placement().shards().stream().anyMatch(shard -> shard >= allShards.length)) {
+      // An earlier pipeline of this name has left it in the log.
+      return;
+    }
     if (mark instanceof Mark.Start start) {
       routes.add(start.capture().shape().relation(), start.placement());
       starts = true;

@@ -170,7 +170,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   public void restart(int epoch, long pos) {
     events.interrupted(
         lanes.all().size(),
-        "the source was restored or replaced, and its positions have gone back",
+        "the source was restored or replaced, or cannot show that it was not",
         "truncated and copied again");
     // A successor that finds uncommitted records goes on from the highest position among them.
     // After a restore positions fall, so these records must wait for a transaction.
@@ -178,7 +178,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     refusals.clear();
     shard.committedPos = 0;
     shard.epoch = epoch;
-    interrupt(pos, pos, LaneState.Damage.RESTORED);
+    // Nothing says where the two histories part, so any change of the new one may lack its event.
+    interrupt(0, pos, LaneState.Damage.RESTORED);
   }
 
   @Override
@@ -189,6 +190,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   }
 
   /** Journal that was, or may have been, merged before is gone. */
+  @Override
   public void journalLost(int epoch) {
     // A replay cannot go on from here, so this is news even during one.
     events.mute(false);

@@ -32,10 +32,22 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   private Batch.Lineage last = new Batch.Lineage(1, 1, 0, 0, 0);
 
   /** The second run of a source, whose log has one transaction, at the journal's head. */
-  private record Tail(long start, long txid, String identity, long end, long boot)
+  private record Tail(
+      long start,
+      long txid,
+      String identity,
+      long end,
+      long boot,
+      long confirmedBefore,
+      Timeline timeline)
       implements LogTail {
     Tail(long start, long txid) {
-      this(start, txid, "identity", 300, 2);
+      this(start, txid, "identity", 300, 2, 0, Timeline.NONE);
+    }
+
+    /** Its slot has just been made, above the journal's head. */
+    static Tail withNewSlot(long boot, long confirmedBefore, Timeline timeline) {
+      return new Tail(250, HEAD_TXID, "identity", 300, boot, confirmedBefore, timeline);
     }
 
     @Override
@@ -129,15 +141,85 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     assertThat(binding.epoch()).isEqualTo(2);
   }
 
+  @Test
+  void aRestartedSourceWithNoSlotIsTakenForARestoredBackup() {
+    assertThat(relay(Tail.withNewSlot(2, 0, Timeline.NONE)).epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void aSlotThatIsLostWithinOneRunIsNoRestore() {
+    assertThat(relay(Tail.withNewSlot(1, 0, Timeline.NONE)))
+        .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos)
+        .containsExactly(1, 0L);
+  }
+
+  @Test
+  void aVoidSlotVouchesForTheLogUpToItsPositionEvenIfItsRelayDies() {
+    for (long confirmedBefore : new long[] {180, 0}) {
+      assertThat(relay(Tail.withNewSlot(2, confirmedBefore, Timeline.NONE)))
+          .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos)
+          .containsExactly(1, 180L);
+    }
+  }
+
+  @Test
+  void aTimelineThatDescendsFromTheHeadsNeedsNoSlot() {
+    last = new Batch.Lineage(1, 1, 0, 0, 0, 2, 0);
+
+    assertThat(relay(Tail.withNewSlot(2, 0, new Timeline(3, Map.of(1, 150L, 2, 220L)))))
+        .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos)
+        .containsExactly(1, 0L);
+  }
+
+  @Test
+  void aSiblingTimelineBeginsAnEpoch() {
+    last = new Batch.Lineage(1, 1, 0, 0, 0, 2, 0);
+
+    assertThat(relay(Tail.withNewSlot(2, 140, new Timeline(3, Map.of(1, 150L)))).epoch())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void anEmptyJournalVouchesOnlyForTheRunThatWasRelayed() {
+    relay(Tail.withNewSlot(1, 0, Timeline.NONE));
+    last = null;
+
+    assertThat(relay(Tail.withNewSlot(1, 0, Timeline.NONE)).epoch()).isEqualTo(1);
+    assertThat(relay(new Tail(100, HEAD_TXID)).epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void anEpochThatOnlyTheJournalKnowsIsNotUsedAgain() {
+    last = new Batch.Lineage(3, 1, 0, 0, 0);
+
+    assertThat(relay(Tail.withNewSlot(1, 0, Timeline.NONE)).epoch()).isEqualTo(4);
+  }
+
+  @Test
+  void aSourceThatHasMovedMayBeReplacedAtItsNewAddress() {
+    new RestoreDetector(this, this).open("moved", new Tail(100, HEAD_TXID));
+    Tail upgraded = new Tail(100, HEAD_TXID, "another", 300, 3, 0, Timeline.NONE);
+
+    assertThat(new RestoreDetector(this, this).open("moved", upgraded).epoch()).isEqualTo(2);
+  }
+
   private long comparedPos(Tail tail) {
+    return relay(tail).comparedPos();
+  }
+
+  private Batch.Lineage relay(Tail tail) {
     RestoreDetector history = new RestoreDetector(this, this);
     Binding bound = history.open("address", tail);
     history.compare(bound, tail);
-    return history.lineages(bound, tail).getFirst().comparedPos();
+    history.accept(bound, tail);
+    return history.lineages(bound, tail).getFirst();
   }
 
   @Override
   public Optional<Slice> last(int shard) {
+    if (last == null) {
+      return Optional.empty();
+    }
     Cursor head = Cursor.after(HEAD_POS);
     return Optional.of(
         Slice.of(
@@ -157,7 +239,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Override
   public Binding bind(Binding wanted) {
-    binding = wanted;
+    binding = wanted.supersedes(binding) ? wanted : binding;
     return binding;
   }
 

@@ -127,6 +127,17 @@ class StoredFormatsTest {
   }
 
   @Test
+  void aSavedBatchKeepsItsOpenedAndJournaledPositions() {
+    byte[] saved =
+        HexFormat.of()
+            .parseHex(
+                "04010203040506070b0c5a5fffffffffffffffff7f64ffffffffffffffff7f08090a6dfb0ce4");
+
+    assertThat(BatchParser.parse(Slice.of(saved)).lineage())
+        .isEqualTo(new Batch.Lineage(1, 2, 3, 4, 5, 6, 7, 11, 12));
+  }
+
+  @Test
   void aSavedCheckpointResumesItsCopy() throws IOException {
     Checkpoint saved = Checkpoint.decode(sample("checkpoint-1.bin"));
 
@@ -227,13 +238,13 @@ class StoredFormatsTest {
   @Test
   void noiseBehindARightChecksumIsParsedOrReported() {
     Random random = new Random(1);
-    byte[] body = Envelope.open("a batch", 3, Slice.of(batch())).toArray();
+    byte[] body = Envelope.open("a batch", 4, Slice.of(batch())).toArray();
     int reported = 0;
     for (int round = 0; round < 5000; round++) {
       byte[] noisy = body.clone();
       noisy[random.nextInt(noisy.length)] = (byte) random.nextInt();
       try {
-        BatchParser.parse(Slice.of(Envelope.seal(3, Slice.of(noisy))));
+        BatchParser.parse(Slice.of(Envelope.seal(4, Slice.of(noisy))));
       } catch (DamagedDataException e) {
         reported++;
       }

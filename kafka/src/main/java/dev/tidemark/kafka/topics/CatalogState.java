@@ -91,7 +91,7 @@ final class CatalogState {
 
   void apply(CatalogRecord record) {
     Binding offered = record.binding();
-    if (offered != null && (binding == null || offered.epoch() > binding.epoch())) {
+    if (offered != null && (binding == null || offered.supersedes(binding))) {
       if (binding != null && !Epochs.shareHistory(binding.epoch(), offered.epoch())) {
         forgetRelations();
       }

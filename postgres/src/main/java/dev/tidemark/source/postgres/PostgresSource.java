@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import dev.tidemark.source.LogTail;
+import dev.tidemark.source.Primary;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
@@ -68,6 +69,16 @@ public final class PostgresSource implements Source {
     return database.orClose(() ->
         new PostgresTail(
             database, installation, options, () -> connector.open(owner), lastingErrors));
+  }
+
+  @Override
+  public Optional<Primary> latestPrimary() {
+    return connector.primary().latest();
+  }
+
+  @Override
+  public void expect(Primary recorded) {
+    connector.primary().expect(recorded);
   }
 
   @Override

@@ -67,7 +67,7 @@ class ServerChecksIT {
       long pos = database.log().through(mark).getLast().pos();
 
       database.log().tail().confirm(pos);
-      database.await("confirmed_flush_lsn - '0/0' = " + pos + " FROM pg_replication_slots");
+      database.await("confirmed_flush_lsn - '0/0' = " + (pos - 1) + " FROM pg_replication_slots");
       database.execute("SELECT pg_sleep(0.1)");
       assertThat(database.query("SELECT sync_state FROM pg_stat_replication")).isEqualTo("async");
     } finally {

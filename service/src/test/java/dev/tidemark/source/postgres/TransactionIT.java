@@ -196,7 +196,7 @@ class TransactionIT {
     database.session().mark(List.of(mark));
     long pos = database.log().through(mark).getLast().pos();
     database.log().tail().confirm(pos);
-    database.await("confirmed_flush_lsn - '0/0' = " + pos + " FROM pg_replication_slots");
+    database.await("confirmed_flush_lsn - '0/0' = " + (pos - 1) + " FROM pg_replication_slots");
     database.log().close();
     database.forgetLog();
   }

@@ -44,6 +44,7 @@ public final class PostgresTail implements LogTail {
   private final Names names;
   private final String identity;
   private final long start;
+  private final long confirmedBefore;
   private final long end;
   private final long boot;
   private final Timeline timeline;
@@ -70,7 +71,10 @@ public final class PostgresTail implements LogTail {
     names = installation.names();
     identity = database.identity();
     String guard = installation.ensure(database);
-    start = takeSlot(guard);
+    ReplicationSlot slot = new ReplicationSlot(database, names);
+    slot.evict();
+    confirmedBefore = slot.confirmedByRelay();
+    start = takeSlot(slot, guard);
     letStandbysCopySlot();
     confirmed = start;
     timeline = Timelines.read(database);
@@ -117,6 +121,16 @@ public final class PostgresTail implements LogTail {
   }
 
   @Override
+  public long confirmedBefore() {
+    return confirmedBefore;
+  }
+
+  @Override
+  public String server() {
+    return database.url().address();
+  }
+
+  @Override
   public long end() {
     return end;
   }
@@ -154,7 +168,7 @@ public final class PostgresTail implements LogTail {
   public void confirm(long pos) {
     if (pos > confirmed) {
       confirmed = pos;
-      report(pos, false);
+      report(ReplicationSlot.signed(pos), false);
       // The slot keeps the position. A client that claims none is never a synchronous standby,
       // whatever synchronous_standby_names becomes while it is connected.
       report(0, false);
@@ -174,9 +188,7 @@ public final class PostgresTail implements LogTail {
   }
 
   /** Returns the position to start from. */
-  private long takeSlot(String guard) {
-    ReplicationSlot slot = new ReplicationSlot(database, names);
-    slot.evict();
+  private long takeSlot(ReplicationSlot slot, String guard) {
     boolean guarded = database.test(names.sql("SELECT @name@.accepted_guard() = ?"), guard);
     OptionalLong position = slot.position();
     if (position.isPresent() && guarded) {

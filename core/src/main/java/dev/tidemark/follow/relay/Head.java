@@ -1,0 +1,60 @@
+package dev.tidemark.follow.relay;
+
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.source.LogTail;
+
+/**
+ * A shard's furthest transaction, and what its last batch says of the source's run. A batch that
+ * only repeats passes on the head that it knew.
+ */
+record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
+  static final Head NONE = new Head(0, 0, 0, 0, 0);
+
+  static Head of(Batch batch) {
+    Batch.Lineage lineage = batch.lineage();
+    boolean further = batch.to().pos() > lineage.headPos();
+    return new Head(
+        further ? batch.to().pos() : lineage.headPos(),
+        further ? batch.stamp() : lineage.headStamp(),
+        lineage.boot(),
+        lineage.comparedPos(),
+        lineage.timeline());
+  }
+
+  /** Whether the tail's server was promoted from this head's timeline, or from a later one. */
+  boolean isAncestorOf(LogTail tail) {
+    return tail.timeline().forks().containsKey(timeline);
+  }
+
+  /** Whether the tail's timeline neither is this head's, nor descends from it. */
+  boolean isForeignTo(LogTail tail) {
+    return timeline != 0 && timeline != tail.timeline().id() && !isAncestorOf(tail);
+  }
+
+  /** Where the tail's log parts from the one that has this head; zero if it has the head too. */
+  long forkPos(LogTail tail) {
+    long fork = tail.timeline().forks().getOrDefault(timeline, Long.MAX_VALUE);
+    return fork < pos ? fork : 0;
+  }
+
+  /**
+   * Only a head that the tail sends again can have been compared.
+   *
+   * @param provedPos as {@code Catalog.Binding#provedPos}
+   */
+  Batch.Lineage lineage(int epoch, LogTail tail, boolean forked, long provedPos) {
+    boolean sameRun = boot == tail.boot();
+    long comparedNow = pos > tail.start() && !forked ? pos : 0;
+    long doubtPos = !sameRun && provedPos < pos ? provedPos : 0;
+    return new Batch.Lineage(
+        epoch,
+        tail.boot(),
+        sameRun ? comparedPos : comparedNow,
+        pos,
+        stamp,
+        tail.timeline().id(),
+        doubtPos != 0 ? doubtPos : forkPos(tail),
+        tail.end(),
+        tail.confirmedBefore());
+  }
+}

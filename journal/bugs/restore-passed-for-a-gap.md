@@ -1,0 +1,15 @@
+# A restore passed for an ordinary gap
+
+**Found by** an outside tester of restores.
+
+**Seen.** After a restore from a base backup, or a failover to a sibling timeline, the gap began at the old head. An undone commit had its event outside it, and a new commit had none. Writes between a `pg_upgrade` and the first node lay in no gap either.
+
+**Cause.** With no slot there was no transaction to compare, and that counted as a match. So did a timeline that the history did not list.
+
+**Fix.** A restarted source continues the epoch only if it sends the journal's last transaction again, descends from its timeline, or still has the slot that a relay confirmed. In the last case the gap begins at that position. The verdict is kept in the binding, as the old slot is then replaced. A new epoch's gap begins at 0.
+
+**Turned down.** A record in the database of how far each run had come would tell those two apart, but needs a write with every heartbeat, and is still in doubt after the last one.
+
+**Cost.** A slot that is dropped by hand, together with a restart of the server, now costs a `truncate`. A slot or log that is lost alone still costs a gap.
+
+**Test.** `RestoreDetectorTest` and `OtherHistoryTest`.

@@ -1,0 +1,16 @@
+# A restored Kafka gave old seqs to other records
+
+**Found by** an outside tester of restores.
+
+**Seen.** The broker's folder was put back from a cold copy. The nodes announced a plain gap and numbered on, so ten seqs came again with other content, and a mirror dropped them as resends.
+
+**Cause.** A slot that lay beyond the journal was always taken for a new one.
+
+**Fix.** A relay confirms one byte less than a commit's end. That skips the same commits, but no new or hand-advanced slot has an odd position, so the slot itself says that a relay put it there, also on a standby and once its log is gone.
+Each batch carries that position. A merger whose cursor lies below it treats the journal as lost: `seq` jumps at a `truncate`, and the log up to the relay's start is passed over, as it may have been emitted.
+
+**Turned down.** A truncate for every slot beyond the journal would punish a lost slot. Judging in the relay fails, as a shard's last batch can be a late one of a replaced relay.
+
+**Cost.** Journal batches have version 4. A `debezium` table needs `resnapshot --fresh` after such a restore. The slot is the only witness: if it is dropped too, or the source is restored as well, the loss goes unnoticed. The test store has no such mark on its cursors.
+
+**Test.** `OtherHistoryTest` and `WentBackIT`.

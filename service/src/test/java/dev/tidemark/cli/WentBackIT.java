@@ -1,0 +1,143 @@
+package dev.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.config.Sources;
+import dev.tidemark.local.Ports;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.Source;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Kafka's disk is put back to an older copy, or is lost, while the source keeps its slot. */
+class WentBackIT {
+  private final PostgresServer source = PostgresServer.start();
+  private final String bootstrap = Ports.freeAddress();
+  @TempDir private Path directory;
+  private Operator operator;
+
+  @BeforeEach
+  void start() throws IOException {
+    source.execute(
+        "CREATE TABLE ledger (number int)",
+        "ALTER TABLE ledger REPLICA IDENTITY FULL",
+        "INSERT INTO ledger VALUES (0)");
+    operator = new Operator(directory);
+    configure(2);
+    up();
+  }
+
+  @AfterEach
+  void stop() {
+    operator.close();
+    source.close();
+  }
+
+  @Test
+  void aRestoredKafkaGivesNoSeqToOtherContent() {
+    Path backup = directory.resolve("backup");
+    operator.ok("down");
+    Programs.copy(operator.folder(), backup);
+    up();
+    source.execute("INSERT INTO ledger VALUES (1)", "UPDATE ledger SET number = 2");
+    awaitConfirmation();
+    List<JsonNode> seen = operator.tail("ledger");
+    operator.ok("down");
+
+    Programs.copy(backup, operator.folder());
+    up();
+
+    long lastSeq = seen.getLast().get("seq").asLong();
+    assertThat(operator.tail("ledger"))
+        .filteredOn(record -> !seen.contains(record))
+        .isNotEmpty()
+        .allMatch(record -> record.get("seq").asLong() > lastSeq);
+    operator.ok("verify");
+  }
+
+  @Test
+  void aPipelineOnAnEmptyKafkaIgnoresTheMarksOfItsFormerLife() throws IOException {
+    operator.close();
+    Mark.Start stale = staleStart();
+    try (Session session = Sources.open(Config.parse(toml(2))).connect(Source.COMMAND)) {
+      session.mark(List.of(stale.encode()));
+    }
+    Programs.delete(operator.folder());
+    configure(1);
+    up();
+
+    assertThat(operator.tail("ledger")).hasSize(1);
+    operator.ok("verify");
+  }
+
+  @Test
+  void nodesThatOutliveAllOfKafkaStartFromNothing() throws IOException {
+    Operator keeper = new Operator(Files.createDirectory(directory.resolve("empty")));
+    try (keeper) {
+      operator.cluster().broker().orElseThrow().kill();
+      keeper.cluster().startBroker(Config.parse(toml(2)));
+
+      operator.ok("status", "--wait-live=120");
+      assertThat(operator.tail("ledger")).isNotEmpty();
+      operator.ok("verify");
+    }
+  }
+
+  /** As the former life's coordinator would write it, for a table in the second shard. */
+  private Mark.Start staleStart() {
+    Config config = Config.parse(toml(2));
+    try (Session session = Sources.open(config).connect(Source.COMMAND)) {
+      Shape shape = session.shapes(List.of(session.list().getFirst().relation())).getFirst();
+      Placement placement =
+          new Placement(shape.name(), "orders.public.ledger", false, List.of(1), List.of());
+      Capture capture =
+          new Capture(
+              shape, placement, config.settings(shape.name(), List.of(), List.of()), List.of());
+      return new Mark.Start(capture, 1, 0, false, 0, 0);
+    }
+  }
+
+  private void awaitConfirmation() {
+    String pos = source.query("SELECT pg_current_wal_lsn()");
+    Programs.await(
+        "the slot has moved on",
+        () ->
+            source.query(
+                    "SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn > '" + pos + "'")
+                != null);
+    operator.ok("status", "--wait-live=120");
+  }
+
+  private void up() {
+    operator.ok("up", "--nodes=1");
+    operator.ok("status", "--wait-live=120");
+  }
+
+  private void configure(int shards) throws IOException {
+    operator.configure(toml(shards));
+  }
+
+  private String toml(int shards) {
+    return """
+    name = "orders"
+    shards = %d
+    kafka = { bootstrap = "%s", embedded = true }
+    source.url = "%s"
+    """
+        .formatted(shards, bootstrap, source.url());
+  }
+}
