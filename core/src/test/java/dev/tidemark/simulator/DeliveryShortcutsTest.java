@@ -21,7 +21,7 @@ class DeliveryShortcutsTest {
         "if (turn.commits()) { turn.commit(offsets(), () -> {}); } turn.writePlain();"),
     COMMIT_PAST_A_BACKLOG("KILL", "merge/delivery/Delivery", "finishDownTo(0);", ""),
     PLAIN_BEFORE_WITHHELD_IS_COMMITTED(
-        "KILL", "merge/delivery/Delivery", "next.putAll(turn.awaitCommits());", ""),
+        "KILL", "merge/delivery/Delivery", "turn.awaitCommits();", ""),
     NO_LEASE(
         "FORGET_EPOCHS",
         "merge/delivery/Lease",

@@ -1,5 +1,7 @@
 package dev.tidemark.simulator;
 
+import java.util.stream.Collectors;
+import dev.tidemark.merge.delivery.Scan;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Offsets;
@@ -118,9 +120,8 @@ final class SimulatedProducer implements Takeover.Partitions {
     }
   }
 
-  Offsets.Next commit(Destination destination, List<Oracle.Sent> records) {
-    OutputPartition partition = broker.partition(destination);
-    return new Offsets.Next(partition.topicId, partition.commit(own, records));
+  void commit(Destination destination, List<Oracle.Sent> records) {
+    broker.partition(destination).commit(own, records);
   }
 
   @Override
@@ -155,10 +156,18 @@ final class SimulatedProducer implements Takeover.Partitions {
   }
 
   @Override
-  public Map<Destination, Long> ends(Set<Destination> destinations) {
-    Map<Destination, Long> ends = new TreeMap<>();
+  public Set<String> tablesIn(Destination destination) {
+    return started.stream()
+        .filter(table -> broker.destination(table.table(), false, shard).equals(destination))
+        .map(table -> table.table().toString())
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
+    Map<Destination, Offsets.Next> ends = new TreeMap<>();
     broker.travel(host);
-    destinations.forEach(one -> ends.put(one, broker.partition(one).log.end()));
+    destinations.forEach(one -> ends.put(one, new Offsets.Next(broker.partition(one).topicId, broker.partition(one).log.end())));
     return ends;
   }
 
@@ -181,19 +190,19 @@ final class SimulatedProducer implements Takeover.Partitions {
   }
 
   @Override
-  public void read(Map<Destination, TailScan> scans) {
+  public void read(Map<Destination, ? extends Scan> scans) {
     broker.travel(host);
     scans.forEach((destination, scan) -> {
       Partition<OutputPartition.Stored> log = broker.partition(destination).log;
       long from = Math.clamp(scan.from(), log.start(), log.end());
       scan.begin(from);
-      for (long offset = from; offset < log.end() && !scan.isFenced(); offset++) {
+      for (long offset = from; offset < log.end() && !scan.isDone(offset, log.end()); offset++) {
         OutputPartition.Stored stored = log.get(offset).orElseThrow();
         Oracle.Sent sent = stored.record();
         if (sent == null) {
-          scan.marker(offset, stored.producer().id(), stored.producer().epoch());
+          scan.marker(offset, stored.producer().id(), stored.producer().epoch(), true);
         } else if (scan.wants(stored.producer().id(), stored.transactional())) {
-          scan.record(offset, sent.id().table().toString(), sent.row().seq(), sent.row().pos(), 0);
+          scan.record(offset, stored.producer().id(), sent.id().table().toString(), sent.row().seq(), sent.row().pos(), 0);
         } else {
           scan.skip(offset, offset);
         }

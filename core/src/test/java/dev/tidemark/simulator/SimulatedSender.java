@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.merge.delivery.Delivery;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Lease;
@@ -37,7 +38,6 @@ final class SimulatedSender {
   private final Deque<Runnable> commits = new ArrayDeque<>();
   private final Deque<Runnable> backlog = new ArrayDeque<>();
   private final List<Destination> backlogged = new ArrayList<>();
-  private final Map<Destination, Offsets.Next> committedEnds = new TreeMap<>();
   private Map<Destination, List<Oracle.Sent>> transaction = new TreeMap<>();
   private final List<TableName> uncommittedSchemas = new ArrayList<>();
   private int schemasInTransaction;
@@ -129,7 +129,7 @@ final class SimulatedSender {
   private final class Turn implements Delivery.Turn {
     private final Map<Destination, List<Oracle.Sent>> records = new TreeMap<>();
     private final List<TableName> schemas = new ArrayList<>();
-    private final Map<Destination, Offsets.Next> ends = new TreeMap<>();
+    private final Map<Destination, Written> ends = new TreeMap<>();
     private int unanswered;
     private boolean withheld;
     private Commit commit;
@@ -152,8 +152,8 @@ final class SimulatedSender {
     }
 
     @Override
-    public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
-      return producer.topicIds(destinations);
+    public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
+      return producer.ends(destinations);
     }
 
     @Override
@@ -186,7 +186,7 @@ final class SimulatedSender {
     }
 
     @Override
-    public Map<Destination, Offsets.Next> awaitPlain() {
+    public Map<Destination, Written> awaitPlain() {
       await(this::isAnswered);
       return ends;
     }
@@ -194,7 +194,8 @@ final class SimulatedSender {
     private void storePlain(Destination destination, List<Oracle.Sent> all) {
       for (int from = 0, to; from < all.size(); from = to) {
         to = world.chance(0.7) ? all.size() : from + 1 + world.random.nextInt(all.size() - from);
-        ends.put(destination, producer.write(destination, all.subList(from, to), delivery.lease()));
+        Offsets.Next end = producer.write(destination, all.subList(from, to), delivery.lease());
+        ends.merge(destination, new Written(end.topicId(), end.offset() - (to - from), end.offset()), Written::and);
       }
     }
 
@@ -202,6 +203,16 @@ final class SimulatedSender {
     public void writeInTransaction() {
       records.forEach(
           (to, more) -> transaction.computeIfAbsent(to, _ -> new ArrayList<>()).addAll(more));
+    }
+
+    @Override
+    public Map<Destination, Written> awaitTransaction() {
+      awaitCommits();
+      // The records are appended with their marker, and nothing of this shard's can come between.
+      Map<Destination, Written> written = new TreeMap<>();
+      producer.ends(transaction.keySet()).forEach((to, at) ->
+          written.put(to, new Written(at.topicId(), at.offset(), at.offset() + transaction.get(to).size())));
+      return written;
     }
 
     @Override
@@ -222,18 +233,15 @@ final class SimulatedSender {
     }
 
     @Override
-    public Map<Destination, Offsets.Next> awaitCommits() {
+    public void awaitCommits() {
       await(commits::isEmpty);
-      Map<Destination, Offsets.Next> ends = new TreeMap<>(committedEnds);
-      committedEnds.clear();
-      return ends;
     }
 
     private Void store(Map<Destination, List<Oracle.Sent>> included, Offsets offsets) {
       producer.checkOwner();
-      included.forEach((to, more) -> committedEnds.put(to, producer.commit(to, more)));
+      included.forEach(producer::commit);
       topics.place = commit.place();
-      topics.offsets = offsets == null ? null : offsets.encode();
+      topics.offsets = offsets.encode();
       topics.state = commit.state() == null ? topics.state : commit.state();
       ShardProgress progress = commit.progress();
       if (progress != null) {

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.bytes.Envelope;
 import static dev.tidemark.kafka.Observe.await;
 import static dev.tidemark.kafka.Observe.commit;
 import static dev.tidemark.kafka.Observe.committed;
@@ -163,16 +164,19 @@ class ShardLogIT extends OnOneBroker {
       commit(pipeline, log, 1);
     }
     var stored = committed(pipeline, name + "._checkpoints", 0);
-    assertThat(stored).map(record -> (int) record.value()[0]).containsExactly(1, 1);
+    assertThat(stored).map(record -> (int) record.value()[0]).containsExactly(1, 3, 1);
     // The place "part" as 0.2.0 seals it inside a transaction, for a journal whose id is zero.
     byte[] part = HexFormat.of().parseHex("020000000000000000000000000000000070617274ecd7afd2");
+    byte[] withoutOffsets = Envelope.seal(1, Envelope.open("a place", 2, Slice.of(part)));
     var bytes = new ByteArraySerializer();
-    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
-      var place = new ProducerRecord<>(name + "._checkpoints", 0, "place".getBytes(UTF_8), part);
-      producer.send(place).get();
-    }
-    try (ShardLog log = pipeline.openShard(0, "b")) {
-      assertThat(log.recover()).contains(new ShardLog.Saved(Slice.utf8("1"), Slice.utf8("part")));
+    for (byte[] value : List.of(part, withoutOffsets)) {
+      try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
+        var place = new ProducerRecord<>(name + "._checkpoints", 0, "place".getBytes(UTF_8), value);
+        producer.send(place).get();
+      }
+      try (ShardLog log = pipeline.openShard(0, "b")) {
+        assertThat(log.recover()).contains(new ShardLog.Saved(Slice.utf8("1"), Slice.utf8("part")));
+      }
     }
   }
 

@@ -186,6 +186,31 @@ class TailsIT extends OnOneBroker {
     }
   }
 
+  @Test
+  void aTopicThatIsUsedAgainHasItsTailAtItsEnd() throws Exception {
+    Lane lane = lane("orders", Format.JSON);
+    try (ShardLog earlier = owner(pipeline)) {
+      write(earlier, lane, 1, 2);
+      commit(pipeline, earlier, 20);
+    }
+    var all =
+        Map.of(new TopicPartition(name + ".public.orders", 0), RecordsToDelete.beforeOffset(-1));
+    admin.deleteRecords(all).all().get();
+    try (ShardLog first = pipeline.openShard(0, "node")) {
+      first.recover();
+      first.readTails(List.of());
+      first.output().withhold();
+      first.output().schema(lane, 3, 25);
+      commit(pipeline, first, 25);
+    }
+    try (ShardLog second = owner(pipeline)) {
+      write(second, lane, 3, 4);
+      assertThat(tails.broken()).isEmpty();
+      commit(pipeline, second, 40);
+    }
+    await(() -> seqs("public.orders").equals(List.of(3L, 4L)));
+  }
+
   private void makeAgain(Lane lane) throws Exception {
     String topic = lane.capture().placement().topic();
     admin.deleteTopics(List.of(topic)).all().get();

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.delivery;
 
+import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -30,8 +31,8 @@ public final class Delivery {
     /** Where its records go, and where those will that follow its schemas. */
     Set<Destination> destinations();
 
-    /** The present ids, as in {@link Offsets.Next}. */
-    Map<Destination, Integer> topicIds(Set<Destination> destinations);
+    /** Leaves out those that are missing or denied. */
+    Map<Destination, Offsets.Next> ends(Set<Destination> destinations);
 
     /**
      * May return before they are stored. Each partition stores them after those of earlier turns.
@@ -41,16 +42,32 @@ public final class Delivery {
     /** Whether {@link #awaitPlain} would return, or throw, at once. */
     boolean isAnswered();
 
-    /** Waits until its plain batches are stored, and returns where they end. */
-    Map<Destination, Offsets.Next> awaitPlain();
+    /** Waits until its plain batches are stored, and returns where they are. */
+    Map<Destination, Written> awaitPlain();
 
     void writeInTransaction();
 
-    /** Does not wait. {@code then} runs, on any thread, if the commit succeeds. */
-    void commit(@Nullable Offsets offsets, Runnable then);
+    /** Waits until all records of the open transaction are stored, and returns where they are. */
+    Map<Destination, Written> awaitTransaction();
 
-    /** Waits until all commits have their markers, and returns where their records end. */
-    Map<Destination, Offsets.Next> awaitCommits();
+    /** Does not wait. {@code then} runs, on any thread, if the commit succeeds. */
+    void commit(Offsets offsets, Runnable then);
+
+    /** Waits until all commits have their markers. */
+    void awaitCommits();
+  }
+
+  /**
+   * Where some of an owner's records are in a partition, were there nothing between them.
+   *
+   * @param topicId as in {@link Offsets.Next}
+   * @param end the offset after the last
+   */
+  public record Written(int topicId, long offset, long end) {
+    /** These and the next. If the partition went back between them, the two seem to begin earlier. */
+    public Written and(Written later) {
+      return new Written(later.topicId, later.offset - (end - offset), later.end);
+    }
   }
 
   /**
@@ -62,6 +79,9 @@ public final class Delivery {
   private final Deque<Turn> unfinished = new ArrayDeque<>();
   private final Lease lease;
   private final SortedMap<Destination, Offsets.Next> next = new TreeMap<>();
+
+  /** As {@link #next}, less the topics that have only been named, perhaps while a write was under way. */
+  private final Map<Destination, Offsets.Next> reached = new HashMap<>();
 
   /** Null while all records go in transactions. */
   private @Nullable Long producerId;
@@ -92,9 +112,11 @@ public final class Delivery {
     finishDownTo(0);
     turn.writeInTransaction();
     if (turn.commits()) {
+      // The commit's marker will take one more offset.
+      advance(turn.awaitTransaction(), 1);
       commit(turn);
       // A plain batch may follow only what is sure to stay, and Kafka refuses it before the marker.
-      next.putAll(turn.awaitCommits());
+      turn.awaitCommits();
       inTransaction = false;
     }
   }
@@ -109,10 +131,26 @@ public final class Delivery {
     finishDownTo(MOST_UNFINISHED);
   }
 
-  /** Call before the first turn, once earlier owners are shut out of these partitions. */
-  void allowPlain(long ownProducerId, Map<Destination, Offsets.Next> ends) {
-    producerId = ownProducerId;
+  /** These partitions have come this far. */
+  void goOnFrom(Map<Destination, Offsets.Next> ends) {
     next.putAll(ends);
+    reached.putAll(ends);
+  }
+
+  /** Call before the first turn, once earlier owners are shut out. */
+  void allowPlain(long ownProducerId) {
+    producerId = ownProducerId;
+  }
+
+  /** Nothing is committed on top of a hole. The next takeover finds out what has been lost. */
+  private void advance(Map<Destination, Written> stored, int markers) {
+    stored.forEach((to, written) -> {
+      Offsets.Next begin = new Offsets.Next(written.topicId(), written.offset());
+      if (begin.isBefore(reached.getOrDefault(to, begin))) {
+        throw new Lease.LostException("the topic " + to.topic() + " has lost its last records");
+      }
+      goOnFrom(Map.of(to, new Offsets.Next(written.topicId(), written.end() + markers)));
+    });
   }
 
   /** Has the next commit name the turn's topics, and returns whether the last one lacks any. */
@@ -125,14 +163,14 @@ public final class Delivery {
       return false;
     }
     unnamed.removeIf(one -> next.getOrDefault(one, Offsets.Next.START).topicId() != 0);
-    turn.topicIds(unnamed).forEach((one, id) -> next.put(one, new Offsets.Next(id, 0)));
+    next.putAll(turn.ends(unnamed));
     return true;
   }
 
   private void finishDownTo(int turns) {
     while (unfinished.size() > turns || canResume()) {
       Turn oldest = unfinished.removeFirst();
-      next.putAll(oldest.awaitPlain());
+      advance(oldest.awaitPlain(), 0);
       if (oldest.commits()) {
         commit(oldest);
       }
@@ -145,7 +183,7 @@ public final class Delivery {
     turn.commit(offsets, () -> lease.prove(askedMillis, offsets));
   }
 
-  private @Nullable Offsets offsets() {
-    return producerId == null ? null : new Offsets(List.of(producerId), new TreeMap<>(next));
+  private Offsets offsets() {
+    return new Offsets(producerId == null ? List.of() : List.of(producerId), new TreeMap<>(next));
   }
 }

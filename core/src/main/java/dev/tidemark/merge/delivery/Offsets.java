@@ -12,14 +12,15 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Where the tails after a commit begin. A partition that is not named has its tail at zero.
+ * Where a commit's output ends, and so where the tails after it begin.
  *
  * <pre>
  * body      = varint producers | varint producer id* | partition*
  * partition = sized topic | varint index | topic id: 4 bytes | varint offset
  * </pre>
  *
- * @param producers the ids under which those tails can have been written, the latest last
+ * @param producers the ids under which those tails can have been written, the latest last. None if
+ *     its owner kept to transactions; each offset then follows a commit marker.
  */
 public record Offsets(List<Long> producers, SortedMap<Destination, Next> next) {
   private static final int VERSION = 1;
@@ -32,6 +33,15 @@ public record Offsets(List<Long> producers, SortedMap<Destination, Next> next) {
    */
   public record Next(int topicId, long offset) {
     static final Next START = new Next(0, 0);
+
+    boolean isInTopicOf(Next other) {
+      return topicId != 0 && topicId == other.topicId;
+    }
+
+    /** Whether the same topic is known to have come further than this. */
+    boolean isBefore(Next other) {
+      return isInTopicOf(other) && offset < other.offset;
+    }
   }
 
   public byte[] encode() {

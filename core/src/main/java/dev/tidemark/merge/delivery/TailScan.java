@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** One partition's tail, as it is read up to a successor's own marker. */
-public final class TailScan {
+public final class TailScan implements Scan {
   private final long ownProducerId;
   private final int ownProducerEpoch;
   private final List<Long> producers;
@@ -27,12 +27,12 @@ public final class TailScan {
     next = saved.offset();
   }
 
-  /** The offset to read from. */
+  @Override
   public long from() {
     return next;
   }
 
-  /** Reading begins here: at {@link #from}, or at the nearest offset that the partition has. */
+  @Override
   public void begin(long offset) {
     begun = true;
     whole &= offset == next;
@@ -40,30 +40,37 @@ public final class TailScan {
   }
 
   /** Whether a batch belongs to the tail. Committed records and strangers' do not. */
+  @Override
   public boolean wants(long producerId, boolean transactional) {
     return !transactional && producers.contains(producerId);
   }
 
-  /** {@code part} counts from zero among the records that share a seq. */
-  public void record(long offset, String table, long seq, long pos, int part) {
+  @Override
+  public void record(long offset, long producerId, String table, long seq, long pos, int part) {
     next = offset + 1;
     cut = false;
     tables.put(table, new Tails.Last(seq, pos, part + 1));
   }
 
-  /** Passes over a batch that is not wanted. */
+  @Override
   public void skip(long firstOffset, long lastOffset) {
     cut |= firstOffset > next;
     next = lastOffset + 1;
   }
 
-  public void marker(long offset, long producerId, int producerEpoch) {
+  @Override
+  public void marker(long offset, long producerId, int producerEpoch, boolean commits) {
     skip(offset, offset);
     fenced |= producerId == ownProducerId && producerEpoch == ownProducerEpoch;
   }
 
+  @Override
+  public boolean isDone(long offset, long end) {
+    return fenced || offset >= end;
+  }
+
   /** Whether the own marker has been read. No earlier owner's batch can follow it. */
-  public boolean isFenced() {
+  boolean isFenced() {
     return fenced;
   }
 
@@ -82,13 +89,14 @@ public final class TailScan {
     return begun;
   }
 
-  /** False if some of the tail may have been deleted. */
-  boolean isWhole() {
+  @Override
+  public boolean isWhole() {
     return whole && fenced && !cut;
   }
 
   /** Compaction keeps a partition's last record unless that is a tombstone, which expires. */
-  Map<String, Tails.Last> tables() {
+  @Override
+  public Map<String, Tails.Last> tables() {
     return cut ? Map.of() : tables;
   }
 

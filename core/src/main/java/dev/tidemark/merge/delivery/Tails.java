@@ -17,7 +17,7 @@ import java.util.Set;
  */
 public final class Tails {
   /** A change of key in the debezium format is several {@code records} with one seq. */
-  record Last(long seq, long pos, int records) {}
+  public record Last(long seq, long pos, int records) {}
 
   private record Key(Destination destination, String table) {}
 
@@ -25,10 +25,12 @@ public final class Tails {
   private final Set<Key> matched = new HashSet<>();
   private final Set<Destination> doubted = new HashSet<>();
   private final Set<String> givenUp = new HashSet<>();
+  private final Set<String> lost;
   private final long journalEnd;
   private long lastPos;
 
-  Tails(Map<Destination, TailScan> scans, long journalEnd) {
+  Tails(Map<Destination, ? extends Scan> scans, Set<String> lost, long journalEnd) {
+    this.lost = new HashSet<>(lost);
     this.journalEnd = journalEnd;
     scans.forEach((destination, scan) -> {
       scan.tables().forEach((table, last) -> awaited.put(new Key(destination, table), last));
@@ -39,7 +41,7 @@ public final class Tails {
   }
 
   public static Tails none() {
-    return new Tails(Map.of(), 0);
+    return new Tails(Map.of(), Set.of(), 0);
   }
 
   /** Call first. A topic that was made again is read whole, with records that were committed. */
@@ -68,6 +70,9 @@ public final class Tails {
 
   /** Whether the lane's next record for this partition is left out. */
   public boolean open(Destination destination, Lane lane) {
+    if (!lost.isEmpty() && lost.contains(key(destination, lane).table())) {
+      return true;
+    }
     if (awaited.isEmpty() && doubted.isEmpty()) {
       return false;
     }
@@ -96,7 +101,13 @@ public final class Tails {
   public Set<String> broken() {
     Set<String> tables = new HashSet<>(givenUp);
     awaited.keySet().forEach(key -> tables.add(key.table()));
+    tables.removeAll(lost);
     return tables;
+  }
+
+  /** The tables whose topics lack records that were committed, from who knows when. */
+  public Set<String> lost() {
+    return Set.copyOf(lost);
   }
 
   /** From now on every record is written. */
@@ -105,6 +116,7 @@ public final class Tails {
     matched.clear();
     doubted.clear();
     givenUp.clear();
+    lost.clear();
   }
 
   private static Key key(Destination destination, Lane lane) {

@@ -1,5 +1,8 @@
 package dev.tidemark.merge.delivery;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shuts earlier owners out of a shard's partitions, and then reads their tails.
+ * Shuts earlier owners out of a shard's partitions, reads their tails, and notices a partition that lacks what they committed.
  *
  * <p>A new producer epoch is known only to the transaction coordinator, which plain batches never
  * pass. A partition learns it from the marker of a commit. Kafka skips the marker of a partition
@@ -28,11 +31,14 @@ public final class Takeover {
     /** All that an earlier owner can have written to. */
     Set<Destination> destinations();
 
+    /** The tables whose rows are in this partition. */
+    Set<String> tablesIn(Destination destination);
+
     /** The present ids, as in {@link Offsets.Next}. */
     Map<Destination, Integer> topicIds(Set<Destination> destinations);
 
     /** Leaves out those that are missing or denied. */
-    Map<Destination, Long> ends(Set<Destination> destinations);
+    Map<Destination, Offsets.Next> ends(Set<Destination> destinations);
 
     /**
      * Commits a transaction that includes these partitions, and waits until its markers are sent.
@@ -42,8 +48,8 @@ public final class Takeover {
      */
     Set<Destination> commitOver(Set<Destination> destinations, @Nullable Offsets offsets);
 
-    /** Reads each partition until its scan is fenced or it ends, unless it is missing or denied. */
-    void read(Map<Destination, TailScan> scans);
+    /** Reads each partition until its scan is done, unless it is missing or denied. */
+    void read(Map<Destination, ? extends Scan> scans);
 
     long journalEnd();
 
@@ -56,8 +62,11 @@ public final class Takeover {
    */
   public static final int LAST_EPOCHS = 64;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+
   private final Partitions partitions;
   private final Delivery delivery;
+  private final Set<Destination> wentBack = new TreeSet<>();
 
   public Takeover(Partitions partitions, Delivery delivery) {
     this.partitions = partitions;
@@ -67,16 +76,67 @@ public final class Takeover {
   /**
    * Returns once no earlier owner can write any more.
    *
-   * @param saved the last commit's offsets; null if its owner wrote no plain batches, or if there
-   *     is no checkpoint
+   * @param saved the last commit's offsets; null if it has none, or if there is no checkpoint
    * @param plain whether the broker and the config allow plain batches
    */
   public Tails run(boolean hasCheckpoint, @Nullable Offsets saved, boolean plain) {
-    if (saved == null && !plain) {
-      return Tails.none();
+    Set<Destination> all = partitions.destinations();
+    Map<Destination, Offsets.Next> ends = partitions.ends(all);
+    Map<Destination, Offsets.Next> counted = new TreeMap<>(saved == null ? Map.of() : saved.next());
+    counted.keySet().retainAll(all);
+    counted.forEach((one, at) -> {
+      if (ends.getOrDefault(one, at).isBefore(at)) {
+        wentBack.add(one);
+      }
+    });
+    if (saved != null && !saved.producers().isEmpty()) {
+      Map<Destination, TailScan> scans = shutOut(hasCheckpoint, saved.producers(), counted, ends, plain);
+      return new Tails(scans, lostTables(), partitions.journalEnd());
     }
+    Map<Destination, CommitScan> scans = check(counted, ends);
+    if (!wentBack.isEmpty() || scans.values().stream().anyMatch(scan -> !scan.tables().isEmpty())) {
+      // This owner keeps to transactions, as a fence would save other offsets before it has answered.
+      return new Tails(scans, lostTables(), partitions.journalEnd());
+    }
+    if (plain) {
+      shutOut(hasCheckpoint, List.of(), Map.of(), ends, true);
+    }
+    return Tails.none();
+  }
+
+  /** After an owner that kept to transactions, which its successor's producer epoch has ended. */
+  private Map<Destination, CommitScan> check(
+      Map<Destination, Offsets.Next> counted, Map<Destination, Offsets.Next> ends) {
+    Map<Destination, CommitScan> scans = new TreeMap<>();
+    Map<Destination, Offsets.Next> next = new TreeMap<>();
+    counted.forEach((one, at) -> {
+      Offsets.Next end = ends.get(one);
+      if (end == null) {
+        next.put(one, at);
+      } else if (end.isInTopicOf(at) && !wentBack.contains(one)) {
+        scans.put(one, new CommitScan(at, end.offset()));
+      }
+    });
+    partitions.read(scans);
+    scans.forEach((one, scan) -> {
+      if (scan.wentBack()) {
+        wentBack.add(one);
+      } else {
+        next.put(one, scan.end());
+      }
+    });
+    delivery.goOnFrom(next);
+    return scans;
+  }
+
+  private Map<Destination, TailScan> shutOut(
+      boolean hasCheckpoint,
+      List<Long> earlierProducers,
+      Map<Destination, Offsets.Next> counted,
+      Map<Destination, Offsets.Next> ends,
+      boolean plain) {
     long own = partitions.producerId();
-    List<Long> producers = new ArrayList<>(saved == null ? List.of() : saved.producers());
+    List<Long> producers = new ArrayList<>(earlierProducers);
     if (!producers.contains(own)) {
       if (!producers.isEmpty()) {
         // Earlier owners wrote under another producer id, which no marker of ours can fence. That
@@ -86,29 +146,41 @@ public final class Takeover {
       producers.add(own);
     }
     Set<Destination> all = partitions.destinations();
-    Offsets start = new Offsets(producers, saved == null ? presentEnds(all) : saved.next());
+    Offsets start = new Offsets(producers, new TreeMap<>());
     SortedMap<Destination, TailScan> scans = new TreeMap<>();
     for (Destination one : all) {
-      Offsets.Next from = start.next().getOrDefault(one, Offsets.Next.START);
+      Offsets.Next from = counted.getOrDefault(one, Offsets.Next.START);
+      // No plain batch has gone to a topic that no commit has named.
+      if (from.topicId() == 0 || wentBack.contains(one)) {
+        from = ends.getOrDefault(one, Offsets.Next.START);
+      }
       scans.put(one, new TailScan(own, partitions.producerEpoch(), producers, from));
+      // The markers of takeovers must not fill a hole.
+      start.next().put(one, wentBack.contains(one) ? new Offsets.Next(from.topicId(), Long.MAX_VALUE) : from);
     }
     // The same offsets are saved again: until the tails are made anew, a successor needs them too.
     fenceAndRead(scans, hasCheckpoint ? start : null);
-    if (plain && partitions.epochsLeft() >= LAST_EPOCHS) {
-      Map<Destination, Offsets.Next> ends = new TreeMap<>();
-      scans.forEach((destination, scan) -> ends.put(destination, scan.end()));
-      delivery.allowPlain(own, ends);
+    boolean goesPlain = plain && partitions.epochsLeft() >= LAST_EPOCHS;
+    Map<Destination, Offsets.Next> next = new TreeMap<>();
+    scans.forEach((destination, scan) -> {
+      if (goesPlain || scan.isFenced()) {
+        next.put(destination, scan.end());
+      }
+    });
+    delivery.goOnFrom(next);
+    if (goesPlain) {
+      delivery.allowPlain(own);
     }
-    return saved == null ? Tails.none() : new Tails(scans, partitions.journalEnd());
+    return scans;
   }
 
-  private SortedMap<Destination, Offsets.Next> presentEnds(Set<Destination> all) {
-    Map<Destination, Integer> ids = partitions.topicIds(all);
-    SortedMap<Destination, Offsets.Next> ends = new TreeMap<>();
-    partitions
-        .ends(all)
-        .forEach((one, end) -> ends.put(one, new Offsets.Next(ids.getOrDefault(one, 0), end)));
-    return ends;
+  private Set<String> lostTables() {
+    Set<String> tables = new TreeSet<>();
+    for (Destination one : wentBack) {
+      LOG.warn("Partition {} of {} lacks records that it had", one.partition(), one.topic());
+      tables.addAll(partitions.tablesIn(one));
+    }
+    return tables;
   }
 
   private void fenceAndRead(SortedMap<Destination, TailScan> scans, @Nullable Offsets offsets) {

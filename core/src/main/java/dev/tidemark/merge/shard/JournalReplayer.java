@@ -241,6 +241,7 @@ final class JournalReplayer implements AutoCloseable {
     // A record that is held back is not known to be the last at its position, so it is dropped.
     merger.setOutput(log.output().muted(), true);
     merger.outputBroken(tails.broken(), committed.at().cursor().pos() - 1);
+    merger.outputBroken(tails.lost(), 0);
     tails.close();
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.delivery;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.table.Format;
@@ -20,7 +21,7 @@ class CompactedTailTest {
   @Test
   void aTombstoneStandsForTheDeleteThatItReplaced() {
     scan.begin(10);
-    scan.record(12, "public.t", 6, 60, 1);
+    scan.record(12, 1, "public.t", 6, 60, 1);
     Tails tails = fence();
     assertThat(replay(tails)).containsExactly(false, false, false, true);
     assertThat(tails.broken()).isEmpty();
@@ -29,15 +30,15 @@ class CompactedTailTest {
   @Test
   void aTailWhoseLastTombstoneHasExpiredIsNotWrittenAgain() {
     scan.begin(10);
-    scan.record(10, "public.t", 5, 50, 0);
+    scan.record(10, 1, "public.t", 5, 50, 0);
     Tails tails = fence();
     assertThat(replay(tails)).containsOnly(false);
     assertThat(tails.broken()).containsExactly("public.t");
   }
 
   private Tails fence() {
-    scan.marker(13, 1, 2);
-    return new Tails(Map.of(TOPIC, scan), 100);
+    scan.marker(13, 1, 2, true);
+    return new Tails(Map.of(TOPIC, scan), Set.of(), 100);
   }
 
   private List<Boolean> replay(Tails tails) {

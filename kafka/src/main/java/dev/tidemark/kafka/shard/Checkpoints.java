@@ -45,8 +45,8 @@ final class Checkpoints {
     batch.add(STATE, seal(VERSION, journal, state));
   }
 
-  static void writePlace(BatchBuilder batch, Uuid journal, byte[] place, boolean withOffsets) {
-    batch.add(PLACE, seal(withOffsets ? WITH_OFFSETS : VERSION, journal, place));
+  static void writePlace(BatchBuilder batch, Uuid journal, byte[] place) {
+    batch.add(PLACE, seal(WITH_OFFSETS, journal, place));
   }
 
   static void writeOffsets(BatchBuilder batch, Offsets offsets) {

@@ -44,7 +44,6 @@ final class Commits {
 
   void commit(
       Uuid journalId,
-      boolean withOffsets,
       byte[] place,
       byte @Nullable [] state,
       @Nullable ShardProgress progress) {
@@ -62,7 +61,7 @@ final class Commits {
         checkpoints,
         place.length + 64L,
         true,
-        batch -> Checkpoints.writePlace(batch, journalId, place, withOffsets));
+        batch -> Checkpoints.writePlace(batch, journalId, place));
     if (progress != null) {
       report(progress);
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.shard;
 
+import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.Headers;
@@ -96,7 +97,7 @@ final class KafkaOutput implements Output {
   @Override
   public void early(Lane lane, Change change) {
     Writer writer = writer(lane);
-    if (!tails.admits(destination(early), lane, change.seq(), change.pos())) {
+    if (!tails.admits(Destinations.of(early), lane, change.seq(), change.pos())) {
       return;
     }
     add(
@@ -191,10 +192,6 @@ final class KafkaOutput implements Output {
     return new TopicPartition(placement.topic(), placement.partition(lane.index()));
   }
 
-  static Destination destination(TopicPartition partition) {
-    return new Destination(partition.topic(), partition.partition());
-  }
-
   private void note(OutputSplitter splitter) {
     if (splitter.isHolding()) {
       holding.add(splitter);
@@ -216,7 +213,7 @@ final class KafkaOutput implements Output {
     Capture capture = lane.capture();
     TopicPartition partition = partition(lane);
     Headers.Fixed headers = Headers.of(lane);
-    Destination destination = destination(partition);
+    Destination destination = Destinations.of(partition);
     boolean packs = capture.settings().format() == Format.ARROW;
     OutputSplitter splitter =
         new OutputSplitter(

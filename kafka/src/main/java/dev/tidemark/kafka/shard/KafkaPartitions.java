@@ -1,5 +1,9 @@
 package dev.tidemark.kafka.shard;
 
+import static dev.tidemark.kafka.protocol.send.Destinations.partitions;
+import static dev.tidemark.kafka.protocol.send.Destinations.partition;
+import dev.tidemark.kafka.protocol.send.Destinations;
+import dev.tidemark.merge.delivery.Scan;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
@@ -28,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * A shard's partitions of output, for a takeover. It borrows the client and the committer from
  * their senders, which have had no turn yet.
  *
+ * @param tables has every partition, with the tables whose rows are in it
  * @param save makes the pending batch that saves offsets with the last commit's place
  */
 record KafkaPartitions(
@@ -35,7 +40,7 @@ record KafkaPartitions(
     Topics topics,
     Transactions transactions,
     Committer committer,
-    Set<TopicPartition> all,
+    Map<TopicPartition, Set<String>> tables,
     TopicPartition journal,
     Function<Offsets, PendingBatch> save)
     implements Takeover.Partitions {
@@ -58,7 +63,12 @@ record KafkaPartitions(
 
   @Override
   public Set<Destination> destinations() {
-    return destinations(all);
+    return destinations(tables.keySet());
+  }
+
+  @Override
+  public Set<String> tablesIn(Destination destination) {
+    return tables.getOrDefault(partition(destination), Set.of());
   }
 
   @Override
@@ -70,12 +80,8 @@ record KafkaPartitions(
   }
 
   @Override
-  public Map<Destination, Long> ends(Set<Destination> destinations) {
-    Map<Destination, Long> ends = new HashMap<>();
-    new Fetches(brokerClient, () -> {})
-        .ends(existing(destinations))
-        .forEach((partition, end) -> ends.put(KafkaOutput.destination(partition), end));
-    return ends;
+  public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
+    return Destinations.ends(brokerClient, destinations);
   }
 
   @Override
@@ -85,8 +91,8 @@ record KafkaPartitions(
   }
 
   @Override
-  public void read(Map<Destination, TailScan> scans) {
-    Map<TopicPartition, TailScan> byPartition = new HashMap<>();
+  public void read(Map<Destination, ? extends Scan> scans) {
+    Map<TopicPartition, Scan> byPartition = new HashMap<>();
     scans.forEach((destination, scan) -> byPartition.put(partition(destination), scan));
     new TailReader(brokerClient, topics, byPartition).read();
   }
@@ -110,14 +116,6 @@ record KafkaPartitions(
   }
 
   private static Set<Destination> destinations(Set<TopicPartition> partitions) {
-    return partitions.stream().map(KafkaOutput::destination).collect(toSet());
-  }
-
-  private static Set<TopicPartition> partitions(Set<Destination> destinations) {
-    return new HashSet<>(destinations.stream().map(KafkaPartitions::partition).toList());
-  }
-
-  private static TopicPartition partition(Destination destination) {
-    return new TopicPartition(destination.topic(), destination.partition());
+    return partitions.stream().map(Destinations::of).collect(toSet());
   }
 }

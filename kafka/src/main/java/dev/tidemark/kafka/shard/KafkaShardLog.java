@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.shard;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -165,7 +166,7 @@ public final class KafkaShardLog implements ShardLog {
           pendingBatch.add(
               place.length,
               true,
-              batch -> Checkpoints.writePlace(batch, last.placeJournal(), place, true));
+              batch -> Checkpoints.writePlace(batch, last.placeJournal(), place));
           return pendingBatch;
         };
     try {
@@ -178,7 +179,7 @@ public final class KafkaShardLog implements ShardLog {
               topics,
               transactions,
               committer,
-              partitions(started, Topic.EARLY),
+              tablesByPartition(started),
               partition(Topic.JOURNAL),
               save);
       Tails tails =
@@ -190,6 +191,16 @@ public final class KafkaShardLog implements ShardLog {
     } catch (RuntimeException e) {
       throw PipelineException.of("take over shard " + shard, e);
     }
+  }
+
+  private Map<TopicPartition, Set<String>> tablesByPartition(List<Placement> started) {
+    Map<TopicPartition, Set<String>> names = new HashMap<>();
+    names.put(partition(Topic.EARLY), Set.of());
+    for (Placement table : started) {
+      partitions(List.of(table))
+          .forEach(at -> names.computeIfAbsent(at, _ -> new HashSet<>()).add(table.table().toString()));
+    }
+    return names;
   }
 
   private PendingBatch pendingBatchOf(Offsets offsets) {
@@ -298,7 +309,7 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
-    commits.commit(journal.journal(), plain, place, state, progress);
+    commits.commit(journal.journal(), place, state, progress);
   }
 
   @Override
@@ -313,7 +324,7 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public void commitPart(byte[] place, byte @Nullable [] state) {
-    commits.commit(journal.journal(), plain, place, state, null);
+    commits.commit(journal.journal(), place, state, null);
   }
 
   @Override

@@ -123,7 +123,7 @@ public final class ShardMirror implements ShardLog {
 
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
-    commits.commit(journal.journal(), false, place, state, progress);
+    commits.commit(journal.journal(), place, state, progress);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.protocol.read;
 
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.Record;
+import java.util.Iterator;
 import static dev.tidemark.output.debezium.DebeziumCodec.PART;
 import static java.util.Objects.requireNonNull;
 
@@ -11,7 +14,7 @@ import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.connection.Retries;
 import dev.tidemark.kafka.protocol.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
-import dev.tidemark.merge.delivery.TailScan;
+import dev.tidemark.merge.delivery.Scan;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,14 +37,17 @@ public final class TailReader {
   private static final int PARTITION_BYTES = 1 << 20;
   private static final int ANSWER_BYTES = 2 << 20;
 
+  /** A record without them is another program's. */
+  private static final List<Slice> OWN_HEADERS = List.of(Headers.TABLE, Headers.SEQ, Headers.POS);
+
   private final BrokerClient brokerClient;
   private final Topics topics;
-  private final Map<TopicPartition, TailScan> scans;
+  private final Map<TopicPartition, Scan> scans;
 
   /** The next offset of each partition that is still being read. */
   private final Map<TopicPartition, Long> left = new LinkedHashMap<>();
 
-  public TailReader(BrokerClient brokerClient, Topics topics, Map<TopicPartition, TailScan> scans) {
+  public TailReader(BrokerClient brokerClient, Topics topics, Map<TopicPartition, Scan> scans) {
     this.brokerClient = brokerClient;
     this.topics = topics;
     this.scans = scans;
@@ -92,7 +98,7 @@ public final class TailReader {
   }
 
   private void take(TopicPartition partition, FetchResponseData.PartitionData result) {
-    TailScan scan = requireNonNull(scans.get(partition));
+    Scan scan = requireNonNull(scans.get(partition));
     long offset = requireNonNull(left.get(partition));
     Errors error = Errors.forCode(result.errorCode());
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
@@ -114,23 +120,24 @@ public final class TailReader {
         offset = batch.nextOffset();
       }
       left.put(partition, offset);
-      if (scan.isFenced() || offset >= result.highWatermark()) {
+      if (scan.isDone(offset, result.highWatermark())) {
         left.remove(partition);
       }
     }
   }
 
-  private static void take(RecordBatch batch, long from, TailScan scan) {
+  private static void take(RecordBatch batch, long from, Scan scan) {
     if (batch.isControlBatch()) {
-      scan.marker(batch.lastOffset(), batch.producerId(), batch.producerEpoch());
+      scan.marker(batch.lastOffset(), batch.producerId(), batch.producerEpoch(), !aborts(batch));
     } else if (scan.wants(batch.producerId(), batch.isTransactional())) {
       StoredRecords.visit(
           batch,
           record -> {
-            if (record.offset() >= from) {
-              RecordHeaders headers = new RecordHeaders(record.headers());
+            RecordHeaders headers = new RecordHeaders(record.headers());
+            if (record.offset() >= from && OWN_HEADERS.stream().allMatch(name -> headers.lastHeader(name.text()) != null)) {
               scan.record(
                   record.offset(),
+                  batch.producerId(),
                   header(headers, Headers.TABLE).text(),
                   Decimal.parse(header(headers, Headers.SEQ)),
                   Decimal.parse(header(headers, Headers.POS)),
@@ -143,6 +150,12 @@ public final class TailReader {
     } else {
       scan.skip(batch.baseOffset(), batch.lastOffset());
     }
+  }
+
+  /** Compaction empties an old marker's batch. */
+  private static boolean aborts(RecordBatch marker) {
+    Iterator<Record> records = marker.iterator();
+    return records.hasNext() && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
   }
 
   private static Slice header(RecordHeaders headers, Slice name) {

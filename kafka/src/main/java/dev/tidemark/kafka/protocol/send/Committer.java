@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.send;
 
+import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.connection.Appends;
@@ -20,8 +21,7 @@ public final class Committer implements Sender.Worker {
   private final Transactions transactions;
   private final Runnable recreateTopics;
   private final Writes writes;
-  private final Map<TopicPartition, Long> uncommitted = new HashMap<>();
-  private final Map<TopicPartition, Long> ends = new HashMap<>();
+  private final Map<TopicPartition, Written> uncommitted = new HashMap<>();
 
   /** Takes over the link, which is that of the transactions. */
   public Committer(
@@ -43,11 +43,11 @@ public final class Committer implements Sender.Worker {
   public void work(Sender.Turn turn) {
     transactions.join(turn.queues().keySet(), recreateTopics);
     Writes.await(writes.store(turn.queues(), turn.release()))
-        .forEach((at, last) -> uncommitted.put(at, last.end()));
+        .forEach((at, written) -> uncommitted.merge(at, written, Written::and));
     if (turn.commits()) {
-      transactions.commit(uncommitted);
-      // The commit's marker takes one more offset.
-      uncommitted.forEach((at, end) -> ends.put(at, end + 1));
+      Map<TopicPartition, Long> ends = new HashMap<>();
+      uncommitted.forEach((at, written) -> ends.put(at, written.end()));
+      transactions.commit(ends);
       uncommitted.clear();
       turn.afterCommit().forEach(Runnable::run);
       // Before the next turn is taken, so that it carries what arrives meanwhile.
@@ -86,11 +86,9 @@ public final class Committer implements Sender.Worker {
     }
   }
 
-  /** Where the partitions written since the last call end. Call it only between turns. */
-  Map<TopicPartition, Long> takeEnds() {
-    Map<TopicPartition, Long> taken = Map.copyOf(ends);
-    ends.clear();
-    return taken;
+  /** Where the open transaction's records are. Call it only between turns. */
+  Map<TopicPartition, Written> uncommitted() {
+    return Map.copyOf(uncommitted);
   }
 
   @Override

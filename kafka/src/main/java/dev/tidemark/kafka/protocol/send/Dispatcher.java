@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.send;
 
+import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -94,24 +95,20 @@ public final class Dispatcher implements Sender.Worker {
     writes.close();
   }
 
-  private Map<Destination, Offsets.Next> next(Map<TopicPartition, Long> ends) {
-    Map<Destination, Offsets.Next> next = new HashMap<>();
-    // This looks up the topics that only other clients have written to.
-    brokerClient.leaders(ends.keySet());
-    ends.forEach((partition, end) -> {
+  private Map<Destination, Written> output(Map<TopicPartition, Written> all) {
+    Map<Destination, Written> output = new HashMap<>();
+    all.forEach((partition, written) -> {
       if (!bookkeeping.partitions().contains(partition)) {
-        next.put(
-            new Destination(partition.topic(), partition.partition()),
-            new Offsets.Next(brokerClient.topicId(partition.topic()), end));
+        output.put(Destinations.of(partition), written);
       }
     });
-    return next;
+    return output;
   }
 
   /** What stays in the turn's queues goes to the second sender at its end, all at once. */
   private final class Steps implements Delivery.Turn {
     private final Sender.Turn turn;
-    private CompletableFuture<Map<TopicPartition, Writes.Stored>> plain = new CompletableFuture<>();
+    private CompletableFuture<Map<TopicPartition, Written>> plain = new CompletableFuture<>();
 
     Steps(Sender.Turn turn) {
       this.turn = turn;
@@ -132,22 +129,13 @@ public final class Dispatcher implements Sender.Worker {
       Set<TopicPartition> described = turn.withheld() ? bookkeeping.described().get() : Set.of();
       return Stream.concat(turn.queues().keySet().stream(), described.stream())
           .filter(partition -> !bookkeeping.partitions().contains(partition))
-          .map(partition -> new Destination(partition.topic(), partition.partition()))
+          .map(Destinations::of)
           .collect(Collectors.toSet());
     }
 
     @Override
-    public Map<Destination, Integer> topicIds(Set<Destination> destinations) {
-      List<TopicPartition> partitions =
-          destinations.stream()
-              .map(one -> new TopicPartition(one.topic(), one.partition()))
-              .toList();
-      if (brokerClient.leaders(partitions).size() < partitions.size()) {
-        // A table's first schema can come before its topic is made.
-        brokerClient.refresh();
-      }
-      return destinations.stream()
-          .collect(Collectors.toMap(one -> one, one -> brokerClient.topicId(one.topic())));
+    public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
+      return Destinations.ends(brokerClient, destinations);
     }
 
     @Override
@@ -167,15 +155,10 @@ public final class Dispatcher implements Sender.Worker {
     }
 
     @Override
-    public Map<Destination, Offsets.Next> awaitPlain() {
-      Map<Destination, Offsets.Next> ends = new HashMap<>();
-      Writes.await(plain)
-          .forEach((at, last) ->
-              ends.put(
-                  new Destination(at.topic(), at.partition()),
-                  new Offsets.Next(last.topicId(), last.end())));
+    public Map<Destination, Written> awaitPlain() {
+      Map<Destination, Written> written = output(Writes.await(plain));
       handOverUnlessItCommits();
-      return ends;
+      return written;
     }
 
     @Override
@@ -184,9 +167,18 @@ public final class Dispatcher implements Sender.Worker {
     }
 
     @Override
-    public void commit(@Nullable Offsets offsets, Runnable then) {
+    public Map<Destination, Written> awaitTransaction() {
+      if (!bookkeeping.partitions().containsAll(turn.queues().keySet())) {
+        handOver(List.of(), null);
+      }
+      commits.awaitIdle();
+      return output(committer.uncommitted());
+    }
+
+    @Override
+    public void commit(Offsets offsets, Runnable then) {
       handOver(
-          offsets == null ? List.of() : List.of(bookkeeping.offsets().apply(offsets)),
+          List.of(bookkeeping.offsets().apply(offsets)),
           () -> {
             then.run();
             turn.afterCommit().forEach(Runnable::run);
@@ -194,9 +186,8 @@ public final class Dispatcher implements Sender.Worker {
     }
 
     @Override
-    public Map<Destination, Offsets.Next> awaitCommits() {
+    public void awaitCommits() {
       commits.awaitIdle();
-      return next(committer.takeEnds());
     }
 
     private void handOverUnlessItCommits() {

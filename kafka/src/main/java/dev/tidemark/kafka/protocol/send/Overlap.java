@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.send;
 
+import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ final class Overlap {
   private record Departure(long nanos, int bytes) {}
 
   private record Flight(
-      CompletableFuture<Departure> departure, CompletableFuture<Writes.Stored> stored) {}
+      CompletableFuture<Departure> departure, CompletableFuture<Written> stored) {}
 
   /**
    * A batch that is slower than this spends its time on the network: to the leader, and then to the
@@ -39,7 +40,7 @@ final class Overlap {
   private static final int MOST_IN_FLIGHT = 3;
 
   private final Function<EncodedBatch, MemoryRecords> number;
-  private final Function<MemoryRecords, Writes.Stored> append;
+  private final Function<MemoryRecords, Written> append;
   private final Executor threads;
 
   /** The least that a kilobyte has taken, which is about what it takes with none ahead of it. */
@@ -52,7 +53,7 @@ final class Overlap {
 
   Overlap(
       Function<EncodedBatch, MemoryRecords> number,
-      Function<MemoryRecords, Writes.Stored> append,
+      Function<MemoryRecords, Written> append,
       Executor threads) {
     this.number = number;
     this.append = append;
@@ -60,10 +61,10 @@ final class Overlap {
   }
 
   /** Does not wait. The results complete in order, and all after a failed one fail too. */
-  CompletableFuture<Writes.Stored> add(PendingBatch batch, LongConsumer release) {
+  CompletableFuture<Written> add(PendingBatch batch, LongConsumer release) {
     Flight before = last;
     CompletableFuture<Departure> departure = new CompletableFuture<>();
-    CompletableFuture<Writes.Stored> stored =
+    CompletableFuture<Written> stored =
         room().thenApplyAsync(_ -> write(batch, departure, before, release), threads);
     var _ =
         stored.exceptionally(failure -> {
@@ -91,7 +92,7 @@ final class Overlap {
         : recent.get(Math.min(inFlight, recent.size()) - 1);
   }
 
-  private Writes.Stored write(
+  private Written write(
       PendingBatch batch,
       CompletableFuture<Departure> departure,
       @Nullable Flight before,
@@ -104,7 +105,7 @@ final class Overlap {
     MemoryRecords records = number.apply(encoded);
     long startNanos = System.nanoTime();
     departure.complete(new Departure(startNanos, bytes));
-    Writes.Stored stored = before == null ? append.apply(records) : appendAfter(before, records);
+    Written stored = before == null ? append.apply(records) : appendAfter(before, records);
     kilobyteNanos.accumulateAndGet((System.nanoTime() - startNanos) * 1024 / bytes, Math::min);
     batch.stored(stored.offset());
     release.accept(batch.bytes());
@@ -124,9 +125,9 @@ final class Overlap {
     }
   }
 
-  private Writes.Stored appendAfter(Flight before, MemoryRecords records) {
+  private Written appendAfter(Flight before, MemoryRecords records) {
     try {
-      Writes.Stored stored = append.apply(records);
+      Written stored = append.apply(records);
       before.stored().join();
       return stored;
     } catch (PipelineException e) {

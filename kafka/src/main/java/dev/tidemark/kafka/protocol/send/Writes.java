@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.send;
 
+import dev.tidemark.merge.delivery.Delivery.Written;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
@@ -28,13 +29,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores the pending batches of a turn. They go in rounds of one batch for each partition, so a
  * retry cannot reorder anything. A partition with a backlog gets an {@link Overlap} instead, which
- * outlasts the turn, so that it holds up no other partition and is never left with nothing in
+ * outwritten the turn, so that it holds up no other partition and is never left with nothing in
  * flight.
  */
 final class Writes implements AutoCloseable {
-  /** Where a batch went: its first offset, the one after its last, and a hash of the topic's id. */
-  record Stored(long offset, long end, int topicId) {}
-
   /** Less takes hardly longer than the round that the other partitions need anyway. */
   private static final long BACKLOG_BYTES = 1 << 20;
 
@@ -62,15 +60,15 @@ final class Writes implements AutoCloseable {
   }
 
   /**
-   * Empties the queues, and waits for the rounds but not for the backlogs. The result has each
-   * partition's last batch.
+   * Empties the queues, and waits for the rounds but not for the backlogs. The result says
+   * where each partition's batches went.
    */
-  CompletableFuture<Map<TopicPartition, Stored>> store(
+  CompletableFuture<Map<TopicPartition, Written>> store(
       Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
     queues.values().forEach(queue -> queue.forEach(PendingBatch::encodeAhead));
     overlaps.values().removeIf(Overlap::isIdle);
-    Map<TopicPartition, Stored> lasts = new ConcurrentHashMap<>();
-    CompletableFuture<Map<TopicPartition, Stored>> all = CompletableFuture.completedFuture(lasts);
+    Map<TopicPartition, Written> written = new ConcurrentHashMap<>();
+    CompletableFuture<Map<TopicPartition, Written>> all = CompletableFuture.completedFuture(written);
     for (TopicPartition partition : List.copyOf(queues.keySet())) {
       Overlap overlap = overlapFor(partition, requireNonNull(queues.get(partition)));
       if (overlap != null) {
@@ -79,14 +77,14 @@ final class Writes implements AutoCloseable {
               all.thenCombine(
                   overlap.add(batch, release),
                   (_, stored) -> {
-                    lasts.put(partition, stored);
-                    return lasts;
+                    written.merge(partition, stored, Written::and);
+                    return written;
                   });
         }
       }
     }
     while (!queues.isEmpty()) {
-      lasts.putAll(round(queues, release));
+      round(queues, release).forEach((at, stored) -> written.merge(at, stored, Written::and));
     }
     return all;
   }
@@ -122,28 +120,28 @@ final class Writes implements AutoCloseable {
                 threads));
   }
 
-  private Map<TopicPartition, Stored> round(
+  private Map<TopicPartition, Written> round(
       Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
     List<PendingBatch> heads = queues.values().stream().map(Deque::remove).toList();
     queues.values().removeIf(Deque::isEmpty);
     Map<TopicPartition, MemoryRecords> records = new LinkedHashMap<>();
     heads.forEach(
         head -> records.put(head.partition(), seal.apply(head.partition(), head.batch())));
-    Map<TopicPartition, Stored> stored = append(brokerClient, records);
+    Map<TopicPartition, Written> stored = append(brokerClient, records);
     heads.forEach(head -> head.stored(requireNonNull(stored.get(head.partition())).offset()));
     release.accept(heads.stream().mapToLong(PendingBatch::bytes).sum());
     return stored;
   }
 
-  private Map<TopicPartition, Stored> append(
+  private Map<TopicPartition, Written> append(
       BrokerClient on, Map<TopicPartition, MemoryRecords> batches) {
-    Map<TopicPartition, Stored> stored = new HashMap<>();
+    Map<TopicPartition, Written> stored = new HashMap<>();
     appends
         .apply(on)
         .append(batches)
         .forEach((partition, offset) -> {
           long end = offset + BatchSplitter.records(requireNonNull(batches.get(partition)));
-          stored.put(partition, new Stored(offset, end, on.topicId(partition.topic())));
+          stored.put(partition, new Written(on.topicId(partition.topic()), offset, end));
         });
     return stored;
   }

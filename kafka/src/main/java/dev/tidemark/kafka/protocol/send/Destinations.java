@@ -1,0 +1,40 @@
+package dev.tidemark.kafka.protocol.send;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.tidemark.kafka.protocol.connection.BrokerClient;
+import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.merge.delivery.Destination;
+import dev.tidemark.merge.delivery.Offsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/** The partitions of output, by the names that the merge has for them. */
+public final class Destinations {
+  private Destinations() {}
+
+  public static Destination of(TopicPartition partition) {
+    return new Destination(partition.topic(), partition.partition());
+  }
+
+  public static TopicPartition partition(Destination destination) {
+    return new TopicPartition(destination.topic(), destination.partition());
+  }
+
+  public static Set<TopicPartition> partitions(Set<Destination> destinations) {
+    return destinations.stream().map(Destinations::partition).collect(toSet());
+  }
+
+  /** As their true leaders say. Leaves out those that are missing or denied. */
+  public static Map<Destination, Offsets.Next> ends(
+      BrokerClient brokerClient, Set<Destination> destinations) {
+    Map<Destination, Offsets.Next> ends = new HashMap<>();
+    new Fetches(brokerClient, () -> {})
+        .ends(brokerClient.existing(partitions(destinations)))
+        .forEach((at, end) ->
+            ends.put(of(at), new Offsets.Next(brokerClient.topicId(at.topic()), end)));
+    return ends;
+  }
+}

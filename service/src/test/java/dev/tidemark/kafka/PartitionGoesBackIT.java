@@ -1,0 +1,144 @@
+package dev.tidemark.kafka;
+
+import static dev.tidemark.kafka.Observe.await;
+import static dev.tidemark.kafka.Observe.commit;
+import static dev.tidemark.output.Samples.image;
+import static dev.tidemark.output.Samples.insert;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.kafka.common.KafkaOptions;
+import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.local.Broker;
+import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Samples;
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Partitions are put back to older copies, as by an unclean election. Each case has a pipeline of
+ * its own, so that they can share the broker's restarts.
+ */
+class PartitionGoesBackIT {
+  @TempDir private Path directory;
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private Broker broker;
+
+  @Test
+  void nothingIsCommittedOnTopOfAHoleAndNothingTwice() {
+    broker = Broker.start(directory.resolve("broker"));
+    opened.push(broker);
+    Case stopped = new Case("stopped", "public.t", true);
+    Case plain = new Case("plain", "public.t", false);
+    Case running = new Case("running", "public.t", true);
+    Case forgetful = new Case("forgetful", "_checkpoints", true);
+    Case untouched = new Case("untouched", "_staging", true);
+    List<Case> all = List.of(stopped, plain, running, forgetful, untouched);
+    all.forEach(one -> one.takeOver().commitUpTo(1, 2));
+    all.forEach(one -> await(() -> one.seqs().size() == 2));
+    all.forEach(one -> one.takeOver());
+    broker.close();
+    all.forEach(one -> Programs.copy(one.partition(), one.copy()));
+    broker.restart();
+    all.forEach(one -> one.takeOver().commitUpTo(3, 4));
+    all.forEach(one -> await(() -> one.seqs().size() == 4));
+    running.takeOver();
+    broker.close();
+    for (Case one : all) {
+      Programs.delete(one.partition());
+      Programs.copy(one.copy(), one.partition());
+    }
+    broker.restart();
+
+    assertThat(stopped.takeOver().tails.lost()).containsExactly("public.t");
+    for (int takeovers = 0; takeovers < 6; takeovers++) {
+      assertThat(plain.takeOver().tails.lost()).containsExactly("public.t");
+    }
+
+    // These records fill the partition up beyond the saved offset.
+    assertThatThrownBy(() -> running.commitUpTo(5, 20)).hasMessageContaining("lost its last records");
+    assertThat(running.takeOver().tails.lost()).containsExactly("public.t");
+    assertThat(running.seqs()).containsExactly(1L, 2L);
+
+    forgetful.takeOver().tails.beginAfter(Cursor.after(20));
+    forgetful.commitUpTo(3, 5);
+    untouched.takeOver().commitUpTo(5, 5);
+    for (Case one : List.of(forgetful, untouched)) {
+      await(() -> one.seqs().contains(5L));
+      assertThat(one.seqs()).containsExactly(1L, 2L, 3L, 4L, 5L);
+      assertThat(one.tails.lost()).isEmpty();
+      assertThat(one.tails.broken()).isEmpty();
+    }
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable one : opened) {
+      one.close();
+    }
+  }
+
+  private final class Case {
+    private final Pipeline pipeline;
+    private final Placement table;
+    private final String folder;
+    private ShardLog log;
+    private Tails tails;
+
+    Case(String name, String goesBack, boolean transactions) {
+      pipeline =
+          Pipeline.open(
+              new KafkaOptions(name, broker.bootstrap(), Map.of(), 1, false, transactions, false));
+      opened.push(pipeline);
+      pipeline.create();
+      table = Samples.placement(name, "t", 0);
+      pipeline.catalog().add(List.of(new Catalog.Route(7, table)));
+      pipeline.createTopics(List.of(table));
+      folder = name + "." + goesBack + "-0";
+    }
+
+    Path partition() {
+      return directory.resolve("broker/data").resolve(folder);
+    }
+
+    Path copy() {
+      return directory.resolve(folder);
+    }
+
+    Case takeOver() {
+      log = pipeline.openShard(0, "node");
+      opened.push(log);
+      log.recover();
+      tails = log.readTails(List.of(table));
+      return this;
+    }
+
+    void commitUpTo(long firstSeq, long lastSeq) {
+      Lane lane = new Lane(Samples.capture(table, Format.JSON), 0);
+      for (long seq = firstSeq; seq <= lastSeq; seq++) {
+        log.output().change(lane, insert(seq, 10 * seq, image("" + seq)), RecordFlags.LAST);
+      }
+      commit(pipeline, log, 10 * lastSeq);
+    }
+
+    List<Long> seqs() {
+      return Observe.committed(pipeline, table.topic(), 0).stream()
+          .map(record -> Long.parseLong(Observe.header(record, "seq")))
+          .toList();
+    }
+  }
+}
