@@ -1,11 +1,9 @@
 package dev.tidemark.simulator;
 
-import java.util.stream.Collectors;
-import dev.tidemark.merge.delivery.Scan;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Offsets;
-import dev.tidemark.merge.delivery.TailScan;
+import dev.tidemark.merge.delivery.Scan;
 import dev.tidemark.merge.delivery.Takeover;
 import dev.tidemark.model.table.Placement;
 import java.util.HashMap;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** One epoch of a shard's transactional id, and its requests to the partitions of output. */
 final class SimulatedProducer implements Takeover.Partitions {
@@ -167,7 +166,9 @@ final class SimulatedProducer implements Takeover.Partitions {
   public Map<Destination, Offsets.Next> ends(Set<Destination> destinations) {
     Map<Destination, Offsets.Next> ends = new TreeMap<>();
     broker.travel(host);
-    destinations.forEach(one -> ends.put(one, new Offsets.Next(broker.partition(one).topicId, broker.partition(one).log.end())));
+    destinations.forEach(one ->
+        ends.put(
+            one, new Offsets.Next(broker.partition(one).topicId, broker.partition(one).log.end())));
     return ends;
   }
 
@@ -202,7 +203,13 @@ final class SimulatedProducer implements Takeover.Partitions {
         if (sent == null) {
           scan.marker(offset, stored.producer().id(), stored.producer().epoch(), true);
         } else if (scan.wants(stored.producer().id(), stored.transactional())) {
-          scan.record(offset, stored.producer().id(), sent.id().table().toString(), sent.row().seq(), sent.row().pos(), 0);
+          scan.record(
+              offset,
+              stored.producer().id(),
+              sent.id().table().toString(),
+              sent.row().seq(),
+              sent.row().pos(),
+              0);
         } else {
           scan.skip(offset, offset);
         }

@@ -1,7 +1,7 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.merge.delivery.Delivery;
+import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Offsets;
@@ -195,7 +195,10 @@ final class SimulatedSender {
       for (int from = 0, to; from < all.size(); from = to) {
         to = world.chance(0.7) ? all.size() : from + 1 + world.random.nextInt(all.size() - from);
         Offsets.Next end = producer.write(destination, all.subList(from, to), delivery.lease());
-        ends.merge(destination, new Written(end.topicId(), end.offset() - (to - from), end.offset()), Written::and);
+        ends.merge(
+            destination,
+            new Written(end.topicId(), end.offset() - (to - from), end.offset()),
+            Written::and);
       }
     }
 
@@ -210,8 +213,13 @@ final class SimulatedSender {
       awaitCommits();
       // The records are appended with their marker, and nothing of this shard's can come between.
       Map<Destination, Written> written = new TreeMap<>();
-      producer.ends(transaction.keySet()).forEach((to, at) ->
-          written.put(to, new Written(at.topicId(), at.offset(), at.offset() + transaction.get(to).size())));
+      producer
+          .ends(transaction.keySet())
+          .forEach((to, at) ->
+              written.put(
+                  to,
+                  new Written(
+                      at.topicId(), at.offset(), at.offset() + transaction.get(to).size())));
       return written;
     }
 

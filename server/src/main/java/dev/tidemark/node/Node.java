@@ -42,6 +42,7 @@ public final class Node implements AutoCloseable {
   private static final long WIND_DOWN_MILLIS = 1000;
 
   private final NodeIdentity identity;
+  private final KafkaWait kafkaWait;
   private final ControlTopics control;
   private final RoleSupervisor roleSupervisor;
   private final Membership membership;
@@ -78,14 +79,15 @@ public final class Node implements AutoCloseable {
     Preflight.checkSpillDirectory(config.node().spillDirectory());
     BooleanSupplier reachedBefore = () -> Preflight.hasReached(pipeline, source);
     Preflight.checkSource(source, reachedBefore);
-    pipeline.create();
-    Preflight.checkFixedSettings(config, pipeline);
+    kafkaWait = new KafkaWait(pipeline);
+    kafkaWait.run(pipeline::create);
+    kafkaWait.run(() -> Preflight.checkFixedSettings(config, pipeline));
     SecureRandom random = new SecureRandom();
     String id = HexFormat.of().toHexDigits(random.nextLong(), 12);
     identity =
         new NodeIdentity(
             id, hostName(), ProcessHandle.current().pid(), http, config.exclusionsHash());
-    control = new ControlTopics(pipeline, id);
+    control = kafkaWait.get(() -> new ControlTopics(pipeline, id));
     roleSupervisor = new RoleSupervisor(config, pipeline, source, inbox, this::fail);
     Quotas quotas =
         new Quotas(
@@ -108,7 +110,7 @@ public final class Node implements AutoCloseable {
 
   /** Works until {@link #leave} is called and the roles are handed over, or until a bug shows. */
   public void run() {
-    control.join(inbox);
+    kafkaWait.run(() -> control.join(inbox));
     joined = true;
     LOG.info("node {} is running", identity.id());
     while (!leaving) {
@@ -142,7 +144,7 @@ public final class Node implements AutoCloseable {
       roleSupervisor.obey(clusterState, membership.coordinatorState(), leaseEndsMillis, nowMillis);
     }
     NodeReport vitals = roleSupervisor.vitals(nowMillis);
-    error = vitals.error();
+    error = control.trouble().orElse(vitals.error());
     membership.step(vitals, nowMillis);
     // A read may go on after the node has lost its share of readers, and must still hear from its
     // planner.

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.kafka.common.KafkaOptions;
-import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.shard.ShardLog;
@@ -70,7 +69,8 @@ class PartitionGoesBackIT {
     }
 
     // These records fill the partition up beyond the saved offset.
-    assertThatThrownBy(() -> running.commitUpTo(5, 20)).hasMessageContaining("lost its last records");
+    assertThatThrownBy(() -> running.commitUpTo(5, 20))
+        .hasMessageContaining("lost its last records");
     assertThat(running.takeOver().tails.lost()).containsExactly("public.t");
     assertThat(running.seqs()).containsExactly(1L, 2L);
 

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import dev.tidemark.bytes.Envelope;
 import static dev.tidemark.kafka.Observe.await;
 import static dev.tidemark.kafka.Observe.commit;
 import static dev.tidemark.kafka.Observe.committed;
@@ -12,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;

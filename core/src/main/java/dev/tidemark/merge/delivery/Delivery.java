@@ -1,8 +1,8 @@
 package dev.tidemark.merge.delivery;
 
-import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,7 +64,9 @@ public final class Delivery {
    * @param end the offset after the last
    */
   public record Written(int topicId, long offset, long end) {
-    /** These and the next. If the partition went back between them, the two seem to begin earlier. */
+    /**
+     * These and the next. If the partition went back between them, the two seem to begin earlier.
+     */
     public Written and(Written later) {
       return new Written(later.topicId, later.offset - (end - offset), later.end);
     }
@@ -80,7 +82,10 @@ public final class Delivery {
   private final Lease lease;
   private final SortedMap<Destination, Offsets.Next> next = new TreeMap<>();
 
-  /** As {@link #next}, less the topics that have only been named, perhaps while a write was under way. */
+  /**
+   * As {@link #next}, less the topics that have only been named, perhaps while a write was under
+   * way.
+   */
   private final Map<Destination, Offsets.Next> reached = new HashMap<>();
 
   /** Null while all records go in transactions. */

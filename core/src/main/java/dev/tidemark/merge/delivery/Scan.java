@@ -21,10 +21,14 @@ public sealed interface Scan permits TailScan, CommitScan {
 
   void marker(long offset, long producerId, int producerEpoch, boolean commits);
 
-  /** Whether to stop before {@code offset}, in a partition that its broker says ends at {@code end}. */
+  /**
+   * Whether to stop before {@code offset}, in a partition that its broker says ends at {@code end}.
+   */
   boolean isDone(long offset, long end);
 
-  /** Each table's last record that consumers can have had, and that the last commit does not count. */
+  /**
+   * Each table's last record that consumers can have had, and that the last commit does not count.
+   */
   Map<String, Tails.Last> tables();
 
   /** False if some such records may have been deleted. */

@@ -1,18 +1,19 @@
 package dev.tidemark.merge.delivery;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Shuts earlier owners out of a shard's partitions, reads their tails, and notices a partition that lacks what they committed.
+ * Shuts earlier owners out of a shard's partitions, reads their tails, and notices a partition that
+ * lacks what they committed.
  *
  * <p>A new producer epoch is known only to the transaction coordinator, which plain batches never
  * pass. A partition learns it from the marker of a commit. Kafka skips the marker of a partition
@@ -90,12 +91,14 @@ public final class Takeover {
       }
     });
     if (saved != null && !saved.producers().isEmpty()) {
-      Map<Destination, TailScan> scans = shutOut(hasCheckpoint, saved.producers(), counted, ends, plain);
+      Map<Destination, TailScan> scans =
+          shutOut(hasCheckpoint, saved.producers(), counted, ends, plain);
       return new Tails(scans, lostTables(), partitions.journalEnd());
     }
     Map<Destination, CommitScan> scans = check(counted, ends);
     if (!wentBack.isEmpty() || scans.values().stream().anyMatch(scan -> !scan.tables().isEmpty())) {
-      // This owner keeps to transactions, as a fence would save other offsets before it has answered.
+      // This owner keeps to transactions, as a fence would save other offsets before it has
+      // answered.
       return new Tails(scans, lostTables(), partitions.journalEnd());
     }
     if (plain) {
@@ -156,7 +159,11 @@ public final class Takeover {
       }
       scans.put(one, new TailScan(own, partitions.producerEpoch(), producers, from));
       // The markers of takeovers must not fill a hole.
-      start.next().put(one, wentBack.contains(one) ? new Offsets.Next(from.topicId(), Long.MAX_VALUE) : from);
+      start
+          .next()
+          .put(
+              one,
+              wentBack.contains(one) ? new Offsets.Next(from.topicId(), Long.MAX_VALUE) : from);
     }
     // The same offsets are saved again: until the tails are made anew, a successor needs them too.
     fenceAndRead(scans, hasCheckpoint ? start : null);

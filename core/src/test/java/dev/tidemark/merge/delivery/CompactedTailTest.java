@@ -1,6 +1,5 @@
 package dev.tidemark.merge.delivery;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.table.Format;
@@ -8,6 +7,7 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A tail of an update, a delete and its tombstone at the offsets 10 to 12, after compaction. */

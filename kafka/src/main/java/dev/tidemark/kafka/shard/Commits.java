@@ -43,10 +43,7 @@ final class Commits {
   }
 
   void commit(
-      Uuid journalId,
-      byte[] place,
-      byte @Nullable [] state,
-      @Nullable ShardProgress progress) {
+      Uuid journalId, byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {
       pendingBatches

@@ -1,9 +1,9 @@
 package dev.tidemark.kafka.shard;
 
-import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.Headers;
+import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
 import dev.tidemark.merge.delivery.Destination;

@@ -1,25 +1,22 @@
 package dev.tidemark.kafka.shard;
 
-import static dev.tidemark.kafka.protocol.send.Destinations.partitions;
 import static dev.tidemark.kafka.protocol.send.Destinations.partition;
-import dev.tidemark.kafka.protocol.send.Destinations;
-import dev.tidemark.merge.delivery.Scan;
+import static dev.tidemark.kafka.protocol.send.Destinations.partitions;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
-import dev.tidemark.kafka.protocol.connection.Fetches;
 import dev.tidemark.kafka.protocol.read.TailReader;
 import dev.tidemark.kafka.protocol.send.Committer;
+import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.Transactions;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
-import dev.tidemark.merge.delivery.TailScan;
+import dev.tidemark.merge.delivery.Scan;
 import dev.tidemark.merge.delivery.Takeover;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;

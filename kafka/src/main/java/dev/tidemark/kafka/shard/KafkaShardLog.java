@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.shard;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -40,6 +39,7 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.TopicReader.Stored;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -198,7 +198,8 @@ public final class KafkaShardLog implements ShardLog {
     names.put(partition(Topic.EARLY), Set.of());
     for (Placement table : started) {
       partitions(List.of(table))
-          .forEach(at -> names.computeIfAbsent(at, _ -> new HashSet<>()).add(table.table().toString()));
+          .forEach(
+              at -> names.computeIfAbsent(at, _ -> new HashSet<>()).add(table.table().toString()));
     }
     return names;
   }

@@ -1,8 +1,5 @@
 package dev.tidemark.kafka.protocol.read;
 
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.Record;
-import java.util.Iterator;
 import static dev.tidemark.output.debezium.DebeziumCodec.PART;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +13,7 @@ import dev.tidemark.kafka.protocol.connection.StoredRecords;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.delivery.Scan;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +24,8 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -134,7 +134,8 @@ public final class TailReader {
           batch,
           record -> {
             RecordHeaders headers = new RecordHeaders(record.headers());
-            if (record.offset() >= from && OWN_HEADERS.stream().allMatch(name -> headers.lastHeader(name.text()) != null)) {
+            if (record.offset() >= from
+                && OWN_HEADERS.stream().allMatch(name -> headers.lastHeader(name.text()) != null)) {
               scan.record(
                   record.offset(),
                   batch.producerId(),
@@ -155,7 +156,8 @@ public final class TailReader {
   /** Compaction empties an old marker's batch. */
   private static boolean aborts(RecordBatch marker) {
     Iterator<Record> records = marker.iterator();
-    return records.hasNext() && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
+    return records.hasNext()
+        && ControlRecordType.parse(records.next().key()) == ControlRecordType.ABORT;
   }
 
   private static Slice header(RecordHeaders headers, Slice name) {

@@ -1,11 +1,11 @@
 package dev.tidemark.kafka.protocol.send;
 
-import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.merge.delivery.Delivery.Written;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

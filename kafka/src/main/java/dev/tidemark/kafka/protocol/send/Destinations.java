@@ -33,8 +33,8 @@ public final class Destinations {
     Map<Destination, Offsets.Next> ends = new HashMap<>();
     new Fetches(brokerClient, () -> {})
         .ends(brokerClient.existing(partitions(destinations)))
-        .forEach((at, end) ->
-            ends.put(of(at), new Offsets.Next(brokerClient.topicId(at.topic()), end)));
+        .forEach(
+            (at, end) -> ends.put(of(at), new Offsets.Next(brokerClient.topicId(at.topic()), end)));
     return ends;
   }
 }

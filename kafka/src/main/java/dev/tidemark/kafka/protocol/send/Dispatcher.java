@@ -1,10 +1,10 @@
 package dev.tidemark.kafka.protocol.send;
 
-import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.merge.delivery.Delivery;
+import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
 import java.util.ArrayList;

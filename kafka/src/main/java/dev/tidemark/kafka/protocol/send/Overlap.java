@@ -1,8 +1,8 @@
 package dev.tidemark.kafka.protocol.send;
 
-import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.batch.EncodedBatch;
+import dev.tidemark.merge.delivery.Delivery.Written;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.protocol.send;
 
-import dev.tidemark.merge.delivery.Delivery.Written;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
@@ -9,6 +8,7 @@ import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
+import dev.tidemark.merge.delivery.Delivery.Written;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -60,15 +60,16 @@ final class Writes implements AutoCloseable {
   }
 
   /**
-   * Empties the queues, and waits for the rounds but not for the backlogs. The result says
-   * where each partition's batches went.
+   * Empties the queues, and waits for the rounds but not for the backlogs. The result says where
+   * each partition's batches went.
    */
   CompletableFuture<Map<TopicPartition, Written>> store(
       Map<TopicPartition, Deque<PendingBatch>> queues, LongConsumer release) {
     queues.values().forEach(queue -> queue.forEach(PendingBatch::encodeAhead));
     overlaps.values().removeIf(Overlap::isIdle);
     Map<TopicPartition, Written> written = new ConcurrentHashMap<>();
-    CompletableFuture<Map<TopicPartition, Written>> all = CompletableFuture.completedFuture(written);
+    CompletableFuture<Map<TopicPartition, Written>> all =
+        CompletableFuture.completedFuture(written);
     for (TopicPartition partition : List.copyOf(queues.keySet())) {
       Overlap overlap = overlapFor(partition, requireNonNull(queues.get(partition)));
       if (overlap != null) {
