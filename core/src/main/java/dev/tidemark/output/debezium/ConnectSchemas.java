@@ -6,6 +6,7 @@ import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.json.JsonText;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,12 +40,14 @@ final class ConnectSchemas {
   }
 
   String key() {
-    return struct(prefix + ".Key", false, columns(shape.key().stream())) + "}";
+    return struct(prefix + ".Key", false, columns(shape.key().stream(), Set.of())) + "}";
   }
 
-  String envelope() {
+  /** The {@code absent} columns are optional, whatever the table says now. */
+  String envelope(Set<Integer> absent) {
     String row =
-        struct(prefix + ".Value", true, columns(IntStream.range(0, encodings.size()).boxed()));
+        struct(
+            prefix + ".Value", true, columns(IntStream.range(0, encodings.size()).boxed(), absent));
     Stream<String> transaction =
         Stream.of(
             field("id", "string", false),
@@ -77,10 +80,10 @@ final class ConnectSchemas {
         .flatMap(Function.identity());
   }
 
-  private Stream<String> columns(Stream<Integer> indexes) {
+  private Stream<String> columns(Stream<Integer> indexes, Set<Integer> absent) {
     return indexes.map(index -> {
       Column column = shape.columns().get(index);
-      return encodings.get(index).field(column.name(), column.nullable());
+      return encodings.get(index).field(column.name(), column.nullable() || absent.contains(index));
     });
   }
 

@@ -1,0 +1,64 @@
+package dev.tidemark.output.debezium;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.Change;
+import dev.tidemark.output.RecordFlags;
+import dev.tidemark.output.Recorder;
+import dev.tidemark.output.Samples;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class ConnectSchemasTest {
+  private static final Capture CAPTURE =
+      Samples.capture(
+          Samples.placement("p", "t", 0).withTopic("cdc.p.t"),
+          new Settings(Format.DEBEZIUM, false, true, false, false),
+          List.of(required("id"), required("paid")),
+          List.of(0));
+
+  @Test
+  void aRowFromBeforeARequiredColumnFitsTheSchemaOfItsRecord() {
+    assertThat(optional(update(Samples.image("1")))).containsExactly(false, true);
+  }
+
+  @Test
+  void everyOtherRecordHasTheTablesOwnSchema() {
+    assertThat(optional(update(Samples.image("1", "a")))).containsExactly(false, false);
+  }
+
+  @Test
+  @KnownIssue("source.name is the topic's first word, not the pipeline's name")
+  void theSourceIsNamedAfterThePipelineWhateverTheTopic() {
+    assertThat(update(Samples.image("1", "a")).at("/payload/source/name").asString())
+        .isEqualTo("p");
+  }
+
+  private static List<Boolean> optional(JsonNode record) {
+    return record
+        .at("/schema/fields/0/fields")
+        .valueStream()
+        .map(field -> field.get("optional").asBoolean())
+        .toList();
+  }
+
+  private static JsonNode update(Slice before) {
+    Recorder out = new Recorder(CAPTURE);
+    Change change = new Change(1, 1, before, Samples.image("1", "b"), 0, 0, Change.Origin.REPAIR);
+    new DebeziumCodec(CAPTURE).changes(List.of(change), RecordFlags.LAST, out);
+    assertThat(out.decode()).singleElement().returns(before, row -> row.before());
+    return new JsonMapper().readTree(out.values().getFirst());
+  }
+
+  private static Column required(String name) {
+    return new Column(name, "text", Column.Kind.TEXT, Column.Order.NONE, false, List.of());
+  }
+}
