@@ -14,14 +14,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a verdict on every change that the source's users make, once each, also while tables are
- * being copied. A change is held for review if it moves a row's {@code amount} by 1,000 or more.
+ * being copied. A change is held for review if it moves a row's {@code amount} by 1,000 or more, or
+ * if that cannot be read.
  */
 public final class FraudConsumer {
   private static final BigDecimal LIMIT = BigDecimal.valueOf(1_000);
+
+  /** As PostgreSQL prints its types of number, and {@code money}. */
+  private static final Pattern NUMBER =
+      Pattern.compile("-?(\\d+(\\.\\d+)?(e[+-]\\d{1,3})?|\\$\\d[\\d,]*\\.\\d\\d)");
 
   private FraudConsumer() {}
 
@@ -57,18 +63,21 @@ public final class FraudConsumer {
     }
   }
 
-  private static String verdict(Change change) {
-    boolean large =
-        amount(change.after()).subtract(amount(change.before())).abs().compareTo(LIMIT) >= 0;
+  static String verdict(Change change) {
+    BigDecimal before = amount(change.before());
+    BigDecimal after = amount(change.after());
+    boolean held =
+        before == null || after == null || after.subtract(before).abs().compareTo(LIMIT) >= 0;
     return "%s %d %d %s %s"
         .formatted(
-            large ? "review" : "pass", change.pos(), change.txid(), change.op(), change.table());
+            held ? "review" : "pass", change.pos(), change.txid(), change.op(), change.table());
   }
 
-  /** What is no finite number counts as none. */
-  private static BigDecimal amount(@Nullable Map<String, Object> row) {
-    String text = row == null ? "" : String.valueOf(row.get("amount"));
-    return text.matches("-?\\d+(\\.\\d+)?") ? new BigDecimal(text) : BigDecimal.ZERO;
+  /** Zero if the row has no amount, and null if it has one that is no finite number. */
+  private static @Nullable BigDecimal amount(@Nullable Map<String, Object> row) {
+    Object value = row == null ? null : row.get("amount");
+    String text = value == null ? "0" : value.toString();
+    return NUMBER.matcher(text).matches() ? new BigDecimal(text.replaceAll("[$,]", "")) : null;
   }
 
   private static List<String> gaps(Cut cut) {

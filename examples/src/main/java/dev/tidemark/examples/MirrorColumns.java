@@ -41,15 +41,19 @@ final class MirrorColumns {
       if (old == null) {
         Sql.run(database, "ALTER TABLE %s ADD %s %s".formatted(table, name, type));
       } else if (!old.equals(type)) {
-        Sql.run(
-            database,
-            "ALTER TABLE %s ALTER %2$s TYPE %3$s USING %2$s::text::%3$s"
-                .formatted(table, name, type));
+        // USING would rewrite the table, which then looks empty to a query that began earlier.
+        boolean casts = type.equals("text") || unsized(old).equals(unsized(type));
+        String using = casts ? "" : " USING %s::text::%s".formatted(name, type);
+        Sql.run(database, "ALTER TABLE %s ALTER %s TYPE %s%s".formatted(table, name, type, using));
       }
     }
     for (String dropped : present.keySet()) {
       Sql.run(database, "ALTER TABLE %s DROP %s".formatted(table, Sql.quote(dropped)));
     }
+  }
+
+  private static String unsized(String type) {
+    return type.replaceFirst("\\(.*\\)", "");
   }
 
   private static Map<String, String> present(Connection database, String table)

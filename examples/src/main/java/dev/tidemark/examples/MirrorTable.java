@@ -16,7 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * SHA-256 of its text, as SQL's equality takes 1.0 for 1.00 and is not defined for every type.
  */
 final class MirrorTable {
+  private static final Pattern SIZE = Pattern.compile("\\((\\d{1,9})");
+
   private final Connection database;
   private final String name;
 
@@ -31,7 +36,9 @@ final class MirrorTable {
   private final Map<Row, Long> pending = new LinkedHashMap<>();
 
   private @Nullable Schema schema;
-  private boolean truncated;
+
+  /** Whether a new copy follows, whose schema has a lower position if the source was restored. */
+  private boolean startsOver;
 
   private record Row(int lane, Map<String, Object> cells) {}
 
@@ -41,12 +48,11 @@ final class MirrorTable {
   }
 
   void apply(Change change) throws SQLException {
-    // Within the transaction that adds a column, one lane can come after another's newer rows.
-    if (schema == null || truncated || change.schema().pos() >= schema.pos()) {
+    if (schema == null || startsOver || !isOlder(change.schema(), schema)) {
       conform(change.schema());
     }
-    truncated = change.op() == Change.Op.TRUNCATE;
-    if (truncated) {
+    startsOver = change.op() == Change.Op.TRUNCATE && change.txid() == 0;
+    if (change.op() == Change.Op.TRUNCATE) {
       pending.keySet().removeIf(row -> row.lane == change.lane());
       Sql.run(
           database,
@@ -59,6 +65,26 @@ final class MirrorTable {
     if (change.after() != null) {
       pending.merge(new Row(change.lane(), change.after()), change.count(), Long::sum);
     }
+  }
+
+  /**
+   * Within a transaction that changes the schema, one lane can come after another's newer rows. Its
+   * schemas all have one position, and each only adds columns or widens them.
+   */
+  private static boolean isOlder(Schema one, Schema other) {
+    if (one.pos() != other.pos()) {
+      return one.pos() < other.pos();
+    }
+    List<Schema.Column> columns = other.columns();
+    return one.columns().size() != columns.size()
+        ? one.columns().size() < columns.size()
+        : IntStream.range(0, columns.size())
+            .anyMatch(index -> limit(one.columns().get(index)) < limit(columns.get(index)));
+  }
+
+  private static long limit(Schema.Column column) {
+    Matcher size = SIZE.matcher(column.type());
+    return size.find() ? Long.parseLong(size.group(1)) : Long.MAX_VALUE;
   }
 
   void conform(Schema next) throws SQLException {

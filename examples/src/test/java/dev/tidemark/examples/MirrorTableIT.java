@@ -1,0 +1,113 @@
+package dev.tidemark.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.Change;
+import dev.tidemark.client.Schema;
+import dev.tidemark.testing.PostgresServer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The lanes of a table come one after another within a transaction, each through every schema. */
+class MirrorTableIT {
+  private static final long POS = 10;
+  private static PostgresServer server;
+  private Connection database;
+  private MirrorTable table;
+
+  @BeforeAll
+  static void start() {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @BeforeEach
+  void connect() throws SQLException {
+    server.execute("DROP TABLE IF EXISTS t");
+    database = server.connect();
+    table = new MirrorTable(database, schema(1));
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    database.close();
+  }
+
+  @Test
+  void aLaterLanesOlderSchemaDropsNoColumn() throws SQLException {
+    for (int lane = 0; lane < 2; lane++) {
+      insert(lane, schema(POS, "integer", "integer"), "1", "1");
+      insert(lane, schema(POS, "integer", "integer", "integer"), "1", "1", "5");
+    }
+
+    assertThat(server.query("SELECT sum(c2) FROM t")).isEqualTo("10");
+  }
+
+  @Test
+  void norDoesItAfterTheSourcesTruncate() throws SQLException {
+    Schema old = schema(1, "integer");
+    for (int lane = 0; lane < 2; lane++) {
+      table.apply(
+          new Change(
+              old, lane, 1, POS, Change.Op.TRUNCATE, 1, null, null, 7, 1, Change.Origin.SOURCE));
+      insert(lane, old, "1");
+      insert(lane, schema(POS, "integer", "integer"), "1", "5");
+    }
+
+    assertThat(server.query("SELECT sum(c1) FROM t")).isEqualTo("10");
+  }
+
+  @Test
+  void norDoesItShortenAValue() throws SQLException {
+    insert(0, schema(POS, "character varying(6)"), "longer");
+    insert(1, schema(POS, "character varying(4)"), "a");
+
+    assertThat(server.query("SELECT max(c0) FROM t")).isEqualTo("longer");
+  }
+
+  @Test
+  void aWiderTypeLeavesTheRowsToAnEarlierSnapshot() throws SQLException {
+    insert(0, schema(1, "character varying(4)", "character varying(4)"), "a", "b");
+    try (Connection billing = server.connect();
+        Statement query = billing.createStatement()) {
+      query.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      table.conform(schema(POS, "character varying(6)", "text"));
+      try (ResultSet rows = query.executeQuery("SELECT FROM t")) {
+        assertThat(rows.next()).isTrue();
+      }
+    }
+  }
+
+  private void insert(int lane, Schema schema, String... values) throws SQLException {
+    Map<String, Object> row = new LinkedHashMap<>();
+    Stream.of(values).forEach(value -> row.put("c" + row.size(), value));
+    table.apply(
+        new Change(
+            schema, lane, 1, POS, Change.Op.INSERT, 1, null, row, 7, 1, Change.Origin.SOURCE));
+    table.flush();
+  }
+
+  private static Schema schema(long pos, String... types) {
+    List<Schema.Column> columns =
+        IntStream.range(0, types.length)
+            .mapToObj(index -> new Schema.Column("c" + index, types[index], true))
+            .toList();
+    return new Schema("public.t", "public", "t", pos, columns, List.of());
+  }
+}
