@@ -118,7 +118,7 @@ public record Snapshots(
         database
             .query(
                 """
-                SELECT relfilenode = pg_relation_filenode(to_regclass(?)),
+                SELECT relfilenode = pg_relation_filenode(to_regclass(format('%%I.%%I', ?, ?))),
                   has_column_privilege(oid, 'ctid', 'SELECT'), %s AS withheld
                 FROM pg_class c WHERE oid = ?::oid
                 """
@@ -126,7 +126,8 @@ public record Snapshots(
                 row ->
                     new Rights(
                         row.getBoolean(1), row.getBoolean(2), Inventory.texts(row, "withheld")),
-                Names.quote(definition.name()),
+                definition.schema(),
+                definition.table(),
                 definition.relation())
             .getFirst();
     if (!rights.sameFile()) {
