@@ -28,9 +28,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionIT {
-  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+  @AutoClose
+  private static final PostgresServer SERVER =
+      PostgresServer.start("logical_decoding_work_mem = 16MB");
 
-  /** Enough for the server to stream a transaction before its commit. */
+  /** Enough for a transaction to spill, in the server and in the tail. */
   private static final int MANY = 150_000;
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
@@ -66,7 +68,7 @@ class TransactionIT {
     }
   }
 
-  /** The server spills what precedes the slot's position, and streams it from the spill later. */
+  /** The next sender must decode again what precedes the position of the slot. */
   @ParameterizedTest(name = "{0} more rows")
   @ValueSource(ints = {0, MANY})
   void aRollbackCountsEvenIfTheTailRestartedInsideItsSavepoint(int more) {
@@ -81,7 +83,7 @@ class TransactionIT {
         .isEqualTo(Map.of(List.of("1"), 1L, List.of("6"), 1L));
   }
 
-  /** The server cannot stream half of a row's out-of-line values, and spills instead. */
+  /** The server spills in the middle of the out-of-line values of a row. */
   @Test
   void aRollbackCountsEvenIfTheServerSpilledItsSavepoint() {
     database.execute(

@@ -80,7 +80,10 @@ public record WholeTables(Database database, Copier copier, Names names, SourceO
   private String inSavepoint(Shape shape) {
     String replaced =
         "(SELECT relfilenode FROM pg_class WHERE oid = %s) IS DISTINCT FROM pg_relation_filenode(to_regclass(format('%%I.%%I', %s, %s)))"
-            .formatted(Long.toString(shape.relation()), Names.literal(shape.name().schema()), Names.literal(shape.name().table()));
+            .formatted(
+                Long.toString(shape.relation()),
+                Names.literal(shape.name().schema()),
+                Names.literal(shape.name().table()));
     return "SAVEPOINT one; " + statements(shape, replaced) + "ROLLBACK TO one; RELEASE one;";
   }
 
