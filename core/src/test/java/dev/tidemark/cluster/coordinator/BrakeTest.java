@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Protection.Writing;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -134,6 +135,15 @@ class BrakeTest {
     copy(60);
     assertThat(mean(copy(600))).isGreaterThan(130);
     assertThat(share(copy(600), rate -> rate > 200)).isLessThan(0.1);
+  }
+
+  /** Slow writes in over a hundredth of the time are the writers' p99. */
+  @RepeatedTest(1)
+  @KnownIssue("a copy raises the writers' p99 past max_slowdown_percent")
+  void aLongCopyKeepsTheWritersP99WithinTheMargin() {
+    writeMillis = rate -> rate > 12 ? 6 : 2;
+    rest(30);
+    assertThat(share(copy(600), rate -> rate > 12)).isLessThan(0.01);
   }
 
   @RepeatedTest(SEEDS)

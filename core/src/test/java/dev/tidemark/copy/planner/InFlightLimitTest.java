@@ -2,6 +2,7 @@ package dev.tidemark.copy.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,19 @@ class InFlightLimitTest {
       shards.get(chunk % shards.size()).merged(waitMillis);
     }
     assertThat(waitMillis).isBetween(1_500L, 2_500L);
+  }
+
+  @Test
+  @KnownIssue("lag can pass 5 s beside a default copy")
+  void manyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds() {
+    InFlightLimit each = new InFlightLimit(1_000, CHUNK_BYTES);
+    long waitMillis = 500;
+    for (int chunk = 0; chunk < 20_000; chunk++) {
+      each.merged(waitMillis);
+      double busy = (double) waitMillis / (waitMillis + each.takeRestMillis());
+      waitMillis = 500 + (long) (125 * 64 * each.chunks(MOST) * busy);
+    }
+    assertThat(waitMillis).isLessThan(5_000);
   }
 
   @Test
