@@ -28,6 +28,7 @@ class NeedlessCopiesIT {
       INSERT INTO t VALUES (1, 'sad');
       ALTER TABLE t ADD flag int DEFAULT 0;
       CREATE PROCEDURE migrate(ddl text) LANGUAGE plpgsql AS 'BEGIN COMMIT; EXECUTE ddl; END';
+      CREATE FUNCTION widen() RETURNS void LANGUAGE sql AS $$ ALTER TYPE public.mood ADD VALUE 'v' $$;
       CREATE FUNCTION fill() RETURNS void LANGUAGE sql AS 'ALTER TABLE t ADD c int DEFAULT 1';
       """;
 
@@ -42,6 +43,8 @@ class NeedlessCopiesIT {
           false | ALTER TABLE whole ATTACH PARTITION t FOR VALUES FROM (0) TO (9)
           false | ALTER TABLE t INHERIT base / ALTER TABLE t NO INHERIT base
           false | ALTER TABLE t ALTER flag SET NOT NULL, ADD c int
+          false | ALTER TABLE t ALTER flag DROP DEFAULT
+          false | CREATE MATERIALIZED VIEW v AS SELECT widen() IS NULL
           false | BEGIN; SAVEPOINT s; ALTER TABLE t INHERIT base; ALTER TABLE t ADD c int; COMMIT
           false | BEGIN; CREATE TYPE e AS ENUM ('a'); ALTER TABLE t ADD e e; ALTER TYPE e ADD VALUE 'b'; COMMIT
           true  | BEGIN; CREATE TYPE e AS ENUM ('a'); ALTER TABLE t ADD e e; ALTER TYPE e RENAME VALUE 'a' TO 'b'; COMMIT

@@ -144,6 +144,27 @@ public final class CaptureProblems {
         .grouped(name, "tables lack REPLICA IDENTITY FULL", "set it on each");
   }
 
+  static Problem bulky(TableName name) {
+    String cause =
+        " over 1 GB of large values, and under REPLICA IDENTITY FULL a row of over 1 GB can be neither updated nor deleted";
+    String remedy = " if a row can be that large; the script leaves a table alone if it finds one";
+    return Problem.note(name + " has" + cause, "exclude the table" + remedy)
+        .grouped(name, "tables have" + cause, "exclude each" + remedy);
+  }
+
+  static Problem generatedAtUpgrade(TableName name) {
+    String cause =
+        " a generated column, so once captured will refuse updates after a pg_upgrade to 18 that carries no statistics";
+    String remedy = "after such an upgrade, run ANALYZE or start a node before the application";
+    return Problem.note(name + " has" + cause, remedy).grouped(name, "tables have" + cause, remedy);
+  }
+
+  static Problem unsettledType(TableName name, String column) {
+    return problem(
+        "an open transaction is changing the type of column %s of %s".formatted(column, name),
+        "the table goes on by itself once that transaction has ended");
+  }
+
   static Problem objectNames(TableName name, String column) {
     String accept = "add \"" + OBJECT_NAMES + "\" to source.accept_risks";
     return problem(

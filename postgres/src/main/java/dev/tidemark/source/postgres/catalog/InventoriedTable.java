@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param withheldColumns those that the role may not select
  * @param namingColumns those that print other objects' names
  * @param unloggedColumns those that are generated, before version 18
+ * @param bulky whether it has over 1 GB of values out of line, which may all be in one row
  * @param outsider why the role that set Tidemark up, or another publication, rules it out
  */
 public record InventoriedTable(
@@ -36,6 +37,7 @@ public record InventoriedTable(
     List<String> namingColumns,
     List<String> misprintedMoneyColumns,
     GeneratedColumns generatedColumns,
+    boolean bulky,
     boolean published,
     Optional<Problem> outsider,
     Optional<Problem> doubt) {
@@ -102,6 +104,18 @@ public record InventoriedTable(
     return steps;
   }
 
+  /** The ways in which what the script would do could make PostgreSQL refuse the table's writes. */
+  public List<Problem> cautions() {
+    List<Problem> cautions = new ArrayList<>();
+    if (isOrdinary() && !fullIdentity() && bulky) {
+      cautions.add(CaptureProblems.bulky(name));
+    }
+    if (isOrdinary() && !fullIdentity() && !unloggedColumns.isEmpty()) {
+      cautions.add(CaptureProblems.generatedAtUpgrade(name));
+    }
+    return cautions;
+  }
+
   List<Problem> problems(SourceOptions options, String role) {
     if (isPartitioned()) {
       // It has no rows of its own.
@@ -115,6 +129,7 @@ public record InventoriedTable(
     doubt.ifPresent(found ->
         problems.add(new Problem(found.cause() + "; it is being captured", found.remedy(), false)));
     problems.addAll(steps(role));
+    problems.addAll(cautions());
     except(unloggedColumns, options.excludedColumns().apply(name))
         .forEach(column -> problems.add(CaptureProblems.unloggedColumn(name, column)));
     return problems;

@@ -52,6 +52,22 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
        WHERE nspname = ? AND NOT pg_has_role(nspowner, c.relowner, 'USAGE'))\
       """;
 
+  /**
+   * Whether the session's default currency lacks two decimals. Money is stored as a count of the
+   * smallest coin, and Tidemark prints it with two. This resets the setting for the transaction.
+   */
+  public static final String ODD_MONEY =
+      "scale(length(left(set_config('lc_monetary', NULL, true), 0))::money::numeric) <> 2";
+
+  /** Whether a row of {@code c} could be stored in over 1 GB, by statistics, which need no lock. */
+  private static final String BULKY =
+      """
+      cardinality(%s) > 1 AND EXISTS (
+        SELECT FROM pg_class t WHERE t.oid = c.reltoastrelid
+          AND greatest(t.relpages * 8192::bigint, pg_stat_get_live_tuples(t.oid) * 2000) > 1000 << 20)\
+      """
+          .formatted(columns("attlen = -1"));
+
   public static Inventory take(Database database, SourceOptions options, String role) {
     String sql =
         String.join(
@@ -73,6 +89,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             NAMING_COLUMNS + " AS naming",
             (misprintsMoney(database, options) ? columnsOfType(TypeParts.MONEY) : columns("false"))
                 + " AS money",
+            BULKY + " AS bulky",
             PUBLISHED + " AS published",
             OTHER_OWNER + " AS owners",
             ConflictingPublication.sql(database) + " AS clash",
@@ -120,14 +137,9 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         row -> new TableName(row.getString(1), row.getString(2)));
   }
 
-  /** Money is stored as a count of the smallest coin, and Tidemark prints it with two decimals. */
   public static boolean misprintsMoney(Database database, SourceOptions options) {
     return !options.acceptedRisks().contains(CaptureProblems.MONEY_SCALE)
-        && database.test(
-            """
-            SELECT scale(length(left(set_config(name, reset_val, true), 0))::money::numeric) <> 2
-            FROM pg_settings WHERE name = 'lc_monetary'
-            """);
+        && database.test("SELECT " + ODD_MONEY);
   }
 
   /**
@@ -174,6 +186,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         texts(row, "naming"),
         texts(row, "money"),
         generatedColumns.getOrDefault(row.getLong("oid"), GeneratedColumns.NONE),
+        row.getBoolean("bulky"),
         row.getBoolean("published"),
         outsider(name, row),
         exclusionLookup.about(row, row.findColumn("parents")));

@@ -29,6 +29,7 @@ final class InstallationScript {
           "announce.sql",
           "affected.sql",
           "publication.sql",
+          "oversized.sql",
           "identity.sql",
           "protection.sql",
           "spares.sql",
@@ -72,6 +73,7 @@ final class InstallationScript {
             .replace(
                 "@first_clash_version@", Integer.toString(ConflictingPublication.FIRST_VERSION))
             .replace("@parts_of_whole@", TypeParts.of("whole"))
+            .replace("@odd_money@", Inventory.ODD_MONEY)
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
     return installation.names().sql(script).replace("@role@", Names.quote(installation.role()))
         + selection(installation);

@@ -60,6 +60,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     slots(problems);
     encoding(problems);
     risks(problems);
+    forgers(problems);
     return problems;
   }
 
@@ -224,6 +225,27 @@ public record ServerChecks(Database database, Names names, SourceOptions options
               "synchronous_relay",
               "synchronous_standby_names matches Tidemark's relay, so commits could wait for it",
               "list the real standbys there by name"));
+    }
+  }
+
+  /** Superusers and roles that may read the log are trusted, as they could drop the slot anyway. */
+  private void forgers(List<Problem> problems) {
+    for (String reader :
+        database.query(
+            """
+            SELECT rolname::text FROM pg_roles r
+            WHERE rolcanlogin AND NOT rolsuper AND NOT rolreplication AND rolname <> current_user
+              AND pg_has_role(r.oid, 'pg_read_all_data', 'MEMBER') AND EXISTS (
+                SELECT FROM pg_proc p WHERE proname = 'pg_logical_emit_message'
+                  AND has_function_privilege(r.oid, p.oid, 'EXECUTE'))
+            ORDER BY 1
+            """,
+            row -> row.getString(1))) {
+      problems.add(
+          Problem.note(
+              "%s can read Tidemark's secret through pg_read_all_data, and so forge marks that change the output"
+                  .formatted(reader),
+              "unless you trust it, grant it SELECT on your own schemas instead"));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.source.postgres.setup;
 
+import dev.tidemark.source.SourceAdmin.Problem;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.InventoriedTable;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.connection.Names;
@@ -102,6 +104,9 @@ public final class SetUpScript {
             table.namingColumns().stream()
                 .map(Names::literal)
                 .collect(Collectors.joining(", ", "ARRAY[", "]")));
+      }
+      for (Problem caution : table.cautions()) {
+        steps.add("-- " + CaptureProblems.reason(caution).replaceAll("\\p{Cntrl}", " "));
       }
       steps.add(names.sql("CALL @name@.prepare(") + String.join(", ", arguments) + ");");
       if (!table.granted()) {

@@ -84,7 +84,10 @@ DECLARE
   note CONSTANT text := current_setting('@name@.first_oid', true);
   id CONSTANT bigint := substring(note FROM '^[0-9]{1,10}');
 BEGIN
-  RETURN CASE WHEN id IS NOT NULL AND note = @name@.signed(id) THEN id END;
+  IF id IS NULL THEN
+    RETURN NULL;
+  END IF;
+  RETURN CASE WHEN note = @name@.signed(id) THEN id END;
 END $$;
 
 -- The command may not concern Tidemark at all, so it is not held up for a secret that is locked.

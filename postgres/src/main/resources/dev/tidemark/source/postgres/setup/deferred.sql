@@ -25,6 +25,9 @@ BEGIN
     INSERT INTO @name@.tidemark_scratch_types VALUES (id) RETURNING ctid INTO place;
     DELETE FROM @name@.tidemark_scratch_types WHERE ctid = place;
   END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+  -- Nothing may be deferred from a function that a materialized view or an index calls.
+  PERFORM @name@.latest('@name@.announce_users(%s)', id::text);
 END $$;
 
 DO $$

@@ -12,6 +12,10 @@ BEGIN
       WHERE datname = current_database() AND collation_id = 100) ours) found (provider, locale));
 END $$;
 
+-- The clause has the session's own setting put back afterwards.
+CREATE OR REPLACE FUNCTION @name@.odd_money() RETURNS boolean
+LANGUAGE sql STABLE SET lc_monetary = 'C' AS $$ SELECT @odd_money@ $$;
+
 -- The one description of a table, for capture, for reads and for the event triggers. It takes no
 -- lock on the table. A column is "recent" if this transaction has written it, and it is not among the
 -- first "older" that the table ever had.
@@ -27,7 +31,7 @@ BEGIN
     'logged', c.relpersistence = 'p', 'fullIdentity', c.relreplident = 'f',
     'published', coalesce(@name@.published(c.oid), false),
     'logsGenerated', current_setting('server_version_num')::int >= 180000,
-    'encoding', getdatabaseencoding(),
+    'encoding', getdatabaseencoding(), 'oddMoney', @name@.odd_money(),
     'attributes', (
       SELECT coalesce(json_agg(json_build_object(
         'name', a.attname, 'type', format_type(b.oid, CASE WHEN t.typtype <> 'd' THEN a.atttypmod ELSE (

@@ -58,6 +58,12 @@ BEGIN
       RETURN;
     END IF;
     EXIT WHEN target.relreplident = 'f' OR target.relkind = 'p';
+    IF locked = 0 AND @name@.oversized(target.oid) THEN
+      RAISE WARNING '% has a row of over 1 GB, and is left as it is', qualified
+      USING DETAIL = 'With REPLICA IDENTITY FULL, that row could be neither updated nor deleted.',
+            HINT = 'Shorten the row, or exclude the table.';
+      RETURN;
+    END IF;
     EXECUTE format(CASE locked WHEN 0 THEN 'LOCK TABLE ONLY %s'
                                ELSE 'ALTER TABLE ONLY %s REPLICA IDENTITY FULL' END, qualified);
   END LOOP;

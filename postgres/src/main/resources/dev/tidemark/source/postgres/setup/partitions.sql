@@ -73,7 +73,8 @@ DECLARE
   precedent oid;
   statements text := '';
 BEGIN
-  IF @name@.selected(relation) AND @name@.capturable(relation) AND @name@.shows_every_row(relation) THEN
+  IF @name@.has_secret() AND @name@.selected(relation) AND @name@.capturable(relation)
+     AND @name@.shows_every_row(relation) THEN
     precedent := @name@.precedent(relation);
   END IF;
   IF precedent IS NULL THEN

@@ -36,8 +36,9 @@ BEGIN
       SELECT relation, max(older) AS older FROM (
         SELECT unnest(found.tables), 0
         UNION ALL
-        SELECT oid, relnatts FROM pg_class
-        WHERE oid = ANY (found.tables) AND found.cause <> 'DEFAULT_DROPPED') widths (relation, older)
+        SELECT oid, least(relnatts, CASE WHEN found.cause = 'DEFAULT_DROPPED' THEN (
+          SELECT min(attnum) - 1 FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '') END)
+        FROM pg_class c WHERE oid = ANY (found.tables)) widths (relation, older)
       GROUP BY relation) tables
     GROUP BY older;
     IF NOT found.publishable THEN

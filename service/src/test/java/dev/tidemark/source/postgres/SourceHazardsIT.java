@@ -1,0 +1,141 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.LogRecorder.Changed;
+import dev.tidemark.source.LogRecorder.Marked;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.testing.PostgresServer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What being set up for Tidemark can cost a database, and what its users can do to the output. */
+class SourceHazardsIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final Names names = Names.of(database.name);
+
+  /** That is what {@code pg_dump --exclude-table} leaves, by the manual's advice. */
+  @Test
+  void aDatabaseThatWasRestoredWithoutTidemarksTablesWorksAndCanBeSetUpAgain() {
+    database.execute(
+        "CREATE TYPE mood AS ENUM ('sad')", "CREATE TABLE whole (m mood) PARTITION BY LIST (m)");
+    database.execute("CREATE TABLE t PARTITION OF whole FOR VALUES IN ('sad')");
+    database.capture("t");
+    database.disconnect();
+    database.execute(
+        names.sql(
+            """
+            DROP MATERIALIZED VIEW @name@.tidemark_state, @name@.tidemark_upgrade;
+            DROP SEQUENCE @name@.stamp_boot, @name@.stamp_pos;
+            DROP TABLE @name@.tidemark_scratch_types, @name@.tidemark_scratch_child,
+              @name@.tidemark_scratch_parent
+            """));
+
+    database.execute(
+        "SET default_transaction_isolation = 'repeatable read'",
+        "ALTER TABLE whole ADD n int DEFAULT 1",
+        "ALTER TYPE mood ADD VALUE 'glad'",
+        "CREATE TABLE u PARTITION OF whole DEFAULT",
+        "ALTER TABLE t REPLICA IDENTITY DEFAULT",
+        "UPDATE t SET n = 2");
+
+    Shape shape = database.capture("t");
+    database.execute("ALTER TABLE whole ALTER n TYPE int USING 3");
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
+  @Test
+  void aRoleThatMayWriteEveryTableCannotRunItsOwnSqlAsTheAdministrator() {
+    database.events();
+    String role = "writer_" + database.name;
+    database.execute(
+        "CREATE ROLE " + role + " IN ROLE pg_write_all_data",
+        names.sql("INSERT INTO @name@.tidemark_scratch_parent DEFAULT VALUES"),
+        "BEGIN; SET LOCAL ROLE " + role,
+        names.sql("SET LOCAL @name@.question = 'current_user'"),
+        names.sql("DELETE FROM @name@.tidemark_scratch_parent"));
+    String cursor = database.query(names.sql("SHOW @name@.cursor"));
+
+    assertThat(database.query("FETCH " + Names.quote(cursor))).isEqualTo(role);
+  }
+
+  @Test
+  void checkNamesARoleThatCanReadTheSecret() {
+    String role = "analyst_" + database.name;
+    database.execute("CREATE ROLE " + role + " LOGIN IN ROLE pg_read_all_data");
+    String problems = database.source().admin().check().toString();
+    database.execute("DROP ROLE " + role);
+
+    assertThat(problems).contains(role + " can read Tidemark's secret");
+  }
+
+  @Test
+  @KnownIssue("a member of pg_read_all_data can forge marks")
+  void aRoleThatMayOnlyReadCannotForgeAMark() {
+    database.events();
+    String role = "reader_" + database.name;
+    database.execute("CREATE ROLE " + role + " IN ROLE pg_read_all_data");
+
+    database
+        .client()
+        .execute(
+            "SET ROLE " + role,
+            names.sql(
+                """
+                SELECT pg_logical_emit_message(true, '@name@',
+                  sha256(secret || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body)
+                FROM @name@.tidemark_state, (SELECT '\\x014d0107'::bytea) t (body)
+                """));
+
+    assertThat(database.events()).noneMatch(Marked.class::isInstance);
+  }
+
+  @Test
+  @KnownIssue("DDL that a superuser hides from the event triggers is found only afterwards")
+  void aHiddenRewriteIsAnnouncedBeforeTheNextChange() {
+    assumeTrue(SERVER.majorVersion() >= 17);
+    database.execute("CREATE TABLE t AS SELECT 1 AS n");
+    database.capture("t");
+
+    database.execute(
+        "SET event_triggers = off", "ALTER TABLE t ALTER n TYPE int USING 2", "DELETE FROM t");
+
+    assertThat(database.events()).hasExactlyElementsOfTypes(Altered.class, Changed.class);
+  }
+
+  @Test
+  @KnownIssue("DDL is refused while another transaction holds a lock that the triggers need")
+  void ddlGoesThroughWhileAJobRefreshesEveryView() {
+    database.execute("CREATE TABLE t (n int)");
+    database.capture("t");
+    database
+        .client()
+        .execute("BEGIN", names.sql("REFRESH MATERIALIZED VIEW @name@.tidemark_state"));
+
+    assertThatCode(() -> database.execute("ALTER TABLE t ADD c int")).doesNotThrowAnyException();
+  }
+
+  /** The bundled server has no pg_upgrade, so this makes the publication as that restores it. */
+  @Test
+  @KnownIssue(
+      "after a pg_upgrade to 18 with no statistics, updates fail until ANALYZE or a node runs")
+  void updatesWorkAfterAnUpgradeThatCarriesNoStatistics() {
+    assumeTrue(SERVER.majorVersion() >= 18);
+    database.execute("CREATE TABLE t (id int, twice int GENERATED ALWAYS AS (2 * id) STORED)");
+    database.capture("t");
+    database.disconnect();
+
+    database.execute(
+        "SET event_triggers = off",
+        names.sql("ALTER PUBLICATION @name@ SET (publish_generated_columns = none)"));
+
+    assertThatCode(() -> database.execute("UPDATE t SET id = 1")).doesNotThrowAnyException();
+  }
+}
