@@ -15,6 +15,11 @@ public interface Session extends AutoCloseable {
   /** Differs between two databases, even if one replaces the other at the same address. */
   String identity();
 
+  /** As {@link LogTail#boot}. Zero matches no run. */
+  default long boot() {
+    return 0;
+  }
+
   /** Creates what capture needs and is missing, or refuses a source that is not safe to use. */
   void setUp();
 

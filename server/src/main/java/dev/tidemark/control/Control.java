@@ -3,10 +3,12 @@ package dev.tidemark.control;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
@@ -17,9 +19,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Writes marks on the source's spare connection, and sees them through. */
 public final class Control implements AutoCloseable {
@@ -85,12 +87,10 @@ public final class Control implements AutoCloseable {
   /** Writes the marks, and returns once every merger has committed their effect. */
   public void apply(List<? extends Mark> marks, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    long pos;
     try (Session session = connect()) {
       if (!marks.isEmpty()) {
         session.mark(marks.stream().map(Mark::encode).toList());
       }
-      pos = present(session);
     }
     if (reader.cluster().nodes().isEmpty()) {
       throw new IllegalStateException(
@@ -98,7 +98,7 @@ public final class Control implements AutoCloseable {
               ? "no node is running; start one"
               : "no node is running; the request is in the source's log, and takes effect when one starts");
     }
-    if (!awaitPosition(pos, deadlineNanos)) {
+    if (!catchUp(deadlineNanos)) {
       throw new IllegalStateException(
           (marks.isEmpty()
                   ? "the nodes have not caught up with the source"
@@ -119,10 +119,7 @@ public final class Control implements AutoCloseable {
 
   /** Refuses a source other than the pipeline's, whose positions would mean nothing to it. */
   public Session connect() {
-    Pipeline pipeline = reader.pipeline();
-    Catalog.Binding binding =
-        (pipeline.exists() ? pipeline.catalog().binding() : Optional.<Catalog.Binding>empty())
-            .orElseThrow(() -> new IllegalStateException("no node has read the source's log yet"));
+    Catalog.Binding binding = binding();
     source.expect(binding.primary());
     Session session = source.connect(Source.COMMAND);
     try {
@@ -130,15 +127,6 @@ public final class Control implements AutoCloseable {
         throw new IllegalStateException(
             "the database at %s is not the one that this pipeline follows, at %s"
                 .formatted(source.address(), binding.address()));
-      }
-      if (binding.timeline() != 0
-          && (binding.boot() == 0
-              || source
-                  .latestPrimary()
-                  .filter(now -> now.replaces(binding.primary()))
-                  .isPresent())) {
-        throw new IllegalStateException(
-            "the source has failed over, and no node reads the new primary's log yet");
       }
       return session;
     } catch (RuntimeException e) {
@@ -153,22 +141,51 @@ public final class Control implements AutoCloseable {
   }
 
   /**
-   * Whether every shard got there in time. Each must also be seen to move, as a restored source's
-   * positions may lie below those already reached.
+   * Whether the output came to hold every commit so far in time. A position means something only in
+   * a run of the source that a relay has accepted, and only in that relay's history.
    */
-  boolean awaitPosition(long pos, long deadlineNanos) {
+  boolean catchUp(long deadlineNanos) {
+    do {
+      Catalog.Binding binding = binding();
+      OptionalLong pos;
+      try (Session session = connect()) {
+        pos =
+            session.boot() == binding.boot()
+                ? OptionalLong.of(present(session))
+                : OptionalLong.empty();
+      }
+      if (pos.isEmpty()) {
+        LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+      } else if (awaitPosition(binding.epoch(), pos.getAsLong(), deadlineNanos)) {
+        return true;
+      }
+    } while (System.nanoTime() - deadlineNanos < 0);
+    return false;
+  }
+
+  /** Gives up early if the source turns out to have been restored since. */
+  private boolean awaitPosition(int epoch, long pos, long deadlineNanos) {
     ProgressView progress = reader.pipeline().progress();
-    long[] before =
-        IntStream.range(0, reader.pipeline().shards()).mapToLong(progress::pos).toArray();
-    for (int shard = 0; shard < before.length; shard++) {
-      while (progress.pos(shard) < pos || progress.pos(shard) == before[shard]) {
-        if (System.nanoTime() - deadlineNanos > 0) {
+    for (int shard = 0; shard < reader.pipeline().shards(); shard++) {
+      while (true) {
+        ShardProgress report = progress.shard(shard).orElse(ShardProgress.none(shard));
+        boolean comparable = Epochs.shareHistory(report.epoch(), epoch);
+        if (comparable && report.epoch() >= epoch && report.pos() >= pos) {
+          break;
+        }
+        if ((!comparable && report.epoch() > epoch) || System.nanoTime() - deadlineNanos > 0) {
           return false;
         }
         LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
       }
     }
     return true;
+  }
+
+  private Catalog.Binding binding() {
+    Pipeline pipeline = reader.pipeline();
+    return (pipeline.exists() ? pipeline.catalog().binding() : Optional.<Catalog.Binding>empty())
+        .orElseThrow(() -> new IllegalStateException("no node has read the source's log yet"));
   }
 
   @Override

@@ -85,7 +85,7 @@ public final class LiveWait implements AutoCloseable {
     long relistNanos = System.nanoTime() + LIST_INTERVAL.toNanos();
     // Even with no time left, a healthy cluster gets the moment it needs to show itself.
     long patienceNanos = System.nanoTime() + Duration.ofSeconds(2).toNanos();
-    if (!control.awaitPosition(pos, Math.max(patienceNanos, deadlineNanos))) {
+    if (!control.catchUp(Math.max(patienceNanos, deadlineNanos))) {
       String text =
           reader().read().warnings().stream()
               .findFirst()

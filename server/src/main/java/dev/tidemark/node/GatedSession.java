@@ -22,6 +22,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
+  public long boot() {
+    return session.boot();
+  }
+
+  @Override
   public void setUp() {
     session.setUp();
   }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /** A connection to the primary, which takes the marks, and perhaps one to a replica, for reads. */
@@ -51,6 +52,15 @@ final class StoreSession implements Session {
   @Override
   public String identity() {
     return client.identity();
+  }
+
+  @Override
+  public long boot() {
+    return Calls.get(() -> boot(client));
+  }
+
+  static long boot(StoreClient client) {
+    return UUID.fromString(client.look(0).run()).getLeastSignificantBits();
   }
 
   @Override

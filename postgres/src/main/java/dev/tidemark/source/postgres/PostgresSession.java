@@ -77,6 +77,11 @@ final class PostgresSession implements Session {
     return identity;
   }
 
+  @Override
+  public long boot() {
+    return database.startMicros();
+  }
+
   /** The slot is left to the tail, because making one waits for open transactions. */
   @Override
   public void setUp() {
