@@ -25,8 +25,7 @@ fingerprints, and are copied again. The price is a needless copy of a table with
 - **Exclude it too (chosen).** The log does not say that a column is generated. The relay reads that from the catalog
   when it starts, and from each announced definition as soon as it meets it, as rows can follow in the same transaction.
 
-If such a column is dropped while no relay runs, the next relay cannot know of it. Its logged values then reach the
-journal, though no public topic, as their layout fits no lane.
+A relay could not know of such a column if it was dropped while none ran; [the record of withheld columns](withheld-columns.md) closed that.
 
 ## Marks
 A mark names the bounds of a chunk, and PostgreSQL gives a logical message to every reader of the log.

@@ -9,8 +9,10 @@ import dev.tidemark.model.table.Withholding.Withheld;
 import dev.tidemark.source.ExclusionMemory.Known;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogExclusions extends Exclusions {
   private final long startPos;
   private final Map<Long, Long> startMarks = new HashMap<>();
+  private final Set<Long> doubted = new HashSet<>();
   private List<TableColumns> unlearned;
   private boolean stale;
   private boolean refreshedInTransaction;
@@ -46,6 +49,17 @@ public final class LogExclusions extends Exclusions {
     stale |= !refreshedInTransaction;
     refreshedInTransaction = true;
     store(tables);
+  }
+
+  /** The log says that the table may have changed, but not how. */
+  public void doubt(long relation) {
+    doubted.add(relation);
+    changed();
+  }
+
+  /** Whether its columns may have names that nobody has seen, until the coordinator has looked. */
+  public boolean isDoubted(long relation) {
+    return doubted.contains(relation);
   }
 
   /**
@@ -150,7 +164,10 @@ public final class LogExclusions extends Exclusions {
     @Override
     public void mark(Slice bytes) {
       switch (Mark.decode(bytes)) {
-        case Mark.Watch _ -> changed();
+        case Mark.Watch watch -> {
+          doubted.remove(watch.relation());
+          changed();
+        }
         case Mark.Start start -> {
           startMarks.put(start.relation(), pos);
           changed();

@@ -75,14 +75,9 @@ public record SourceOptions(
         patterns);
   }
 
-  /** As {@link Exclusions#names}. */
-  public Set<String> excluded(long relation, TableName name) {
-    return exclusions.names(relation, name);
-  }
-
-  /** Whether the table is included, and its own name has excluded columns. */
-  public boolean listsColumns(TableName name) {
-    return included.test(name) && !excludedColumns.apply(name).isEmpty();
+  /** Whether the table is included, and has excluded columns. */
+  public boolean hidesColumns(long relation, TableName name) {
+    return included.test(name) && !exclusions.names(relation, name).isEmpty();
   }
 
   /** Leaves out the URL, which may hold a password. */

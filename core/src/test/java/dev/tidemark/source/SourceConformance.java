@@ -328,7 +328,9 @@ public abstract class SourceConformance {
     assertThat(added.imagesChanged()).isFalse();
     assertThat(wider.continues(shape)).isTrue();
     assertThat(wider.layout()).isNotEqualTo(shape.layout());
-    assertThat(session.capture(List.of(table))).containsExactly(added.now());
+    assertThat(wider.wasWiderThan(shape)).isFalse();
+    assertThat(session.capture(List.of(table)))
+        .containsExactly(new Description.Usable(wider.withPriorColumns(null)));
     assertThatThrownBy(() -> session.snapshot(shape)).isInstanceOf(ShapeChangedException.class);
 
     database.begin().insert(table, 1L, "a", 1).commit();

@@ -109,7 +109,10 @@ final class LaneLifecycle {
     switch (altered.now()) {
       case Description.Usable(Shape shape)
           when shape.name().equals(lane.placement.table()) && !reveals(lane, shape) ->
-          reshape(lane, shape, altered.imagesChanged());
+          reshape(
+              lane,
+              shape.withPriorColumns(null),
+              altered.imagesChanged() || shape.wasWiderThan(lane.capture().shape()));
       case Description.Refused(TableName name, String reason)
           when name.equals(lane.placement.table()) -> {
         if (!lane.awaitsOperator()) {

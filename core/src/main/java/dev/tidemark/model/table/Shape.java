@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's definition, without its excluded columns. Columns are named by their index in {@code
@@ -16,6 +17,8 @@ import java.util.List;
  *     share it between one change and the next
  * @param indexes the leading columns of each index that can serve a range of values
  * @param omitted the names of the columns that are left out; empty in what 0.4.0 and earlier stored
+ * @param priorColumns where the log tells of DDL, how many of the columns the table had before it.
+ *     Null elsewhere, and if the source does not say.
  */
 public record Shape(
     TableName name,
@@ -25,7 +28,19 @@ public record Shape(
     List<Integer> key,
     List<List<Integer>> indexes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> omitted) {
+        List<String> omitted,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer priorColumns) {
+
+  public Shape(
+      TableName name,
+      long relation,
+      int layout,
+      List<Column> columns,
+      List<Integer> key,
+      List<List<Integer>> indexes,
+      List<String> omitted) {
+    this(name, relation, layout, columns, key, indexes, omitted, null);
+  }
 
   /** For a table that has no other columns. */
   public Shape(
@@ -36,6 +51,17 @@ public record Shape(
       List<Integer> key,
       List<List<Integer>> indexes) {
     this(name, relation, layout, columns, key, indexes, List.of());
+  }
+
+  public Shape withPriorColumns(@Nullable Integer count) {
+    return new Shape(name, relation, layout, columns, key, indexes, omitted, count);
+  }
+
+  /**
+   * Whether the table had more columns than {@code older} before this DDL, and so values in them.
+   */
+  public boolean wasWiderThan(Shape older) {
+    return priorColumns != null && priorColumns > older.columns.size();
   }
 
   /** Whether it may have a column that the table had, but withheld, under {@code older}. */

@@ -282,6 +282,56 @@ class MergerTest {
     assertThat(mirror.changes).isEmpty();
   }
 
+  /** The lane's shape is one that 0.4.0 stored, and so does not say what it leaves out. */
+  @Test
+  void aColumnThatTheTableHadBeforeIsNotTakenForANewOne() {
+    Shape old = merger.copies().getFirst().capture().shape();
+    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
+
+    alter(widened(old, 1, List.of()).withPriorColumns(old.columns().size()));
+    assertThat(lane().state()).isEqualTo(TableState.LIVE);
+
+    alter(widened(old, 3, List.of()).withPriorColumns(old.columns().size() + 2));
+    assertThat(lane().state()).isEqualTo(TableState.PENDING);
+    assertThat(lane().digest().rows()).isZero();
+  }
+
+  @Test
+  void aRelayCannotBringInAColumnThatTheLaneLeavesOut() {
+    Shape old = merger.copies().getFirst().capture().shape();
+    high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));
+    alter(widened(old, 0, List.of("extra0")));
+    Shape revealing = widened(old, 1, List.of());
+
+    alter(revealing);
+    commit(
+        new Entry.Row(
+            1, RELATION, revealing.layout(), null, Image.of(List.of("2", "0", "secret"))));
+
+    assertThat(lane().state()).isEqualTo(TableState.PENDING);
+    assertThat(mirror.early).isZero();
+    assertThat(mirror.changes).noneMatch(change -> change.after() != null);
+  }
+
+  private static Shape widened(Shape shape, int extra, List<String> omitted) {
+    List<Column> columns = new ArrayList<>(shape.columns());
+    for (int index = 0; index < extra; index++) {
+      columns.add(
+          new Column(
+              "extra" + index, "text", Column.Kind.TEXT, Column.Order.NONE, true, List.of()));
+    }
+    return new Shape(
+        shape.name(), RELATION, LAYOUT + extra, columns, shape.key(), shape.indexes(), omitted);
+  }
+
+  private void alter(Shape shape) {
+    commit(new Entry.Altered(1, RELATION, new Description.Usable(shape), false));
+  }
+
+  private LaneProgress lane() {
+    return merger.report(txid, true).lanes().getFirst();
+  }
+
   @Test
   void untouchedSegmentsPassThroughUnread() {
     high(seeingAll(), Chunk.of(Range.ALL), Map.of(row(1, 0), 1L));

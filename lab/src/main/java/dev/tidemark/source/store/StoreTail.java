@@ -36,9 +36,11 @@ final class StoreTail implements LogTail {
   StoreTail(StoreClient client, SourceOptions options) {
     this.client = client;
     start = client.takeCursor(options.pipeline());
+    options.exclusions().refresh();
     List<Long> listed =
         client.list().stream()
-            .filter(table -> options.listsColumns(new TableName(table.schema(), table.name())))
+            .filter(table ->
+                options.hidesColumns(table.relation(), new TableName(table.schema(), table.name())))
             .map(table -> table.relation())
             .toList();
     exclusions =

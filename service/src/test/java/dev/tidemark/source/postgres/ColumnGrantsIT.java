@@ -3,6 +3,8 @@ package dev.tidemark.source.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
+import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
@@ -60,6 +62,21 @@ class ColumnGrantsIT {
 
     assertThatThrownBy(read::join).hasMessageContaining("was rewritten");
     assertScansEveryRow();
+  }
+
+  @Test
+  @KnownIssue("the log of a live table still has a column whose grant was revoked")
+  void aColumnWhoseGrantIsRevokedLeavesTheLog() {
+    LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
+    log.events(session);
+
+    database.execute(
+        "REVOKE SELECT (id) ON t FROM " + administrator.role(), "INSERT INTO t VALUES (0, 'm')");
+
+    assertThat(log.events(session))
+        .doesNotContain(
+            new LogRecorder.Changed(
+                shape.relation(), shape.layout(), null, Image.of(List.of("0"))));
   }
 
   private void assertScansEveryRow() {

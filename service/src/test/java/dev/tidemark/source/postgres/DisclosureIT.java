@@ -112,6 +112,31 @@ class DisclosureIT {
     assertThat(database.events()).hasExactlyElementsOfTypes(Altered.class, Changed.class);
   }
 
+  @Test
+  void aNewColumnIsToldFromOneThatWasThereBefore() {
+    database.execute("CREATE TABLE t (id int, memo text)");
+    Shape shape = database.capture("t");
+
+    database.execute("ALTER TABLE t ADD a int, ADD b int", "ALTER TABLE t SET (fillfactor = 90)");
+
+    assertThat(database.alterations(shape))
+        .extracting(each -> each.now().usableShape().orElseThrow().priorColumns())
+        .containsExactly(2, 4);
+  }
+
+  /** Before version 18 the log's rows lack it, which must not pass for a rename. */
+  @Test
+  void aGeneratedColumnMayBeListedItself() {
+    database.excludedColumns.put("t", Set.of("folded"));
+    database.execute("CREATE TABLE t (mail text, folded" + LOWER + ")");
+    Shape shape = database.capture("t");
+    database.events();
+
+    database.execute("INSERT INTO t VALUES ('Ann')");
+
+    assertThat(database.events()).containsExactly(inserted(shape, "Ann"));
+  }
+
   private Shape people() {
     assumeThat(SERVER.majorVersion()).isGreaterThanOrEqualTo(18);
     database.excludedColumns.put("people", Set.of("mail"));

@@ -67,7 +67,8 @@ class PartitionsIT {
     List<Altered> announced = database.events().stream().map(Altered.class::cast).toList();
     assertThat(announced).allMatch(each -> each.imagesChanged() == changed);
     assertThat(announced)
-        .extracting(Altered::now)
+        .<Description>extracting(each ->
+            new Description.Usable(each.now().usableShape().orElseThrow().withPriorColumns(null)))
         .containsExactlyInAnyOrderElementsOf(database.session().capture(names));
   }
 

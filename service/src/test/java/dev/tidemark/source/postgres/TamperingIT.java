@@ -8,6 +8,7 @@ import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.sql.SQLException;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,21 @@ class TamperingIT {
     database.events();
     database.execute(Names.of(database.name).sql("ALTER EVENT TRIGGER @name@_end DISABLE"));
     assertThatThrownBy(database::events).hasMessageContaining("tampered");
+  }
+
+  @Test
+  void aRenameThatTheTriggerCouldNotFollowLetsNoExcludedValueOut() throws SQLException {
+    database.excludedColumns.put("t", Set.of("ssn"));
+    database.execute("CREATE TABLE t (id int, ssn text)");
+    database.capture("t");
+    database.execute(Names.of(database.name).sql("ALTER FUNCTION @name@.spread RENAME TO gone"));
+
+    try (var statement = database.client().connection().createStatement()) {
+      statement.execute("ALTER TABLE t RENAME ssn TO ssn_old; ALTER TABLE t ADD ssn text");
+    }
+    database.execute("INSERT INTO t VALUES (1, 'secret', 'secret')");
+
+    assertThat(database.events()).isNotEmpty().hasOnlyElementsOfType(Altered.class);
   }
 
   @Test

@@ -19,12 +19,14 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.ShapeChangedException;
 import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.TableColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,6 +48,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Set<String> forbiddenTopics = new HashSet<>();
   final List<Tombstone> buried = new ArrayList<>();
   final List<Long> openTransactions = new ArrayList<>();
+  final List<TableColumns> columns = new ArrayList<>();
+  final Map<Long, Withholding> withholdings = new TreeMap<>();
   int layout = 1;
   boolean upgraded;
 
@@ -167,6 +171,22 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
       }
     }
     return ++logPos;
+  }
+
+  @Override
+  public List<TableColumns> columns(List<Long> relations) {
+    return columns.stream().filter(table -> relations.contains(table.relation())).toList();
+  }
+
+  @Override
+  public List<Withholding> withholdings() {
+    return List.copyOf(withholdings.values());
+  }
+
+  @Override
+  public boolean revise(List<Withholding> records) {
+    records.forEach(record -> withholdings.put(record.relation(), record));
+    return true;
   }
 
   @Override

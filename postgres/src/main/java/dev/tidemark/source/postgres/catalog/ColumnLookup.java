@@ -24,15 +24,16 @@ public record ColumnLookup(Database database) {
 
   private record Table(long relation, TableName name) {}
 
-  /** Of the included tables whose present names have {@code exclude_columns}. */
+  /** Of the included tables that have excluded columns. */
   public List<TableColumns> ofListed(SourceOptions options) {
+    options.exclusions().refresh();
     return of(
         database
             .query(
                 "SELECT c.oid, n.nspname, c.relname" + Inventory.TABLES + " AND c.relkind = 'r'",
                 row -> new Table(row.getLong(1), new TableName(row.getString(2), row.getString(3))))
             .stream()
-            .filter(table -> options.listsColumns(table.name()))
+            .filter(table -> options.hidesColumns(table.relation(), table.name()))
             .map(Table::relation)
             .toList());
   }
@@ -55,8 +56,7 @@ public record ColumnLookup(Database database) {
       Set<String> inputs =
           generated
               .getOrDefault(found.table().relation(), GeneratedColumns.NONE)
-              .inputs()
-              .getOrDefault(found.name(), Set.of());
+              .inputsOf(found.name());
       tables
           .computeIfAbsent(found.table(), _ -> new ArrayList<>())
           .add(new Member(found.number(), found.name(), inputs, found.ungranted()));

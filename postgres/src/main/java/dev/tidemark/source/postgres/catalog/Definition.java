@@ -74,6 +74,7 @@ public record Definition(
 
   /** A column that was captured before it lost its grant is not taken out of the emitted rows. */
   public TableColumns columns() {
+    GeneratedColumns generated = generatedColumns();
     return new TableColumns(
         relation,
         name(),
@@ -82,7 +83,7 @@ public record Definition(
                 new TableColumns.Member(
                     each.number(),
                     each.name(),
-                    each.inputs() == null || !logsGenerated ? Set.of() : Set.copyOf(each.inputs()),
+                    generated.inputsOf(each.name()),
                     each.ungranted() && each.recent() && isLogged(each)))
             .toList());
   }
@@ -100,7 +101,7 @@ public record Definition(
     Map<String, Set<String>> inputs = new HashMap<>();
     for (Attribute attribute : attributes) {
       if (attribute.inputs() != null && !attribute.generated().isEmpty()) {
-        inputs.put(attribute.name(), Set.copyOf(attribute.inputs()));
+        inputs.put(attribute.name(), logsGenerated ? Set.copyOf(attribute.inputs()) : Set.of());
       }
     }
     return new GeneratedColumns(inputs);

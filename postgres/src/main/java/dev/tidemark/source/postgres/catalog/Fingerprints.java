@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres.catalog;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableColumns;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
 import java.sql.ResultSet;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Takes fingerprints from the catalog, for DDL that fired no event trigger. It takes no lock on the
@@ -49,9 +51,10 @@ public record Fingerprints(Database database, Names names, SourceOptions options
           ) facts (fact) ORDER BY 1), a.unlimited, ARRAY(
           SELECT ARRAY[hashtextextended(concat(oid, ' ', enumlabel), 0),
             hashtextextended(concat('label ', oid, ' ', xmin), 0), hashfloat4(enumsortorder)]
-          FROM pg_enum WHERE enumtypid = ANY (u.types) ORDER BY oid)
+          FROM pg_enum WHERE enumtypid = ANY (u.types) ORDER BY oid), a.numbers
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         SELECT coalesce(array_agg(attname::text) FILTER (WHERE logged), '{}') AS names,
+          coalesce(array_agg(attnum::int) FILTER (WHERE logged), '{}') AS numbers,
           coalesce(array_agg(identity) FILTER (WHERE logged), '{}') AS identities,
           coalesce(array_agg(version) FILTER (WHERE logged), '{}') AS versions,
           coalesce(array_agg(atthasmissing) FILTER (WHERE logged), '{}') AS filled,
@@ -86,11 +89,21 @@ public record Fingerprints(Database database, Names names, SourceOptions options
   private Fingerprint read(ResultSet row, Map<Long, GeneratedColumns> generatedColumns)
       throws SQLException {
     long relation = row.getLong(1);
-    Set<String> excluded =
-        generatedColumns
-            .getOrDefault(relation, GeneratedColumns.NONE)
-            .widen(options.excluded(relation, new TableName(row.getString(2), row.getString(3))));
     String[] columns = (String[]) row.getArray(6).getArray();
+    Integer[] numbers = (Integer[]) row.getArray("numbers").getArray();
+    GeneratedColumns generated = generatedColumns.getOrDefault(relation, GeneratedColumns.NONE);
+    List<TableColumns.Member> members =
+        IntStream.range(0, columns.length)
+            .mapToObj(index ->
+                new TableColumns.Member(
+                    numbers[index], columns[index], generated.inputsOf(columns[index]), false))
+            .toList();
+    Set<String> excluded =
+        options
+            .exclusions()
+            .among(
+                new TableColumns(
+                    relation, new TableName(row.getString(2), row.getString(3)), members));
     Long[] identities = (Long[]) row.getArray(7).getArray();
     Long[] versions = (Long[]) row.getArray(8).getArray();
     Boolean[] filled = (Boolean[]) row.getArray(9).getArray();

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The generated columns of one table. One such as {@code lower(mail)} gives away the column that it
@@ -17,15 +18,19 @@ import java.util.Set;
 public record GeneratedColumns(Map<String, Set<String>> inputs) {
   public static final GeneratedColumns NONE = new GeneratedColumns(Map.of());
 
-  /** Before 18, no generated column is captured at all. */
+  /** Before 18 the log has no generated column, so what one reads does not matter. */
   private static final String SQL =
       """
-      SELECT g.attrelid, g.attname, i.attname FROM pg_attrdef e
-      JOIN pg_attribute g ON g.attrelid = e.adrelid AND g.attnum = e.adnum AND g.attgenerated <> ''
-      JOIN pg_depend d ON d.classid = 'pg_attrdef'::regclass AND d.objid = e.oid
-        AND d.refclassid = 'pg_class'::regclass AND d.refobjid = e.adrelid AND d.deptype = 'n'
-      JOIN pg_attribute i ON i.attrelid = e.adrelid AND i.attnum = d.refobjsubid
-      WHERE current_setting('server_version_num')::int >= 180000
+      SELECT * FROM (
+        SELECT g.attrelid, g.attname, i.attname FROM pg_attrdef e
+        JOIN pg_attribute g ON g.attrelid = e.adrelid AND g.attnum = e.adnum AND g.attgenerated <> ''
+        JOIN pg_depend d ON d.classid = 'pg_attrdef'::regclass AND d.objid = e.oid
+          AND d.refclassid = 'pg_class'::regclass AND d.refobjid = e.adrelid AND d.deptype = 'n'
+        JOIN pg_attribute i ON i.attrelid = e.adrelid AND i.attnum = d.refobjsubid
+        WHERE current_setting('server_version_num')::int >= 180000
+        UNION ALL
+        SELECT attrelid, attname, NULL FROM pg_attribute WHERE attgenerated <> '' AND NOT attisdropped
+          AND current_setting('server_version_num')::int < 180000) links (relation, name, input)
       """;
 
   /** By relation, for each table that has any. */
@@ -34,19 +39,20 @@ public record GeneratedColumns(Map<String, Set<String>> inputs) {
   }
 
   static Map<Long, GeneratedColumns> take(Database database, long[] relations) {
-    return query(database, SQL + " AND e.adrelid = ANY (?::bigint[]::oid[])", (Object) relations);
+    return query(database, SQL + " WHERE relation = ANY (?::bigint[]::oid[])", (Object) relations);
   }
 
   private static Map<Long, GeneratedColumns> query(
       Database database, String sql, Object... parameters) {
-    record Link(long relation, String column, String input) {}
+    record Link(long relation, String column, @Nullable String input) {}
     Map<Long, GeneratedColumns> tables = new HashMap<>();
     for (Link link :
         database.query(
             sql, row -> new Link(row.getLong(1), row.getString(2), row.getString(3)), parameters)) {
       tables.merge(
           link.relation(),
-          new GeneratedColumns(Map.of(link.column(), Set.of(link.input()))),
+          new GeneratedColumns(
+              Map.of(link.column(), link.input() == null ? Set.of() : Set.of(link.input()))),
           GeneratedColumns::and);
     }
     return tables;
@@ -61,6 +67,17 @@ public record GeneratedColumns(Map<String, Set<String>> inputs) {
       }
     });
     return all;
+  }
+
+  /** Those that the log may lack, or that give nothing away. */
+  public Set<String> withoutInputs() {
+    Set<String> names = new HashSet<>(inputs.keySet());
+    names.removeIf(name -> !inputsOf(name).isEmpty());
+    return names;
+  }
+
+  public Set<String> inputsOf(String column) {
+    return inputs.getOrDefault(column, Set.of());
   }
 
   /** What either of the two says. */

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.log;
 
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
@@ -40,7 +41,13 @@ record DdlChange(
           && now instanceof Description.Usable usable) {
         listener.created(usable.shape(), parents, cause == Cause.ATTACHED);
       } else {
-        listener.altered(relation, now, imagesChanged(definition, options));
+        int prior = definition.captured(options).size() - added(definition, options).size();
+        listener.altered(
+            relation,
+            now instanceof Description.Usable(Shape shape)
+                ? new Description.Usable(shape.withPriorColumns(prior))
+                : now,
+            imagesChanged(definition, options));
       }
     } else if (cause == Cause.UNKNOWN) {
       listener.altered(
@@ -62,8 +69,10 @@ record DdlChange(
     boolean hidesGenerated = !table.logsGenerated() || !table.withheld(options).isEmpty();
     boolean surfaced = cause == Cause.DEFAULT_DROPPED && hidesGenerated;
     return cause == Cause.VALUES
-        || table.captured(options).reversed().stream()
-            .takeWhile(Attribute::recent)
-            .anyMatch(attribute -> attribute.filled() || surfaced);
+        || added(table, options).stream().anyMatch(attribute -> attribute.filled() || surfaced);
+  }
+
+  private static List<Attribute> added(Definition table, SourceOptions options) {
+    return table.captured(options).reversed().stream().takeWhile(Attribute::recent).toList();
   }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.GeneratedColumns;
 import dev.tidemark.source.postgres.catalog.Layout;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,16 +54,21 @@ record Relation(
         layout.add(field.name(), field.typeId(), field.modifier());
       }
     }
-    List<String> names = fields.stream().map(Field::name).toList();
-    return new Relation(
-        name,
-        fields,
-        layout.value(),
-        captured,
-        wanted
-            ? CaptureProblems.lostExclusion(name, names, logged.required(relation, name))
-            : Optional.of(
-                new Problem(name + " is not included", "name it in source.include", false)),
-        logged.revision());
+    Set<String> required = new HashSet<>(logged.required(relation, name));
+    required.removeAll(generatedColumns.withoutInputs());
+    Optional<Problem> obstacle =
+        CaptureProblems.lostExclusion(name, fields.stream().map(Field::name).toList(), required);
+    if (!wanted) {
+      obstacle =
+          Optional.of(new Problem(name + " is not included", "name it in source.include", false));
+    } else if (!withheld.isEmpty() && logged.isDoubted(relation)) {
+      obstacle =
+          Optional.of(
+              new Problem(
+                  "an excluded column of " + name + " may have been renamed",
+                  "the table will be read again",
+                  false));
+    }
+    return new Relation(name, fields, layout.value(), captured, obstacle, logged.revision());
   }
 }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * every rollback of one.
  *
  * <p>The server does not say which columns are generated. That comes from the catalog when the tail
- * starts, and from the event triggers after that. The catalog may be ahead of the log. Rows then
- * get a layout that their merger does not expect, which costs a repair.
+ * starts, and from the event triggers after that. One that has been dropped since is still on the
+ * record of withheld columns.
  */
 final class Relations {
   private final SourceOptions options;
@@ -67,6 +67,9 @@ final class Relations {
         alterations.stream().map(DdlChange::definition).filter(Objects::nonNull).toList();
     exclusions.learn(tables.stream().map(Definition::columns).toList());
     tables.forEach(this::addGeneratedColumns);
+    alterations.stream()
+        .filter(alteration -> alteration.cause() == DdlChange.Cause.UNKNOWN)
+        .forEach(alteration -> exclusions.doubt(alteration.relation()));
   }
 
   private void addGeneratedColumns(Definition table) {

@@ -1,0 +1,118 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Withholding.Withheld;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session.Listing;
+import dev.tidemark.source.TableColumns;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a column that was withheld is let in again, and when it is not. */
+class ExclusionReviewTest {
+  private static final long RELATION = 7;
+  private static final String CARDS = "'public.cards'.exclude_columns = ['pan']\n";
+
+  private final FakeWorld world = new FakeWorld();
+  private TableName name = new TableName("public", "cards");
+
+  @BeforeEach
+  void excludePan() {
+    define("cards", "holder", "pan");
+    review(CARDS, true);
+  }
+
+  @Test
+  void anExclusionEndsOnlyOnceAllNodesAgree() {
+    review("", false);
+    assertThat(withheld()).containsExactly("pan");
+
+    assertThat(review("", true)).isInstanceOf(Description.Usable.class);
+    assertThat(withheld()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsLeftAloneWithTheOldConfigKeepsARenamedColumnOut() {
+    define("cards", "holder", "pan_old", "pan");
+    review("'public.cards'.exclude_columns = ['pan_old']", false);
+
+    review(CARDS, true);
+
+    assertThat(withheld()).containsExactlyInAnyOrder("pan_old", "pan");
+  }
+
+  @Test
+  void aRenamedColumnIsLetInOnlyAfterItsNewNameWasListed() {
+    String none = "'public.cards'.exclude_columns = []";
+    define("cards", "holder", "pan_old");
+    assertThat(review(none, true).toString()).contains("pan_old", "excluded as pan");
+    assertThat(withheld()).containsExactly("pan_old");
+
+    review("'public.cards'.exclude_columns = ['pan_old']", true);
+    review(none, true);
+
+    assertThat(withheld()).isEmpty();
+  }
+
+  @Test
+  void aSectionThatIsRenamedAheadOfItsTableFailsIt() {
+    assertThat(review("'public.payments'.exclude_columns = ['pan']", true))
+        .isInstanceOf(Description.Refused.class);
+    assertThat(withheld()).containsExactly("pan");
+  }
+
+  @Test
+  void onlyAListThatIsEditedAfterARenameReplacesTheFormerOne() {
+    define("archive", "holder", "pan");
+    review(CARDS + "'public.archive'.exclude_columns = ['holder']", true);
+    review(CARDS + "'public.archive'.exclude_columns = ['holder']", true);
+    assertThat(withheld()).containsExactlyInAnyOrder("holder", "pan");
+
+    review(CARDS + "'public.archive'.exclude_columns = []", true);
+
+    assertThat(withheld()).isEmpty();
+  }
+
+  @Test
+  void noTableStartsWithoutAColumnThatTheRecordLacks() {
+    assertThat(review(CARDS, true, "pan_old")).isInstanceOf(Description.Dropped.class);
+  }
+
+  private void define(String table, String... columns) {
+    name = new TableName("public", table);
+    world.columns.clear();
+    world.columns.add(
+        new TableColumns(
+            RELATION,
+            name,
+            IntStream.range(0, columns.length)
+                .mapToObj(
+                    index -> new TableColumns.Member(index + 1, columns[index], Set.of(), false))
+                .toList()));
+  }
+
+  private Description review(String sections, boolean agreed, String... omitted) {
+    Config config =
+        Config.parse(
+            "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\n[tables]\n"
+                + sections);
+    Shape shape = new Shape(name, RELATION, 1, List.of(), List.of(), List.of(), List.of(omitted));
+    return new ExclusionReview(
+            world, config, world, agreed, List.of(new Listing(name, RELATION, 0, 0, 0)))
+        .of(new Description.Usable(shape));
+  }
+
+  private List<String> withheld() {
+    return world.withholdings().getFirst().columns().stream()
+        .filter(Withheld::inForce)
+        .map(Withheld::name)
+        .toList();
+  }
+}
