@@ -1,5 +1,8 @@
 package dev.tidemark.kafka.protocol.connection;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -58,31 +61,65 @@ public final class TopicMetadata {
   public static List<Node> brokers(BrokerClient brokerClient, String anyTopic) {
     List<MetadataResponse> answers = ofTwo(brokerClient, List.of(anyTopic));
     return answers.getFirst().brokers().stream()
-        .filter(answers.getLast().brokers()::contains)
+        .filter(broker -> answers.stream().allMatch(answer -> answer.brokers().contains(broker)))
         .toList();
   }
 
-  /** Two brokers', or the only one's. A broker that is cut off with this node is not enough. */
+  /**
+   * At least two brokers', or the only one's, as one that is cut off with this node is not enough.
+   * They include all but one of each partition's replicas. A write takes two replicas, so one that
+   * is asked knows the leader that took the last.
+   */
   static List<MetadataResponse> ofTwo(BrokerClient brokerClient, List<String> topics) {
     Retries retries = brokerClient.retries("ask two brokers about " + topics.getFirst());
     while (true) {
       Node first = brokerClient.anyBroker();
       // An address to bootstrap from has no id, and may stand for any broker.
-      if (first != null
-          && first.id() >= 0
-          && brokerClient.call(first, about(topics)) instanceof MetadataResponse one) {
-        List<Node> others = one.brokers().stream().filter(it -> it.id() != first.id()).toList();
-        if (others.isEmpty()) {
-          return List.of(one);
-        }
-        for (Node second : others) {
-          if (brokerClient.call(second, about(topics)) instanceof MetadataResponse two) {
-            return List.of(one, two);
-          }
+      if (first != null && first.id() >= 0) {
+        List<MetadataResponse> answers =
+            askAround(first, broker -> (MetadataResponse) brokerClient.call(broker, about(topics)));
+        if (!answers.isEmpty()) {
+          return answers;
         }
       }
       retries.failed(Errors.NETWORK_EXCEPTION);
     }
+  }
+
+  /** Empty if too few answer. */
+  static List<MetadataResponse> askAround(Node first, Function<Node, @Nullable MetadataResponse> ask) {
+    MetadataResponse one = ask.apply(first);
+    if (one == null) {
+      return List.of();
+    }
+    List<MetadataResponse> answers = new ArrayList<>(List.of(one));
+    List<Node> unheard = new ArrayList<>(one.brokers());
+    unheard.removeIf(broker -> broker.id() == first.id());
+    List<Node> untried = new ArrayList<>(unheard);
+    for (List<Node> wanted = unheard; !wanted.isEmpty(); ) {
+      Node next = untried.stream().filter(wanted::contains).findFirst().orElse(null);
+      if (next == null) {
+        return List.of();
+      }
+      untried.remove(next);
+      MetadataResponse answer = ask.apply(next);
+      if (answer != null) {
+        answers.add(answer);
+        unheard.remove(next);
+        wanted = unheardReplicas(one, unheard);
+      }
+    }
+    return answers;
+  }
+
+  /** Of a partition that has two such, which could have taken a write together. */
+  private static List<Node> unheardReplicas(MetadataResponse answer, List<Node> unheard) {
+    return answer.topicMetadata().stream()
+        .flatMap(topic -> topic.partitionMetadata().stream())
+        .map(partition -> unheard.stream().filter(one -> partition.replicaIds.contains(one.id())).toList())
+        .filter(replicas -> replicas.size() > 1)
+        .findFirst()
+        .orElse(List.of());
   }
 
   private static MetadataRequest.Builder about(List<String> topics) {

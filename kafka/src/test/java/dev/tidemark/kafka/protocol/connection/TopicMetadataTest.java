@@ -1,0 +1,55 @@
+package dev.tidemark.kafka.protocol.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.junit.jupiter.api.Test;
+
+/** Of five brokers, 0 and 1 are cut off. They do not know that 3 has replaced 0 as the leader. */
+class TopicMetadataTest {
+  @Test
+  void twoBrokersThatAreOutOfDateDoNotSettleWhoLeads() {
+    assertThat(leadersHeard(Set.of(0, 1, 2, 3, 4))).containsExactly(0, 0, 3);
+  }
+
+  @Test
+  void oneReplicaMayBeSilent() {
+    assertThat(leadersHeard(Set.of(0, 1, 4))).containsExactly(0, 0, 3);
+  }
+
+  @Test
+  void aNodeThatIsCutOffWithThemGetsNoAnswer() {
+    assertThat(leadersHeard(Set.of(0, 1))).isEmpty();
+  }
+
+  private static List<Integer> leadersHeard(Set<Integer> reachable) {
+    return TopicMetadata.askAround(
+            new Node(0, "b0", 9092),
+            broker -> reachable.contains(broker.id()) ? ledBy(broker.id() < 2 ? 0 : 3) : null)
+        .stream()
+        .map(answer -> answer.buildCluster().leaderFor(new TopicPartition("t", 0)).id())
+        .toList();
+  }
+
+  private static MetadataResponse ledBy(int leader) {
+    MetadataResponseData answer = new MetadataResponseData();
+    for (int id = 0; id < 5; id++) {
+      answer
+          .brokers()
+          .add(new MetadataResponseBroker().setNodeId(id).setHost("b" + id).setPort(9092));
+    }
+    var partition =
+        new MetadataResponsePartition().setLeaderId(leader).setReplicaNodes(List.of(0, 3, 4));
+    answer.topics().add(new MetadataResponseTopic().setName("t").setPartitions(List.of(partition)));
+    return new MetadataResponse(answer, ApiKeys.METADATA.latestVersion());
+  }
+}
