@@ -1,5 +1,12 @@
 package dev.tidemark.kafka.protocol.send;
 
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import dev.tidemark.kafka.common.PipelineException;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
@@ -41,7 +48,9 @@ import org.slf4j.LoggerFactory;
  * then: the shard's output is declared lost.
  *
  * <p>Markers are written only for an producer epoch that has ended, so a late copy of one can touch
- * nothing.
+ * nothing. A user who may not write them has the coordinator do so, by an empty transaction over
+ * those partitions that ends alike. That is at least two producer epochs up, so a successor can tell
+ * it from any other, and knows that its own fence may abort what was committed.
  */
 public final class ProducerFencer {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerFencer.class);
@@ -68,6 +77,9 @@ public final class ProducerFencer {
   private final TransactionCoordinator coordinator;
   private final TransactionMarkers markers;
   private final Past past;
+
+  /** Whether each was committed, of those whose markers Kafka has not let this user write. */
+  private final Map<TransactionMarkers.Open, Boolean> unwritten = new HashMap<>();
 
   ProducerFencer(BrokerClient brokerClient, String id, Past past) {
     this.brokerClient = brokerClient;
@@ -105,6 +117,10 @@ public final class ProducerFencer {
           end(open, false);
         }
       }
+      int epoch = state.producerEpoch();
+      if (is(state, "Ongoing") && left.stream().anyMatch(open -> open.producerEpoch() + 2 <= epoch)) {
+        past.disown().run();
+      }
       // That can have waited long for a partition's leader, and so can another successor.
       TransactionState latest = coordinator.state();
       if (latest.producerEpoch() == state.producerEpoch()) {
@@ -136,8 +152,46 @@ public final class ProducerFencer {
       boolean trusted = Objects.equals(earlier.witness(), coordinator.broker());
       settleBelow(granted, earlier.state().producerId(), trusted ? earlier.committed() : Set.of());
     }
+    if (!unwritten.isEmpty()) {
+      endThroughCoordinator(granted, retries);
+      return Optional.empty();
+    }
     return Optional.of(
         new ProducerEpoch(id, coordinator, granted.producerId(), granted.producerEpoch()));
+  }
+
+  /** Only the last transaction can lack markers, so all have one outcome. */
+  private void endThroughCoordinator(InitProducerIdResponseData granted, Retries retries) {
+    for (TransactionMarkers.Open open : unwritten.keySet()) {
+      if (open.producerId() != granted.producerId()) {
+        throw retries.fatal(Errors.CLUSTER_AUTHORIZATION_FAILED);
+      } else if (open.producerEpoch() + 2 > granted.producerEpoch()) {
+        return;
+      }
+    }
+    boolean commit = !unwritten.containsValue(false);
+    List<TopicPartition> partitions =
+        unwritten.keySet().stream().map(TransactionMarkers.Open::partition).toList();
+    coordinator.insist(
+        AddPartitionsToTxnRequest.Builder.forClient(
+            id, granted.producerId(), granted.producerEpoch(), partitions),
+        Errors.NONE,
+        retries);
+    var end =
+        new EndTxnRequestData()
+            .setTransactionalId(id)
+            .setProducerId(granted.producerId())
+            .setProducerEpoch(granted.producerEpoch())
+            .setCommitted(commit);
+    try {
+      coordinator.insist(new EndTxnRequest.Builder(end, false), Errors.NONE, retries);
+    } catch (PipelineException e) {
+      // Another successor, who had looked earlier, may have aborted it.
+      if (commit) {
+        past.disown().run();
+      }
+      throw e;
+    }
   }
 
   /**
@@ -153,6 +207,10 @@ public final class ProducerFencer {
         leftOpen(earlierId).stream()
             .filter(open -> !sameId || open.producerEpoch() < granted.producerEpoch())
             .toList();
+    unwritten.keySet().retainAll(left);
+    if (unwritten.keySet().containsAll(left)) {
+      return;
+    }
     boolean committed =
         seenCommitted.containsAll(left)
             || left.stream()
@@ -177,6 +235,13 @@ public final class ProducerFencer {
         "Kafka left a transaction open in {}; {} it",
         open.partition(),
         commit ? "committing" : "aborting");
-    markers.write(open, commit);
+    try {
+      markers.write(open, commit);
+    } catch (PipelineException e) {
+      if (!(e.getCause() instanceof ClusterAuthorizationException)) {
+        throw e;
+      }
+      unwritten.put(open, commit);
+    }
   }
 }
