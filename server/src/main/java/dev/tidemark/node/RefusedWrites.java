@@ -13,8 +13,18 @@ import java.util.function.Supplier;
  * so they add up. For one thread at a time.
  */
 final class RefusedWrites {
+  /** A failed table costs a fresh copy, so its shard first waits this long for a missing right. */
+  private static final long PATIENCE_MILLIS = 30_000;
+
+  /** At most this much of the time between two denials counts, as the right may have been back. */
+  private static final long STEP_MILLIS = 5_000;
+
+  private static final long FORGET_MILLIS = 600_000;
+
   private final String pipeline;
   private final List<Merger.Refusal> known = new ArrayList<>();
+  private long deniedMillis = Long.MIN_VALUE / 2;
+  private long waitedMillis;
 
   RefusedWrites(String pipeline) {
     this.pipeline = pipeline;
@@ -33,12 +43,19 @@ final class RefusedWrites {
           try {
             runner.step(nowMillis);
           } catch (RefusedWriteException e) {
-            if (!e.concernsAll(pipeline)) {
+            if (!e.concernsAll(pipeline) && (!e.isDenial() || hasLasted(nowMillis))) {
               known.addAll(runner.refusals(e::concerns, String.valueOf(e.getMessage())));
             }
             throw e;
           }
         },
         runner::close);
+  }
+
+  private boolean hasLasted(long nowMillis) {
+    long sinceMillis = nowMillis - deniedMillis;
+    deniedMillis = nowMillis;
+    waitedMillis = sinceMillis > FORGET_MILLIS ? 0 : waitedMillis + Math.min(sinceMillis, STEP_MILLIS);
+    return waitedMillis >= PATIENCE_MILLIS;
   }
 }

@@ -29,6 +29,11 @@ public final class RefusedWriteException extends PipelineException {
     return topic;
   }
 
+  /** Whether a right is missing, as it may be for a moment while rules are replaced. */
+  public boolean isDenial() {
+    return error instanceof TopicAuthorizationException;
+  }
+
   /** Whether this table's records cannot be written. */
   public boolean concerns(Placement placement) {
     return table == null

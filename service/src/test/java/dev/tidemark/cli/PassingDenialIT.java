@@ -1,0 +1,37 @@
+package dev.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PassingDenialIT extends OnGuardedKafka {
+  @BeforeAll
+  static void startKafka(@TempDir Path directory) {
+    kafka = new GuardedKafka(directory, 1, Map.of());
+  }
+
+  @Test
+  void aTableWhoseTopicIsDeniedForAMomentLosesNoEvent() throws Exception {
+    table("people", 10);
+    configure(GuardedKafka.NODE);
+    up();
+    operator.ok("status", "--wait-live=60");
+
+    AclBinding denial = kafka.deny(topic("people"), AclOperation.ALL);
+    sql("INSERT INTO people VALUES (0)");
+    Programs.await(
+        "the write is refused", () -> operator.ok("status").contains("denied to this Kafka user"));
+    kafka.revoke(denial);
+
+    Programs.await("the insert has arrived", () -> kafka.read(topic("people")).size() >= 11);
+    assertThat(kafka.read(topic("people"))).hasSize(11).last().asString().contains("insert");
+    await("people", "live");
+  }
+}
