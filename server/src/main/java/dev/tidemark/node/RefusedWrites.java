@@ -55,7 +55,8 @@ final class RefusedWrites {
   private boolean hasLasted(long nowMillis) {
     long sinceMillis = nowMillis - deniedMillis;
     deniedMillis = nowMillis;
-    waitedMillis = sinceMillis > FORGET_MILLIS ? 0 : waitedMillis + Math.min(sinceMillis, STEP_MILLIS);
+    waitedMillis =
+        sinceMillis > FORGET_MILLIS ? 0 : waitedMillis + Math.min(sinceMillis, STEP_MILLIS);
     return waitedMillis >= PATIENCE_MILLIS;
   }
 }

@@ -50,7 +50,11 @@ class LostMarkerWithoutAlterIT {
         Programs.await(
             "the commit is complete",
             () ->
-                get(kafka.admin.describeTransactions(List.of("p._shard-0")).description("p._shard-0")).state()
+                get(kafka
+                            .admin
+                            .describeTransactions(List.of("p._shard-0"))
+                            .description("p._shard-0"))
+                        .state()
                     == TransactionState.COMPLETE_COMMIT);
       }
       kafka.brokers.getLast().restart();

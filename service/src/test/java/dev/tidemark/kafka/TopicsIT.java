@@ -253,7 +253,7 @@ class TopicsIT extends OnOneBroker {
   void destroyRemovesOnlyThePipelinesTopics() throws Exception {
     lane("orders", Format.JSON);
     admin.createTopics(List.of(new NewTopic(name + ".foreign", 1, (short) 1))).all().get();
-    assertThat(pipeline.destroy(true)).hasSize(9).contains(name + ".public.orders");
+    assertThat(pipeline.destroy(true)).hasSize(10).contains(name + ".public.orders");
     await(() -> pipeline.destroy(false).isEmpty());
     assertThat(pipeline.exists()).isFalse();
     assertThat(admin.listTopics().names().get())

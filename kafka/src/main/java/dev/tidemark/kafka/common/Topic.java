@@ -1,6 +1,6 @@
 package dev.tidemark.kafka.common;
 
-/** The topics that every pipeline has. All but the catalog have one partition per shard. */
+/** The topics that every pipeline has. */
 public enum Topic {
   CHECKPOINTS("_checkpoints", 16),
   JOURNAL("_journal", 100),
@@ -9,6 +9,7 @@ public enum Topic {
   PROGRESS("progress", 16),
   SCHEMAS("schemas", 16),
   EARLY("early", 256),
+  RECEIPTS("_receipts", 16),
   CATALOG("_catalog", 16);
 
   private final String suffix;
@@ -17,6 +18,10 @@ public enum Topic {
   Topic(String suffix, int segmentMegabytes) {
     this.suffix = suffix;
     this.segmentMegabytes = segmentMegabytes;
+  }
+
+  public int partitions(int shards) {
+    return this == CATALOG || this == RECEIPTS ? 1 : shards;
   }
 
   String suffix() {

@@ -1,8 +1,10 @@
 package dev.tidemark.kafka.topics;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidemark.bytes.Envelope;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.config.TopicTemplate;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
@@ -14,12 +16,15 @@ import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.kafka.protocol.connection.Appends;
 import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.TopicMetadata;
+import dev.tidemark.kafka.topics.CatalogReceipts.Receipt;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -47,6 +52,14 @@ public final class KafkaCatalog implements Catalog {
   private final BrokerClientPool brokerClients;
   private final TopicPartition partition;
   private final Topics topics;
+  private final CatalogReceipts receipts;
+
+  /** Of the records that have been read since the snapshot, by offset. */
+  private final Map<Long, Long> checksums = new HashMap<>();
+
+  /** The receipts for records that the log no longer has. */
+  private List<Receipt> unmatched = List.of();
+
   private CatalogState state = new CatalogState(new byte[0]);
   private long snapshotOffset = -1;
   private Fetches.@Nullable Fetched last;
@@ -56,6 +69,7 @@ public final class KafkaCatalog implements Catalog {
   public KafkaCatalog(BrokerClientPool brokerClients, Topics topics) {
     this.topics = topics;
     this.brokerClients = brokerClients;
+    receipts = new CatalogReceipts(brokerClients, topics);
     partition = topics.names().partition(Topic.CATALOG, 0);
   }
 
@@ -220,8 +234,41 @@ public final class KafkaCatalog implements Catalog {
 
   /** Whether records have been deleted, and {@link #restore} has yet to make up for them. */
   public synchronized boolean isLost() {
+    // First, so that each receipt's record was in the log before it is read.
+    List<Receipt> latest = receipts.latest();
     readOn();
-    return lost;
+    unmatched =
+        latest.stream()
+            .filter(one -> one.epoch() >= epoch() && one.offset() >= snapshotOffset)
+            .filter(one -> !Objects.equals(checksums.get(one.offset()), one.checksum()))
+            .filter(this::isGone)
+            .toList();
+    return lost || !unmatched.isEmpty();
+  }
+
+  /** Only the true leader can say so. Offsets mean nothing in a topic that was made again. */
+  private boolean isGone(Receipt receipt) {
+    return receipt.topicId().equals(topicId())
+        && topics.fromLeader(
+            partition,
+            fetches -> {
+              if (fetches.from(partition, receipt.offset(), 1).stream()
+                  .limit(1)
+                  .anyMatch(
+                      found -> CatalogReceipts.checksum(found.value()) == receipt.checksum())) {
+                throw new PipelineException("a broker that is behind answered for " + partition);
+              }
+              return receipt.offset() >= fetches.start(partition);
+            });
+  }
+
+  private String topicId() {
+    return brokerClients.use(
+        on -> TopicMetadata.describe(on, partition.topic()).topicId().toString());
+  }
+
+  private int epoch() {
+    return state.binding().map(Binding::epoch).orElse(0);
   }
 
   /** What to tell an operator while it is lost. */
@@ -234,17 +281,26 @@ public final class KafkaCatalog implements Catalog {
 
   /** Routes may be missing, so every table has to start again, in a new epoch. */
   synchronized void restore(int highestEpoch, List<Route> salvaged, List<Tombstone> dead) {
-    int epoch = Math.max(highestEpoch, state.binding().map(Binding::epoch).orElse(0));
+    int epoch =
+        unmatched.stream()
+            .mapToInt(Receipt::epoch)
+            .reduce(Math.max(highestEpoch, epoch()), Math::max);
     append(
         new CatalogRecord(
             Binding.unknown(Epochs.renewed(epoch)), salvaged, null, dead, null, null));
   }
 
   private void append(CatalogRecord record) {
-    EncodedBatch batch = EncodedBatch.of(record.encode());
-    brokerClients.use(brokerClient ->
-        new Appends(brokerClient, null, this::missing).appendUnnumbered(Map.of(partition, batch)));
+    Slice value = record.encode();
+    var batch = Map.of(partition, EncodedBatch.of(value));
+    long offset =
+        brokerClients.use(on ->
+            requireNonNull(
+                new Appends(on, null, Topics.failsAsMissing(partition))
+                    .appendUnnumbered(batch)
+                    .get(partition)));
     catchUp();
+    receipts.add(new Receipt(topicId(), offset, CatalogReceipts.checksum(value), epoch()));
   }
 
   /** Tables placed anew, perhaps in other shards, would give old ids to new rows. */
@@ -260,6 +316,7 @@ public final class KafkaCatalog implements Catalog {
     if (last != null && !fetch(last.offset(), 1).stream().findFirst().equals(Optional.of(last))) {
       state = new CatalogState(new byte[0]);
       snapshotOffset = -1;
+      checksums.clear();
       last = null;
     }
     long end = end();
@@ -278,6 +335,7 @@ public final class KafkaCatalog implements Catalog {
       for (Fetches.Fetched record : records) {
         apply(CatalogRecord.decode(record.value()), record.offset());
         predatesTombstones |= Envelope.version(record.value()) == 1;
+        checksums.put(record.offset(), CatalogReceipts.checksum(record.value()));
         last = record;
         offset = record.offset() + 1;
       }
@@ -285,13 +343,14 @@ public final class KafkaCatalog implements Catalog {
   }
 
   private List<Fetches.Fetched> fetch(long offset, int maxBytes) {
-    return brokerClients.use(
-        brokerClient -> new Fetches(brokerClient, this::missing).from(partition, offset, maxBytes));
+    return brokerClients.use(brokerClient ->
+        new Fetches(brokerClient, Topics.failsAsMissing(partition))
+            .from(partition, offset, maxBytes));
   }
 
   private long end() {
     return brokerClients.use(
-        brokerClient -> new Fetches(brokerClient, this::missing).end(partition));
+        brokerClient -> new Fetches(brokerClient, Topics.failsAsMissing(partition)).end(partition));
   }
 
   private void apply(CatalogRecord record, long offset) {
@@ -303,15 +362,12 @@ public final class KafkaCatalog implements Catalog {
     if (snapshot != null) {
       state = new CatalogState(snapshot.archived());
       snapshotOffset = offset;
+      checksums.clear();
       predatesTombstones = snapshot.predatesTombstones();
       lost = false;
     }
     Optional<Binding> before = state.binding();
     state.apply(record);
     lost &= state.binding().equals(before) || !state.binding().orElseThrow().isUnknown();
-  }
-
-  private void missing() {
-    throw new PipelineException("the topic " + partition.topic() + " does not exist");
   }
 }

@@ -211,16 +211,18 @@ public final class Topics {
    * records seem lost. A missing topic is an error.
    */
   public <T> T fromLeader(TopicPartition partition, Function<Fetches, T> read) {
-    Runnable missing =
-        () -> {
-          throw new PipelineException("the topic " + partition.topic() + " does not exist");
-        };
     return clients
         .brokerClients()
         .use(brokerClient -> {
           brokerClient.confirmLeaders(List.of(partition));
-          return read.apply(new Fetches(brokerClient, missing));
+          return read.apply(new Fetches(brokerClient, failsAsMissing(partition)));
         });
+  }
+
+  static Runnable failsAsMissing(TopicPartition partition) {
+    return () -> {
+      throw new PipelineException("the topic " + partition.topic() + " does not exist");
+    };
   }
 
   /** Gives the value of each record of a fixed topic's partition, whether committed or not. */
@@ -354,11 +356,7 @@ public final class Topics {
     // The topic early has records of every table, and many have no key, so it cannot be compacted.
     chosen.remove(TopicConfig.CLEANUP_POLICY_CONFIG);
     return topic(
-        names.of(topic),
-        topic == Topic.CATALOG ? 1 : layout.shards(),
-        layout.replicas(),
-        own,
-        chosen);
+        names.of(topic), topic.partitions(layout.shards()), layout.replicas(), own, chosen);
   }
 
   private NewTopic topic(

@@ -1,17 +1,17 @@
 package dev.tidemark.kafka.protocol.connection;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What brokers say of topics now. An admin client would do, but after a broker has died silently it
@@ -87,7 +87,8 @@ public final class TopicMetadata {
   }
 
   /** Empty if too few answer. */
-  static List<MetadataResponse> askAround(Node first, Function<Node, @Nullable MetadataResponse> ask) {
+  static List<MetadataResponse> askAround(
+      Node first, Function<Node, @Nullable MetadataResponse> ask) {
     MetadataResponse one = ask.apply(first);
     if (one == null) {
       return List.of();
@@ -116,7 +117,8 @@ public final class TopicMetadata {
   private static List<Node> unheardReplicas(MetadataResponse answer, List<Node> unheard) {
     return answer.topicMetadata().stream()
         .flatMap(topic -> topic.partitionMetadata().stream())
-        .map(partition -> unheard.stream().filter(one -> partition.replicaIds.contains(one.id())).toList())
+        .map(partition ->
+            unheard.stream().filter(one -> partition.replicaIds.contains(one.id())).toList())
         .filter(replicas -> replicas.size() > 1)
         .findFirst()
         .orElse(List.of());

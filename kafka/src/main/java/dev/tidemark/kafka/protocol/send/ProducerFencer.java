@@ -1,28 +1,28 @@
 package dev.tidemark.kafka.protocol.send;
 
-import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
-import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.errors.ClusterAuthorizationException;
-import dev.tidemark.kafka.common.PipelineException;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Retries;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +49,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Markers are written only for an producer epoch that has ended, so a late copy of one can touch
  * nothing. A user who may not write them has the coordinator do so, by an empty transaction over
- * those partitions that ends alike. That is at least two producer epochs up, so a successor can tell
- * it from any other, and knows that its own fence may abort what was committed.
+ * those partitions that ends alike. That is at least two producer epochs up, so a successor can
+ * tell it from any other, and knows that its own fence may abort what was committed.
  */
 public final class ProducerFencer {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerFencer.class);
@@ -118,7 +118,8 @@ public final class ProducerFencer {
         }
       }
       int epoch = state.producerEpoch();
-      if (is(state, "Ongoing") && left.stream().anyMatch(open -> open.producerEpoch() + 2 <= epoch)) {
+      if (is(state, "Ongoing")
+          && left.stream().anyMatch(open -> open.producerEpoch() + 2 <= epoch)) {
         past.disown().run();
       }
       // That can have waited long for a partition's leader, and so can another successor.
