@@ -6,6 +6,7 @@ import dev.tidemark.model.table.Column.Order;
 import dev.tidemark.source.postgres.connection.Names;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param filled whether rows older than the column read as its default
  * @param number its {@code attnum}; zero in what 0.4.0 and earlier logged
  * @param ungranted whether Tidemark's role may not select it
- * @param recent whether the describing transaction may have added or altered it
+ * @param recent whether the announced command has added it, or may have dropped its expression
+ * @param parts the built-in types that its values are made of, if it is made of others
+ * @param unsettled whether another transaction, which is open, is changing how its values read
  */
 public record Attribute(
     String name,
@@ -39,7 +42,9 @@ public record Attribute(
     boolean filled,
     int number,
     boolean ungranted,
-    boolean recent) {
+    boolean recent,
+    @Nullable List<String> parts,
+    boolean unsettled) {
 
   /** The encodings whose bytes sort as they do once converted to UTF-8. */
   private static final Set<String> CODE_POINT_ENCODINGS = Set.of("UTF8", "LATIN1", "SQL_ASCII");
@@ -64,9 +69,10 @@ public record Attribute(
     return bytewise ? value : value + " COLLATE \"C\"";
   }
 
-  /** Whether its text is another object's name, which can change with no trace in the log. */
-  boolean printsNames() {
-    return base.matches("(reg[a-z]+|aclitem)(\\[])?");
+  /** Whether it is, or holds at any depth, a built-in type whose name matches. */
+  boolean holds(String pattern) {
+    return Stream.concat(Stream.of(base), parts == null ? Stream.empty() : parts.stream())
+        .anyMatch(part -> part.replace("[]", "").matches(pattern));
   }
 
   private Kind kind() {

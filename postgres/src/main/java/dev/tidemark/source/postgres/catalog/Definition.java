@@ -12,10 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A table as {@code describe} in describe.sql gives it, and what that means for capture. */
+/**
+ * A table as {@code describe} in describe.sql gives it, and what that means for capture.
+ *
+ * @param oddMoney whether the describing session's currency lacks two decimals
+ */
 public record Definition(
     long relation,
     String schema,
@@ -25,6 +30,7 @@ public record Definition(
     boolean published,
     boolean logsGenerated,
     String encoding,
+    boolean oddMoney,
     List<Attribute> attributes,
     List<Index> indexes) {
 
@@ -141,11 +147,14 @@ public record Definition(
         name(), relation, layout.value(), columns, key, List.copyOf(ranged), withheld(options));
   }
 
-  public Optional<String> moneyColumn(SourceOptions options) {
-    return captured(options).stream()
-        .filter(column -> column.base().matches("money(\\[])?"))
-        .map(Attribute::name)
-        .findFirst();
+  private Optional<String> firstCaptured(SourceOptions options, Predicate<Attribute> test) {
+    return captured(options).stream().filter(test).map(Attribute::name).findFirst();
+  }
+
+  private Optional<String> holding(String types, String risk, SourceOptions options) {
+    return options.acceptedRisks().contains(risk)
+        ? Optional.empty()
+        : firstCaptured(options, column -> column.holds(types));
   }
 
   private Optional<String> obstacle(SourceOptions options) {
@@ -160,12 +169,15 @@ public record Definition(
             columns,
             options.exclusions().required(relation, name()))
         .or(() ->
-            captured(options).stream()
-                .filter(column ->
-                    column.printsNames()
-                        && !options.acceptedRisks().contains(CaptureProblems.OBJECT_NAMES))
-                .findFirst()
-                .map(column -> CaptureProblems.objectNames(name(), column.name())))
+            holding(TypeParts.NAMING, CaptureProblems.OBJECT_NAMES, options)
+                .map(column -> CaptureProblems.objectNames(name(), column)))
+        .or(() ->
+            holding(TypeParts.MONEY, CaptureProblems.MONEY_SCALE, options)
+                .filter(_ -> oddMoney)
+                .map(column -> CaptureProblems.moneyScale(name(), column)))
+        .or(() ->
+            firstCaptured(options, Attribute::unsettled)
+                .map(column -> CaptureProblems.unsettledType(name(), column)))
         .or(() -> published ? Optional.empty() : Optional.of(CaptureProblems.unpublished(name())))
         .map(CaptureProblems::reason);
   }

@@ -137,7 +137,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
         row -> new TableName(row.getString(1), row.getString(2)));
   }
 
-  public static boolean misprintsMoney(Database database, SourceOptions options) {
+  private static boolean misprintsMoney(Database database, SourceOptions options) {
     return !options.acceptedRisks().contains(CaptureProblems.MONEY_SCALE)
         && database.test("SELECT " + ODD_MONEY);
   }

@@ -53,6 +53,7 @@ record TriggerMessage(
         definition.published(),
         definition.logsGenerated(),
         definition.encoding(),
+        definition.oddMoney(),
         definition.attributes(),
         definition.indexes());
   }

@@ -45,7 +45,6 @@ public record Publication(Database database, Installation installation, SourceOp
 
   private List<Description> publishAndDescribe(List<Found> tables) {
     publish(tables, true);
-    boolean moneyIsWrong = Inventory.misprintsMoney(database, options);
     String sql =
         """
         SELECT definition, %s, row_security_active(c.oid), %s AS owners, %s AS withheld,
@@ -59,7 +58,7 @@ public record Publication(Database database, Installation installation, SourceOp
             .names()
             .sql(sql)
             .formatted(Inventory.READABLE, Inventory.OTHER_OWNER, Inventory.WITHHELD_COLUMNS),
-        row -> describe(row, moneyIsWrong),
+        this::describe,
         installation.names().object(),
         array(relations(tables)));
   }
@@ -68,7 +67,7 @@ public record Publication(Database database, Installation installation, SourceOp
     publish(find(tables), false);
   }
 
-  private Description describe(ResultSet row, boolean moneyIsWrong) throws SQLException {
+  private Description describe(ResultSet row) throws SQLException {
     Definition table = Definition.parse(row.getString(1));
     Optional<Problem> forRole =
         CaptureProblems.forRole(
@@ -78,11 +77,6 @@ public record Publication(Database database, Installation installation, SourceOp
         .filter(_ -> !table.published())
         .or(() -> forRole)
         .or(() -> CaptureProblems.withheld(table.name(), installation.role(), withheld))
-        .or(() ->
-            table
-                .moneyColumn(options)
-                .filter(_ -> moneyIsWrong)
-                .map(column -> CaptureProblems.moneyScale(table.name(), column)))
         .<Description>map(
             found -> new Description.Refused(table.name(), CaptureProblems.reason(found)))
         .orElseGet(() -> table.describe(options));
