@@ -53,5 +53,5 @@ Staging and runs have one record to a batch, and checkpoints and progress are tr
 that the broker gave a batch, so they were safe already.
 
 ## What is left
-Two brokers that are both out of date could still agree. `purge` and the audit's deleting of what it has summed
+Two brokers that are both out of date could agree, so [more are now asked](bugs/two-stale-brokers-agreed.md). `purge` and the audit's deleting of what it has summed
 can cut inside a batch. That matters only while a broker is away with unreplicated records at that very offset.

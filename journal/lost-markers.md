@@ -21,7 +21,7 @@ None was timed; they differ in what they can get wrong.
 - **Ask the coordinator, and write the marker directly.** Chosen.
 
 ## How it works
-No transaction begins until the last one shows as closed in all its partitions, so only the last can
+No transaction begins until the last one's markers are [replicated](bugs/unreplicated-marker-was-trusted.md) in all its partitions, so only the last can
 lack markers. That costs one more request for each commit. An owner that finds one missing gives up
 its epoch. Markers are written only for an epoch that has ended, so a late copy of one touches nothing.
 

@@ -104,4 +104,4 @@ but it needs `CreateTime` on every topic and clocks that agree, and it stops not
 A broker takes any plain batch from a producer id that it does not remember, whatever its epoch and sequence number, and a write carries
 no leader epoch. So one case cannot be closed without transactions: a request is held up, in a frozen process or in the network, while its
 shard is taken over, all the partition's records are deleted, and the broker loses its replica and leads a new one, all without a restart
-and before it closes the idle connection.
+and before it closes the idle connection. So transactions are [the default again](bugs/held-up-request-repeated-records.md).

@@ -25,7 +25,7 @@ next run of the shard fails the lane after its replay, and saves that at once, a
 staging. Some of the lane's records may have been sent in the aborted transaction, and their `seq`
 must not be used for others. The time of the refusal is saved, and the next `resnapshot` jumps by it.
 
-The price is a whole new copy after a passing mistake in one topic's ACL. A denial that also covers
+The price is a whole new copy after a mistake in one topic's ACL that lasts [half a minute](bugs/passing-denial-failed-a-table.md). A denial that also covers
 the internal topics fails no table, and the shard waits.
 
 ## A fresh copy without a truncate

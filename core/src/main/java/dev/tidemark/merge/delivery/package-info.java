@@ -9,10 +9,10 @@
  *                     saved offset          shuts the old epoch out
  * </pre>
  *
- * <p>A transaction over hundreds of partitions is slow, so records may go as plain idempotent batches,
- * and a small transaction follows with the checkpoint and the report. What an owner has written
- * since its last commit is its tail. Output is a function of the journal and the staged chunks, so
- * a successor makes the same records again, and has only to leave them out.
+ * <p>A transaction over hundreds of partitions is slow, so records may go as plain idempotent
+ * batches, and a small transaction follows with the checkpoint and the report. What an owner has
+ * written since its last commit is its tail. Output is a function of the journal and the staged
+ * chunks, so a successor makes the same records again, and has only to leave them out.
  *
  * <p>{@link dev.tidemark.merge.delivery.Delivery} holds an owner's rules, {@link
  * dev.tidemark.merge.delivery.Takeover} a successor's first steps, and {@link
