@@ -82,7 +82,7 @@ final class StartMarkGuard {
     for (Decision decision : decisions) {
       if (decision.mark() instanceof Mark.Start start) {
         TableName name = start.placement().table();
-        boolean first = !isLate(name) && start.basis() == 0;
+        boolean first = !isLate(start);
         Logged since = first ? waiting.computeIfAbsent(name, _ -> logged) : logged;
         Mark mark = confirm(start, now.get(name), since.pos());
         if (first && mark instanceof Mark.Start && !token.seesAllBelow(since.txid())) {
@@ -120,12 +120,13 @@ final class StartMarkGuard {
     return now instanceof Description.Usable(Shape shape)
             && shape.relation() == start.relation()
             && shape.key().equals(start.capture().shape().key())
-        ? start.confirmed(pos, isLate(start.placement().table()))
+        ? start.confirmed(pos, isLate(start))
         : null;
   }
 
-  private boolean isLate(TableName table) {
-    return onTime == null || !onTime.contains(table);
+  /** Once any lane has moved, the start does not wait, so the others must announce a gap too. */
+  private boolean isLate(Mark.Start start) {
+    return onTime == null || !onTime.contains(start.placement().table()) || start.basis() != 0;
   }
 
   private static boolean hasStarted(Placement table, ProgressView progress) {

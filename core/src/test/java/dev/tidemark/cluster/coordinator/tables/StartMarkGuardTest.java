@@ -36,15 +36,25 @@ class StartMarkGuardTest {
     assertThat(confirm(now.relation(), List.of())).isNull();
   }
 
+  @Test
+  void aFirstTableIsLateOnceOneOfItsLanesHasMoved() {
+    assertThat(((Mark.Start) confirm(now.relation(), now.key(), 0)).late()).isFalse();
+    assertThat(((Mark.Start) confirm(now.relation(), now.key(), 5)).late()).isTrue();
+  }
+
   private @Nullable Mark confirm(long relation, List<Integer> key) {
+    return confirm(relation, key, 0);
+  }
+
+  private @Nullable Mark confirm(long relation, List<Integer> key, long basis) {
     Shape described = new Shape(name, relation, now.layout(), now.columns(), key, List.of());
     Placement placement = new Placement(name, "topic", false, List.of(0, 1));
     Settings settings = new Settings(Format.JSON, false, false, false, false);
     Mark start =
-        new Mark.Start(new Capture(described, placement, settings, List.of()), 1, 0, false, 0, 0);
-    return new StartMarkGuard(world)
-        .confirm(List.of(new Decision(placement, start, 0)))
-        .getFirst()
-        .mark();
+        new Mark.Start(
+            new Capture(described, placement, settings, List.of()), 1, basis, false, 0, 0);
+    StartMarkGuard guard = new StartMarkGuard(world);
+    guard.listed(List.of(name), List.of(), world);
+    return guard.confirm(List.of(new Decision(placement, start, 0))).getFirst().mark();
   }
 }
