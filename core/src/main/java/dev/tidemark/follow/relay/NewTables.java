@@ -1,5 +1,6 @@
 package dev.tidemark.follow.relay;
 
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.relay.NewTableFilter.Created;
 import dev.tidemark.model.mark.Mark;
@@ -83,8 +84,8 @@ final class NewTables implements LogListener {
       if (found == null) {
         next.created(table.shape(), table.parents(), table.late());
       } else {
-        next.mark(
-            Slice.of(new Mark.Created(found.capture(), table.late(), found.namesake()).encode()));
+        Tombstone namesake = found.namesake() == null ? null : found.namesake().dated();
+        next.mark(Slice.of(new Mark.Created(found.capture(), table.late(), namesake).encode()));
       }
     }
     waiting.clear();

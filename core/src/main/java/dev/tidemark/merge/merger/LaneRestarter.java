@@ -35,6 +35,9 @@ final class LaneRestarter {
         lane.owesTruncate = false;
         lane.forceTruncate();
       }
+    } else if (!lane.isKnown() && lane.emitter.save().seq() > 0) {
+      // It goes on from a tombstone, whose records have positions of the earlier history.
+      lane.owesTruncate |= !lost;
     }
     lane.healed();
   }
@@ -47,7 +50,7 @@ final class LaneRestarter {
     if (lane.refusedMillis != 0) {
       lane.emitter.jump(lane.refusedMillis, 0);
     }
-    if (lane.refusedMillis != 0 || lane.owesTruncate) {
+    if (lane.refusedMillis != 0 || (lane.owesTruncate && lane.isKnown())) {
       lane.refusedMillis = 0;
       lane.owesTruncate = false;
       lane.forceTruncate();

@@ -437,6 +437,7 @@ final class LaneState {
   }
 
   void beginCopy(LaneCopy.Mode mode, long estimatedBytes, long estimatedRows) {
+    owesTruncate = false;
     LaneCopy.Terms terms = beginGeneration(mode, estimatedBytes, estimatedRows);
     setCopy(LaneCopy.Saved.start(terms), new Windows(shard, Windows.Saved.NONE));
   }
@@ -520,10 +521,10 @@ final class LaneState {
   }
 
   /**
-   * Whether consumers hold rows that the lane no longer counts, and that no truncate has voided.
+   * Whether consumers hold rows or positions that the lane no longer counts, and that no truncate has voided.
    */
   boolean hasInheritedRows() {
-    return freshSeq != 0 && !(isKnown() && canTruncate());
+    return (freshSeq != 0 && !(isKnown() && canTruncate())) || (owesTruncate && !isKnown());
   }
 
   void dropCopy() {

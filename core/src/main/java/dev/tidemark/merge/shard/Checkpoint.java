@@ -1,5 +1,6 @@
 package dev.tidemark.merge.shard;
 
+import java.util.List;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidemark.bytes.Envelope;
@@ -39,11 +40,26 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
    * Stands in for a lost one. It goes on from as far as output has gone, or the journal if that is
    * further, so the truncates come at a position that no record has had.
    */
-  static Checkpoint salvaged(ShardProgress last, ShardLog log) {
+  static Checkpoint salvaged(ShardProgress report, ShardLog log) {
+    ShardProgress last = report.epoch() == 0 ? fromJournal(report, log) : report;
     Cursor emitted = Cursor.after(emittedPos(last, log));
     JournalPosition at =
         journalEnd(log, new JournalPosition(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted));
     return new Checkpoint(at, at, MergerState.salvaged(last));
+  }
+
+  /**
+   * For a shard that has lost its reports too. Output may have gone as far as the source's log had
+   * when a relay began, so the start marks that the journal still has must not be obeyed again.
+   */
+  private static ShardProgress fromJournal(ShardProgress none, ShardLog log) {
+    ShardProgress[] last = {none};
+    log.scanJournal(bytes ->
+        BatchParser.parseIfIntact(bytes)
+            .map(Batch::lineage)
+            .filter(lineage -> lineage.epoch() >= last[0].epoch())
+            .ifPresent(lineage -> last[0] = new ShardProgress(none.shard(), lineage.epoch(), lineage.openedPos(), 0, 0, true, List.of())));
+    return last[0];
   }
 
   /** The furthest place in the journal of the same history, or this one if none is further. */

@@ -12,13 +12,19 @@ import java.util.stream.Stream;
  * @param relations those that had the name, none of which exists any more
  * @param seqs by lane, the last that was used, as are {@code earlySeqs}
  * @param leavesRows whether consumers may still hold rows of it
+ * @param epoch that of its last positions; zero if 0.4.0 wrote it
  */
 public record Tombstone(
     Placement placement,
     List<Long> relations,
     List<Long> seqs,
     List<Long> earlySeqs,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch) {
+
+  public Tombstone(Placement placement, List<Long> relations, List<Long> seqs, List<Long> earlySeqs, boolean leavesRows) {
+    this(placement, relations, seqs, earlySeqs, leavesRows, 0);
+  }
 
   /** One that has used no seq. */
   public static Tombstone of(Placement placement, List<Long> relations) {
@@ -35,11 +41,24 @@ public record Tombstone(
             relations,
             raised(seqs, lane, seq),
             raised(earlySeqs, lane, earlySeq),
-            leavesRows || rows);
+            leavesRows || rows, epoch);
   }
 
   public Tombstone withRelations(List<Long> others) {
-    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows);
+    return new Tombstone(placement, others, seqs, earlySeqs, leavesRows, epoch);
+  }
+
+  /** As this, unless the table's last report came in this later epoch. */
+  public Tombstone lastSeenIn(int reportEpoch) {
+    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, Math.max(epoch, reportEpoch));
+  }
+
+  /**
+   * For a mark. One with no epoch may be as old as the pipeline, but a mark that has none must be
+   * replayed as 0.4.0 merged it.
+   */
+  public Tombstone dated() {
+    return lastSeenIn(1);
   }
 
   /** Whether the table has written to its topic. */
@@ -55,7 +74,8 @@ public record Tombstone(
             Stream.concat(relations.stream(), other.relations.stream()).distinct().toList(),
             seqs,
             earlySeqs,
-            leavesRows);
+            leavesRows,
+ Math.max(epoch, other.epoch));
     for (int lane = 0; lane < other.seqs.size(); lane++) {
       both = both.raised(lane, other.seqs.get(lane), other.earlySeqs.get(lane), other.leavesRows);
     }

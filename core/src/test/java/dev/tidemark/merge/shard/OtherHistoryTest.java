@@ -1,8 +1,12 @@
 package dev.tidemark.merge.shard;
 
+import dev.tidemark.model.progress.ShardProgress;
+import java.util.List;
+import dev.tidemark.model.table.Tombstone;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.tuple;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
@@ -16,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The source or Kafka has gone back in time, and a merger learns of it from the journal. */
 class OtherHistoryTest {
   private static final long OPENED_POS = 600;
+  private static final Tombstone TOMBSTONE =
+      Tombstone.of(PLACEMENT, List.of(1L)).raised(0, 4, 0, false).lastSeenIn(1);
 
   private ScriptedShard shard;
   private ScriptedTable table;
@@ -83,6 +89,48 @@ class OtherHistoryTest {
     table.goLive();
 
     assertThat(shard.lane().gap().from()).isZero();
+  }
+
+  @Test
+  void aForgottenTableThatARestoreBringsBackBeginsWithATruncate() {
+    table.restore();
+    shard.mark(new Mark.Revive(TOMBSTONE));
+    table.goLive();
+
+    assertThat(shard.committed).map(Sent::seq, Sent::what).containsExactly(tuple(5L, "truncate"));
+  }
+
+  @Test
+  void soDoesOneThatWasAboutToStartAgain() {
+    shard.mark(new Mark.Revive(TOMBSTONE));
+    table.restore();
+    table.goLive();
+
+    assertThat(shard.committed).map(Sent::seq, Sent::what).containsExactly(tuple(5L, "truncate"));
+  }
+
+  @Test
+  void aNameThatComesBackInTheSameHistoryNeedsNoTruncate() {
+    shard.mark(new Mark.Revive(TOMBSTONE));
+    table.goLive();
+
+    assertThat(table.values()).isEmpty();
+  }
+
+  @Test
+  void posDoesNotFallWhenOnlyTheJournalIsLeft() {
+    table.goLive();
+    shard.insert("kept");
+    shard.settle();
+    shard.loseCheckpoints();
+    // All that the other topics still tell is that the shard has run.
+    shard.commit(new byte[0], null, ShardProgress.none(0));
+    shard.takeOver();
+    table.beginRead();
+    table.finishRead();
+
+    assertThat(table.values()).containsExactly("kept", "truncate");
+    assertThat(shard.committed).map(Sent::pos).isSorted();
   }
 
   private void relayFrom(long pos, int epoch, long journaledPos) {

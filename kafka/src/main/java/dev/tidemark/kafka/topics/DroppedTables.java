@@ -27,16 +27,16 @@ final class DroppedTables {
           shard,
           value ->
               SchemaJson.lastReport(value).stream()
-                  .flatMap(report -> report.lanes().stream())
-                  .filter(lane -> wanted.test(lane.placement()))
-                  .forEach(
-                      lane -> found.merge(lane.placement().table(), of(lane), Tombstone::and)));
+                  .flatMap(report -> report.lanes().stream().map(lane -> of(lane, report.epoch())))
+                  .filter(dead -> wanted.test(dead.placement()))
+                  .forEach(dead -> found.merge(dead.placement().table(), dead, Tombstone::and)));
     }
     return found;
   }
 
-  private static Tombstone of(LaneProgress lane) {
+  private static Tombstone of(LaneProgress lane, int epoch) {
     return Tombstone.of(lane.placement(), List.of(lane.relation()))
-        .raised(lane.lane(), lane.seq(), lane.earlySeq(), lane.leavesRows());
+        .raised(lane.lane(), lane.seq(), lane.earlySeq(), lane.leavesRows())
+.lastSeenIn(lane.settings() == null ? 0 : epoch);
   }
 }

@@ -53,7 +53,7 @@ final class Placements {
     return tables.stream()
         .map(table -> tombstones.get(table.table()))
         .filter(Objects::nonNull)
-        .<Mark>map(Mark.Revive::new)
+        .<Mark>map(tombstone -> new Mark.Revive(tombstone.dated()))
         .toList();
   }
 
