@@ -1,11 +1,11 @@
 package dev.tidemark.follow.relay;
 
-import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.relay.NewTableFilter.Created;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.ArrayList;

@@ -521,7 +521,8 @@ final class LaneState {
   }
 
   /**
-   * Whether consumers hold rows or positions that the lane no longer counts, and that no truncate has voided.
+   * Whether consumers hold rows or positions that the lane no longer counts, and that no truncate
+   * has voided.
    */
   boolean hasInheritedRows() {
     return (freshSeq != 0 && !(isKnown() && canTruncate())) || (owesTruncate && !isKnown());

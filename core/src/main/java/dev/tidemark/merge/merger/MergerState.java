@@ -32,6 +32,11 @@ public record MergerState(
 
   /** Output may have gone beyond the last report, so each lane must be emptied and copied again. */
   public static MergerState salvaged(ShardProgress last) {
+    return salvaged(last, last.pos());
+  }
+
+  /** As above, where the events above {@code soundPos} may be of commits that are undone. */
+  public static MergerState salvaged(ShardProgress last, long soundPos) {
     return new MergerState(
         last.epoch(),
         new Entry.Begin(last.pos(), 0, last.commitMicros()),
@@ -39,7 +44,7 @@ public record MergerState(
         0,
         !last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused),
         true,
-        last.lanes().stream().map(lane -> salvaged(lane, last.pos())).toList());
+        last.lanes().stream().map(lane -> salvaged(lane, soundPos)).toList());
   }
 
   /** The tables that may have records in their topics. */
@@ -72,7 +77,7 @@ public record MergerState(
         lane.generation(),
         false,
         false,
-        requireNonNullElse(lane.eventsTo(), lane.settings() == null ? 0 : pos),
+        Math.min(pos, requireNonNullElse(lane.eventsTo(), lane.settings() == null ? 0 : pos)),
         false,
         true,
         lane.paused(),

@@ -47,7 +47,10 @@ final class Tombstones {
       lane.emitter =
           new LaneEmitter(lane.shard, new LaneEmitter.Saved(seq, earlySeq, seq + 1, Digest.EMPTY));
       // Only a truncate lets positions fall.
-      lane.owesTruncate |= seq > 0 && tombstone.epoch() != 0 && !Epochs.shareHistory(tombstone.epoch(), lane.shard.epoch);
+      lane.owesTruncate |=
+          seq > 0
+              && tombstone.epoch() != 0
+              && !Epochs.shareHistory(tombstone.epoch(), lane.shard.epoch);
       if (tombstone.leavesRows()) {
         lane.abandonOutput();
       }

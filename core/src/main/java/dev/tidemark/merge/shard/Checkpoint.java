@@ -1,6 +1,5 @@
 package dev.tidemark.merge.shard;
 
-import java.util.List;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidemark.bytes.Envelope;
@@ -13,6 +12,7 @@ import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -45,7 +45,18 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
     Cursor emitted = Cursor.after(emittedPos(last, log));
     JournalPosition at =
         journalEnd(log, new JournalPosition(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted));
-    return new Checkpoint(at, at, MergerState.salvaged(last));
+    return new Checkpoint(at, at, MergerState.salvaged(last, soundPos(last, log)));
+  }
+
+  /** The journal that is passed over may tell of a failover that undid reported commits. */
+  private static long soundPos(ShardProgress last, ShardLog log) {
+    long[] pos = {last.pos()};
+    log.scanJournal(bytes ->
+        BatchParser.parseIfIntact(bytes)
+            .map(Batch::lineage)
+            .filter(lineage -> lineage.forkPos() != 0 && lineage.headPos() >= last.pos())
+            .ifPresent(lineage -> pos[0] = Math.min(pos[0], lineage.forkPos())));
+    return pos[0];
   }
 
   /**
@@ -58,7 +69,16 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
         BatchParser.parseIfIntact(bytes)
             .map(Batch::lineage)
             .filter(lineage -> lineage.epoch() >= last[0].epoch())
-            .ifPresent(lineage -> last[0] = new ShardProgress(none.shard(), lineage.epoch(), lineage.openedPos(), 0, 0, true, List.of())));
+            .ifPresent(lineage ->
+                last[0] =
+                    new ShardProgress(
+                        none.shard(),
+                        lineage.epoch(),
+                        lineage.openedPos(),
+                        0,
+                        0,
+                        true,
+                        List.of())));
     return last[0];
   }
 

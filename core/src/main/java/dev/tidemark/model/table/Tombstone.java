@@ -22,7 +22,12 @@ public record Tombstone(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leavesRows,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int epoch) {
 
-  public Tombstone(Placement placement, List<Long> relations, List<Long> seqs, List<Long> earlySeqs, boolean leavesRows) {
+  public Tombstone(
+      Placement placement,
+      List<Long> relations,
+      List<Long> seqs,
+      List<Long> earlySeqs,
+      boolean leavesRows) {
     this(placement, relations, seqs, earlySeqs, leavesRows, 0);
   }
 
@@ -41,7 +46,8 @@ public record Tombstone(
             relations,
             raised(seqs, lane, seq),
             raised(earlySeqs, lane, earlySeq),
-            leavesRows || rows, epoch);
+            leavesRows || rows,
+            epoch);
   }
 
   public Tombstone withRelations(List<Long> others) {
@@ -50,7 +56,8 @@ public record Tombstone(
 
   /** As this, unless the table's last report came in this later epoch. */
   public Tombstone lastSeenIn(int reportEpoch) {
-    return new Tombstone(placement, relations, seqs, earlySeqs, leavesRows, Math.max(epoch, reportEpoch));
+    return new Tombstone(
+        placement, relations, seqs, earlySeqs, leavesRows, Math.max(epoch, reportEpoch));
   }
 
   /**
@@ -75,7 +82,7 @@ public record Tombstone(
             seqs,
             earlySeqs,
             leavesRows,
- Math.max(epoch, other.epoch));
+            Math.max(epoch, other.epoch));
     for (int lane = 0; lane < other.seqs.size(); lane++) {
       both = both.raised(lane, other.seqs.get(lane), other.earlySeqs.get(lane), other.leavesRows);
     }

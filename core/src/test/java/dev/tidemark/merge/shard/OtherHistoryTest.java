@@ -1,18 +1,18 @@
 package dev.tidemark.merge.shard;
 
-import dev.tidemark.model.progress.ShardProgress;
-import java.util.List;
-import dev.tidemark.model.table.Tombstone;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.tuple;
+
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Tombstone;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -131,6 +131,22 @@ class OtherHistoryTest {
 
     assertThat(table.values()).containsExactly("kept", "truncate");
     assertThat(shard.committed).map(Sent::pos).isSorted();
+  }
+
+  @Test
+  void theGapAfterLostCheckpointsReachesBackToAForkInTheJournal() {
+    table.goLive();
+    long forkPos = shard.cursor.pos();
+    shard.insert("undone");
+    shard.settle();
+    shard.lineage = new Batch.Lineage(1, 2, 0, shard.cursor.pos(), 0, 2, forkPos);
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    shard.loseCheckpoints();
+    shard.takeOver();
+    table.goLive();
+
+    assertThat(shard.lane().gap().from()).isEqualTo(forkPos);
   }
 
   private void relayFrom(long pos, int epoch, long journaledPos) {

@@ -37,6 +37,6 @@ final class DroppedTables {
   private static Tombstone of(LaneProgress lane, int epoch) {
     return Tombstone.of(lane.placement(), List.of(lane.relation()))
         .raised(lane.lane(), lane.seq(), lane.earlySeq(), lane.leavesRows())
-.lastSeenIn(lane.settings() == null ? 0 : epoch);
+        .lastSeenIn(lane.settings() == null ? 0 : epoch);
   }
 }

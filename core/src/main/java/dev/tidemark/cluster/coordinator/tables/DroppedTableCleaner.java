@@ -1,10 +1,10 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
@@ -109,7 +109,8 @@ final class DroppedTableCleaner {
         Optional.ofNullable(routed.getOrDefault(name, buried.get(name)))
             .filter(table -> table.relations().stream().noneMatch(existing::contains))
             .filter(table -> !routed.containsKey(name) || isRetired(table.placement(), own))
-            .ifPresent(table -> found.add(withSeqs(table, own).lastSeenIn(epochs.getOrDefault(name, 0)))));
+            .ifPresent(
+                table -> found.add(withSeqs(table, own).lastSeenIn(epochs.getOrDefault(name, 0)))));
     return found;
   }
 
