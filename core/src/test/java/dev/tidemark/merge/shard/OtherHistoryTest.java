@@ -139,6 +139,8 @@ class OtherHistoryTest {
     long forkPos = shard.cursor.pos();
     shard.insert("undone");
     shard.settle();
+    // As the merger trims it.
+    shard.loseJournal();
     shard.lineage = new Batch.Lineage(1, 2, 0, shard.cursor.pos(), 0, 2, forkPos);
     shard.cursor = Cursor.after(500);
     table.heartbeat();
