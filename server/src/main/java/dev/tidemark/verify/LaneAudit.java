@@ -71,8 +71,9 @@ final class LaneAudit {
     return flaws.stream().map(flaw -> lane + flaw).toList();
   }
 
+  /** What was emitted before the round may be of another history, whose ids no token knows. */
   private boolean isSeen(OutputRow row) {
-    return token == null || row.txid() == 0 || token.sees(row.txid());
+    return token == null || row.seq() <= start.seq() || row.txid() == 0 || token.sees(row.txid());
   }
 
   private void add(OutputRow outputRow) {

@@ -33,9 +33,14 @@ public final class CompactedReplay {
 
   public void accept(TopicReader.Stored record) {
     Slice key = record.key();
-    if (key == null || record.lastSeq() < 0 || !table.equals(record.table())) {
+    boolean foreign = record.lastSeq() < 0 || !table.equals(record.table());
+    if (!foreign && record.lastSeq() < firstSeq) {
+      // An earlier copy may have had another format, or no key.
+      return;
+    }
+    if (foreign || key == null) {
       flaw(record, "lacks this table's headers");
-    } else if (record.lastSeq() >= firstSeq) {
+    } else {
       try {
         decoded = null;
         if (record.value() != null) {
