@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.kafka.topics.WrittenTopics;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
@@ -292,7 +293,11 @@ public final class Pipeline implements AutoCloseable {
   }
 
   public Purge purge() {
-    return new Purge(clients, topics, tables, reads);
+    return new Purge(clients, topics, tables);
+  }
+
+  public ExposedColumns exposedColumns() {
+    return new ExposedColumns(topics, reads);
   }
 
   /** A fresh copy of what any client needs to connect. */
@@ -305,11 +310,17 @@ public final class Pipeline implements AutoCloseable {
    * program's records is left alone.
    */
   public List<String> destroy(boolean remove) {
-    List<String> own = tables.exclusive(named()).stream().sorted().toList();
+    Map<String, Boolean> reported = exists() && !catalog.isLost() ? Map.of() : WrittenTopics.of(topics);
+    Set<String> all = named();
+    all.addAll(reported.keySet());
+    Set<String> written = reported.keySet().stream().filter(reported::get).collect(Collectors.toSet());
+    List<String> own = tables.exclusive(all, written).stream().sorted().toList();
     if (remove) {
-      // The catalog goes last, so that a second try still knows the tables' topics.
+      // What names the tables' topics goes after them, so that a second try still finds them.
       String last = names.of(Topic.CATALOG);
-      topics.delete(own.stream().filter(topic -> !topic.equals(last)).toList());
+      topics.delete(own.stream().filter(topic -> !names.isFixed(topic)).toList());
+      topics.delete(
+          own.stream().filter(topic -> names.isFixed(topic) && !topic.equals(last)).toList());
       topics.delete(own.stream().filter(last::equals).toList());
     }
     return own;

@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartitionInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.kafka.common.Problem;
@@ -37,92 +39,32 @@ public final class Purge {
   private final Clients clients;
   private final Topics topics;
   private final TableTopicSet tables;
-  private final CommittedReads reads;
   private final Map<TopicPartition, Long> cuts =
       new TreeMap<>(
           Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
 
   private boolean leavesStaged;
 
-  Purge(Clients clients, Topics topics, TableTopicSet tables, CommittedReads reads) {
+  Purge(Clients clients, Topics topics, TableTopicSet tables) {
     this.tables = tables;
     this.clients = clients;
     this.topics = topics;
-    this.reads = reads;
   }
 
-  /** Goes by the schemas topic. {@code excluded} gives the columns of a table by its name. */
-  public List<ExposedColumns> exposures(Function<String, Set<String>> excluded) {
-    List<ExposedColumns> all = new ArrayList<>();
-    for (int shard = 0; shard < topics.shards(); shard++) {
-      Map<String, List<JsonNode>> schemas = new TreeMap<>();
-      reads.committed(
-          topics.names().partition(Topic.SCHEMAS, shard),
-          0,
-          record -> {
-            JsonNode schema = JsonMapper.shared().readTree(record.value());
-            String table = schema.path("table").asString();
-            if (!excluded.apply(table).isEmpty()) {
-              schemas.computeIfAbsent(table, _ -> new ArrayList<>()).add(schema);
-            }
-            return true;
-          });
-      schemas.forEach((table, own) ->
-          ExposedColumns.among(table, own, excluded.apply(table)).ifPresent(all::add));
-    }
-    return all;
-  }
-
-  public boolean hasTopic(Placement table) {
-    return topics.exists(table.topic());
-  }
-
-  /** Whether the table's topic still has such records. A shared one is taken to. */
-  public boolean remains(Placement table, ExposedColumns exposure) {
-    return hasTopic(table)
-        && (exposure.cleanSeq() == 0
-            || table.shared()
-            || isOld(partition(table, exposure), 0, exposure));
-  }
-
-  /** Adds the old records in the lane's own topic to what will be deleted. */
-  public void includeOwn(Placement table, ExposedColumns exposure) {
-    for (Problem problem : tables.check(List.of(table.topic()))) {
-      throw new IllegalStateException(problem.sentence());
-    }
-    TopicPartition own = partition(table, exposure);
-    Topics.Extent extent = topics.extent(own);
-    long low = extent.start();
-    for (long high = extent.end(); low < high; ) {
-      long middle = (low + high) / 2;
-      if (isOld(own, middle, exposure)) {
-        low = middle + 1;
-      } else {
-        high = middle;
+  /** Adds the lane's old records to what will be deleted. */
+  public void include(ExposedColumns.Exposure exposure) {
+    SoughtLane lane = exposure.lane();
+    Placement table = lane.table();
+    if (exposure.ownCut() > 0) {
+      for (Problem problem : tables.check(List.of(table.topic()))) {
+        throw new IllegalStateException(problem.sentence());
       }
+      cuts.put(new TopicPartition(table.topic(), table.partition(lane.index())), exposure.ownCut());
     }
-    if (low > extent.start()) {
-      cuts.put(own, low);
+    if (exposure.earlyCut() > 0) {
+      cuts.merge(
+          topics.names().partition(Topic.EARLY, lane.shard()), exposure.earlyCut(), Math::max);
     }
-  }
-
-  public void includeEarly(Placement table, ExposedColumns exposure) {
-    TopicPartition early =
-        topics.names().partition(Topic.EARLY, table.shards().get(exposure.lane()));
-    reads.committed(
-        early,
-        cuts.getOrDefault(early, 0L),
-        record -> {
-          if (header(record, Headers.TABLE.text()).equals(exposure.table())) {
-            JsonNode change = JsonMapper.shared().readTree(record.value());
-            if (exposure.names().stream()
-                .anyMatch(
-                    name -> change.path("before").has(name) || change.path("after").has(name))) {
-              cuts.put(early, record.offset() + 1);
-            }
-          }
-          return true;
-        });
   }
 
   /**
@@ -178,38 +120,31 @@ public final class Purge {
   }
 
   public void delete() {
-    Compaction.requireDeletable(
-        topics, cuts.keySet().stream().map(TopicPartition::topic).distinct().toList());
+    List<String> names = cuts.keySet().stream().map(TopicPartition::topic).distinct().toList();
+    Compaction.requireDeletable(topics, names);
+    topics.maker().describe(names).values().forEach(this::requireReplicas);
     Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
     cuts.forEach(
         (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
     Futures.await("delete records", clients.admin().deleteRecords(request).all());
   }
 
-  /** Of the first committed record from this offset on. A stray one counts as not old. */
-  private boolean isOld(TopicPartition partition, long offset, ExposedColumns exposure) {
-    boolean[] old = {false};
-    reads.committed(
-        partition,
-        offset,
-        record -> {
-          String seq = header(record, Headers.SEQ.text());
-          old[0] = seq.matches("[0-9]{1,18}") && Long.parseLong(seq) < exposure.keptSeq();
-          return false;
-        });
-    return old[0];
-  }
-
-  private static TopicPartition partition(Placement table, ExposedColumns exposure) {
-    return new TopicPartition(table.topic(), table.partition(exposure.lane()));
+  /**
+   * A cut may lie inside a batch. A former leader that comes back with records of its own at that
+   * offset then fails to append the batch, and stays out of sync.
+   */
+  private void requireReplicas(TopicDescription topic) {
+    for (TopicPartitionInfo info : topic.partitions()) {
+      TopicPartition partition = new TopicPartition(topic.name(), info.partition());
+      if (cuts.containsKey(partition) && info.isr().size() < info.replicas().size()) {
+        throw new IllegalStateException(
+            "nothing was deleted, as a replica of %s is out of sync; purge again once its broker is back"
+                .formatted(describe(partition)));
+      }
+    }
   }
 
   static String describe(TopicPartition partition) {
     return partition.topic() + " partition " + partition.partition();
-  }
-
-  private static String header(ConsumerRecord<byte[], byte[]> record, String name) {
-    Header header = record.headers().lastHeader(name);
-    return header == null || header.value() == null ? "" : new String(header.value(), UTF_8);
   }
 }

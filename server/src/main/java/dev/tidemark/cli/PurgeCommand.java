@@ -37,14 +37,24 @@ final class PurgeCommand implements Runnable {
     try (StatusReader reader = new StatusReader(config)) {
       List<Placement> tables = TableChoice.among(config, reader.placementsEver(), names);
       Purge purge = new ExcludedColumnCheck(config, reader.pipeline(), tables).purge();
-      if (purge.leavesStaged()) {
-        out.println("Staged chunks stay while tables are copied; purge again once all are live.");
-      }
       if (purge.plan().isEmpty()) {
         out.println(
-            purge.leavesStaged() ? "Nothing else is left." : "No record holds an excluded column.");
-        return;
+            purge.leavesStaged()
+                ? "Only staged chunks are left."
+                : "No record holds an excluded column.");
+      } else {
+        carryOut(purge, out);
       }
+      if (purge.leavesStaged() && delete) {
+        throw new IllegalStateException(
+            "staged chunks stay while tables are copied; purge again once all are live");
+      } else if (purge.leavesStaged()) {
+        out.println("Staged chunks stay while tables are copied; purge again once all are live.");
+      }
+    }
+  }
+
+  private void carryOut(Purge purge, PrintWriter out) {
       List<String> laggingConsumers =
           purge.laggingConsumers().stream().map(Units::printable).toList();
       if (delete && !laggingConsumers.isEmpty()) {
@@ -59,6 +69,5 @@ final class PurgeCommand implements Runnable {
         laggingConsumers.forEach(line -> out.println("In the way: " + line + "."));
         out.println("Nothing was changed. Once every consumer is past these, add --yes.");
       }
-    }
   }
 }

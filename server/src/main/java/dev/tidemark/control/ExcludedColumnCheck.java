@@ -1,64 +1,84 @@
 package dev.tidemark.control;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog.Route;
-import dev.tidemark.kafka.ExposedColumns;
+import dev.tidemark.kafka.ExposedColumns.Exposure;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.Purge;
+import dev.tidemark.kafka.SoughtLane;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.model.table.Withholding;
+import dev.tidemark.source.ExclusionMemory;
+import dev.tidemark.source.ExclusionRules;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /** What Kafka holds of columns that were excluded only after their table had been captured. */
 public final class ExcludedColumnCheck {
   private final Pipeline pipeline;
   private final Map<TableName, Tombstone> tombstones;
-  private final Map<String, Placement> tables = new HashMap<>();
-  private final Map<String, Set<String>> excluded = new HashMap<>();
+  private final Map<Placement, Set<String>> excluded = new HashMap<>();
+
+  /** With every name that an excluded column may have had in the table's topic. */
+  private final Map<Placement, Set<String>> sought = new LinkedHashMap<>();
 
   /** What a table emitted under a name that it no longer has counts as its own. */
   public ExcludedColumnCheck(Config config, Pipeline pipeline, Collection<Placement> chosen) {
     this.pipeline = pipeline;
     tombstones = pipeline.catalog().allTombstones();
     Map<Placement, Long> relations = new HashMap<>();
+    Map<Long, List<Placement>> homes = new HashMap<>();
     for (Route route : pipeline.catalog().history()) {
       if (route.relation() != 0) {
         relations.put(route.placement(), route.relation());
+        homes.computeIfAbsent(route.relation(), _ -> new ArrayList<>()).add(route.placement());
       }
     }
-    Map<Long, List<Placement>> names =
-        relations.keySet().stream().collect(Collectors.groupingBy(relations::get));
+    ExclusionRules rules = config.exclusionRules();
+    ExclusionMemory.Known known = new CatalogMemory(config, pipeline.catalog()).read();
     for (Placement table : chosen) {
-      for (Placement name : names.getOrDefault(relations.get(table), List.of(table))) {
-        if (name.equals(table) || isRetired(name)) {
-          tables.put(name.table().toString(), name);
-          excluded
-              .computeIfAbsent(name.table().toString(), _ -> new TreeSet<>())
-              .addAll(config.table(table.table()).excludeColumns());
-        }
+      Long relation = relations.get(table);
+      Optional<Withholding> record =
+          relation == null
+              ? Optional.ofNullable(known.byName().get(table.table()))
+              : Optional.of(rules.recordOf(known, relation, table.table()));
+      Set<String> listed =
+          record
+              .map(one -> rules.listed(one, table.table()))
+              .orElse(rules.lists().apply(table.table()));
+      excluded.put(table, listed);
+      Set<String> names = new TreeSet<>(listed);
+      record.stream()
+          .flatMap(one -> one.columns().stream())
+          .filter(column -> column.inForce() && column.listedAs() != null)
+          .forEach(column -> names.add(column.name()));
+      for (Placement home : homes.getOrDefault(relation, List.of(table))) {
+        sought.computeIfAbsent(home, _ -> new TreeSet<>()).addAll(names);
       }
     }
+    sought.values().removeIf(Set::isEmpty);
   }
 
-  /** A line for each table whose topic has some. */
+  /** A line for each table that has some in its topic or in early. */
   public List<String> notes() {
-    Purge purge = pipeline.purge();
-    return exposures(purge).stream()
-        .filter(exposure -> purge.remains(table(exposure), exposure))
-        .map(exposure ->
+    return exposures().stream()
+        .filter(Exposure::remains)
+        .map(Exposure::lane)
+        .map(lane ->
             "earlier records of %s hold what is now excluded (%s); see tidemark purge"
-                .formatted(exposure.table(), String.join(", ", exposure.columns())))
+                .formatted(lane.name(), columns(lane)))
         .distinct()
         .toList();
   }
@@ -67,14 +87,10 @@ public final class ExcludedColumnCheck {
   public Purge purge() {
     Purge purge = pipeline.purge();
     Set<Integer> shards = new TreeSet<>();
-    for (ExposedColumns exposure : exposures(purge)) {
-      Placement table = table(exposure);
-      shards.addAll(table.shards());
-      if (purge.hasTopic(table)) {
-        requireCleanCopy(table, exposure);
-        purge.includeOwn(table, exposure);
-      }
-      purge.includeEarly(table, exposure);
+    for (Exposure exposure : exposures()) {
+      requireCleanCopy(exposure);
+      purge.include(exposure);
+      shards.addAll(exposure.lane().table().shards());
     }
     shards.forEach(shard -> purge.includeStaged(shard, () -> isCopying(shard)));
     return purge;
@@ -87,40 +103,54 @@ public final class ExcludedColumnCheck {
             lane -> lane.state() == TableState.COPYING || lane.state() == TableState.REPAIRING);
   }
 
-  private void requireCleanCopy(Placement table, ExposedColumns exposure) {
-    if (table.shared()) {
+  private void requireCleanCopy(Exposure exposure) {
+    SoughtLane lane = exposure.lane();
+    if (lane.table().shared() && exposure.ownCut() > 0) {
       throw new IllegalStateException(
           "%s shares its partition of %s with other tables' rows; start a pipeline with a new name, and destroy this one"
-              .formatted(exposure.table(), table.topic()));
+              .formatted(lane.name(), lane.table().topic()));
     }
-    if (exposure.cleanSeq() == 0 || firstSeq(table, exposure.lane()) < exposure.cleanSeq()) {
+    if (!exposure.copied()) {
       throw new IllegalStateException(
-          "%s is not being copied without %s yet; restart the nodes with this config, or delete the topic %s if the table is gone or renamed"
-              .formatted(exposure.table(), String.join(", ", exposure.columns()), table.topic()));
+          "%s is not being copied without %s yet; restart the nodes with this config, then run tidemark resnapshot --fresh if this stays, or delete the topic %s if the table is gone or renamed"
+              .formatted(lane.name(), columns(lane), lane.table().topic()));
     }
   }
 
-  private List<ExposedColumns> exposures(Purge purge) {
-    return purge.exposures(name -> excluded.getOrDefault(name, Set.of()));
+  private static String columns(SoughtLane lane) {
+    return String.join(", ", lane.excluded().isEmpty() ? lane.former() : lane.excluded());
   }
 
-  private boolean isRetired(Placement table) {
-    List<LaneProgress> lanes = pipeline.progress().lanes(table);
-    return lanes.isEmpty() || lanes.stream().anyMatch(lane -> lane.state() == TableState.RETIRED);
+  private List<Exposure> exposures() {
+    List<SoughtLane> lanes = new ArrayList<>();
+    sought.forEach((table, names) -> {
+      for (int index = 0; index < table.lanes(); index++) {
+        lanes.add(lane(table, index, names));
+      }
+    });
+    return pipeline.exposedColumns().among(lanes);
   }
 
-  private long firstSeq(Placement table, int lane) {
-    return pipeline.progress().lanes(table).stream()
-        .filter(progress -> progress.lane() == lane)
-        .mapToLong(LaneProgress::firstSeq)
-        .findFirst()
-        .orElseGet(() -> {
-          Tombstone dead = tombstones.get(table.table());
-          return dead == null ? 0 : dead.seqs().get(lane) + 1;
-        });
-  }
-
-  private Placement table(ExposedColumns exposure) {
-    return requireNonNull(tables.get(exposure.table()));
+  private SoughtLane lane(Placement table, int index, Set<String> names) {
+    LaneProgress lane =
+        pipeline.progress().lanes(table).stream()
+            .filter(one -> one.lane() == index)
+            .findFirst()
+            .orElse(null);
+    if (lane == null) {
+      Tombstone dead = tombstones.get(table.table());
+      long seq = dead == null ? 0 : dead.seqs().get(index);
+      return new SoughtLane(table, index, names, Set.of(), seq, seq + 1, Long.MAX_VALUE, false);
+    }
+    Set<String> never =
+        lane.state() == TableState.RETIRED ? names : excluded.getOrDefault(table, Set.of());
+    Set<String> former = new TreeSet<>(names);
+    former.removeAll(never);
+    boolean awaitsStart =
+        lane.state() == TableState.PENDING
+            || lane.state() == TableState.FAILED
+            || lane.retracting();
+    return new SoughtLane(
+        table, index, never, former, lane.seq(), lane.firstSeq(), lane.earlySeq(), awaitsStart);
   }
 }

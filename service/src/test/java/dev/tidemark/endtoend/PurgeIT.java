@@ -135,7 +135,7 @@ class PurgeIT {
   }
 
   /** Internal topics and aborted records count too. */
-  private static Set<String> topicsWithTheValue(Rig rig) {
+  static Set<String> topicsWithTheValue(Rig rig) {
     Map<String, Object> settings =
         Map.of("bootstrap.servers", rig.bootstrap(), "auto.offset.reset", "earliest");
     var bytes = new ByteArrayDeserializer();

@@ -23,16 +23,10 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/**
- * Tells by their records whether topics are another program's. A topic can hold terabytes, so only
- * its ends are read.
- */
+/** Tells by their records whether topics are another program's. */
 final class ForeignTopicCheck {
   /** Each partition takes a round trip, and an upgrade waits for thousands of them. */
   private static final int CLIENTS = 4;
-
-  /** Transactions' markers take offsets too, so the last record may be a few from the end. */
-  private static final int TAIL_OFFSETS = 4;
 
   private final Clients clients;
 
@@ -50,15 +44,15 @@ final class ForeignTopicCheck {
 
   /** Those in which a partition's oldest record is another program's. */
   Set<String> begunByOthers(Collection<TopicDescription> topics) {
-    return sample(topics, Long.MAX_VALUE, 1);
+    return sample(topics, 1);
   }
 
-  /** Those in which one of a partition's latest records is another program's. */
-  Set<String> continuedByOthers(Collection<TopicDescription> topics) {
-    return sample(topics, TAIL_OFFSETS, TAIL_OFFSETS);
+  /** Those in which any record is another program's. It reads them whole. */
+  Set<String> writtenByOthers(Collection<TopicDescription> topics) {
+    return sample(topics, Long.MAX_VALUE);
   }
 
-  private Set<String> sample(Collection<TopicDescription> topics, long beforeEnd, int batches) {
+  private Set<String> sample(Collection<TopicDescription> topics, long batches) {
     List<TopicPartition> partitions = partitions(topics);
     Map<TopicPartition, Long> starts = offsets(partitions, OffsetSpec.earliest());
     Map<TopicPartition, Topics.Extent> wanted = new HashMap<>();
@@ -67,7 +61,7 @@ final class ForeignTopicCheck {
             wanted.put(
                 partition,
                 new Topics.Extent(
-                    Math.max(requireNonNull(starts.get(partition)), end - beforeEnd), end)));
+                    requireNonNull(starts.get(partition)), end)));
     wanted.values().removeIf(extent -> extent.start() >= extent.end());
     return wanted.keySet().stream()
         .gather(Gatherers.windowFixed(wanted.size() / CLIENTS + 1))
@@ -78,7 +72,7 @@ final class ForeignTopicCheck {
 
   /** On a client of its own, as a shared one would ask after all these topics from then on. */
   private List<String> foreignAmong(
-      List<TopicPartition> partitions, Map<TopicPartition, Topics.Extent> extents, int batches) {
+      List<TopicPartition> partitions, Map<TopicPartition, Topics.Extent> extents, long batches) {
     try (BrokerClient brokerClient = clients.brokerClient("topic-check")) {
       brokerClient.leaders(partitions);
       Fetches fetches = new Fetches(brokerClient, () -> {});

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.follow.journal.Catalog;
@@ -164,9 +165,15 @@ public final class TableTopicSet {
     return problems;
   }
 
-  /** Those of these topics that hold, as far as can be seen, no record of another program. */
-  public Set<String> exclusive(Collection<String> names) {
+  /**
+   * Those of these topics that hold no record of another program. It reads them whole.
+   *
+   * @param written topics that the pipeline has written to, though the catalog may not know that
+   */
+  public Set<String> exclusive(Collection<String> names, Set<String> written) {
     Map<String, TopicDescription> found = topics.maker().describe(names);
+    Set<String> used = new HashSet<>(written);
+    used.addAll(archivedTopics());
     found
         .keySet()
         .removeAll(
@@ -174,9 +181,8 @@ public final class TableTopicSet {
                 found.values().stream()
                     .filter(topic -> !topics.names().isFixed(topic.name()))
                     .toList(),
-                archivedTopics()));
-    found.keySet().removeAll(foreignTopicCheck.begunByOthers(found.values()));
-    found.keySet().removeAll(foreignTopicCheck.continuedByOthers(found.values()));
+                used));
+    found.keySet().removeAll(foreignTopicCheck.writtenByOthers(found.values()));
     return found.keySet();
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.source.postgres.setup.OtherHostsSlots;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
@@ -109,7 +110,11 @@ final class PostgresAdmin implements SourceAdmin {
   @Override
   public List<String> destroy(boolean remove) {
     try (Database database = connector.openCommand()) {
-      return installation.destroy(database, remove);
+      var others = new OtherHostsSlots(names, database.identity(), remove);
+      connector.primary().othersThan(database).forEach(others::visit);
+      List<String> found = new ArrayList<>(installation.destroy(database, remove));
+      found.addAll(others.found());
+      return found;
     }
   }
 

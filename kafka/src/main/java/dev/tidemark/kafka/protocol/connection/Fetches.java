@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.connection;
 
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
@@ -125,6 +126,14 @@ public final class Fetches {
       }
       retries.failed(Errors.OFFSET_NOT_AVAILABLE);
     }
+  }
+
+  /** The batches from {@code offset} on, still compressed. None if there is no such offset. */
+  Iterable<? extends RecordBatch> batches(TopicPartition partition, long offset, int maxBytes) {
+    return fetch(partition, offset, maxBytes, IsolationLevel.READ_UNCOMMITTED, retries(partition))
+        .map(FetchResponse::recordsOrFail)
+        .orElse(MemoryRecords.EMPTY)
+        .batches();
   }
 
   /**

@@ -16,6 +16,8 @@ import org.apache.kafka.common.utils.Utils;
  * an {@link Envelope}.
  */
 public final class ForeignRecords {
+  private static final int FETCH_BYTES = 1 << 20;
+
   private ForeignRecords() {}
 
   /**
@@ -23,32 +25,37 @@ public final class ForeignRecords {
    * for it.
    */
   public static boolean isIn(
-      Fetches fetches, TopicPartition partition, long start, long end, int batches) {
-    boolean[] foreign = {false};
+      Fetches fetches, TopicPartition partition, long start, long end, long batches) {
     long offset = start;
-    for (int seen = 0; seen < batches && offset < end && !foreign[0]; ) {
-      RecordBatch batch =
-          fetches
-              .settled(partition, offset, 1)
-              .map(answer -> FetchResponse.recordsOrFail(answer).batchIterator())
-              .filter(Iterator::hasNext)
-              .map(Iterator::next)
-              .orElse(null);
-      if (batch == null) {
-        // The rest has just been trimmed, or is in an open transaction.
-        return false;
+    long seen = 0;
+    while (offset < end) {
+      long from = offset;
+      for (RecordBatch batch : fetches.batches(partition, from, batches == 1 ? 1 : FETCH_BYTES)) {
+        if (!batch.isControlBatch()) {
+          if (isForeign(batch)) {
+            return true;
+          } else if (++seen == batches) {
+            return false;
+          }
+        }
+        offset = batch.nextOffset();
       }
-      if (!batch.isControlBatch()) {
-        seen++;
-        StoredRecords.visit(
-            batch,
-            first -> {
-              foreign[0] = !isTidemarks(first);
-              return false;
-            });
+      if (offset == from) {
+        // It has just been trimmed, or compaction has left nothing here.
+        offset = Math.max(from + 1, fetches.start(partition));
       }
-      offset = batch.nextOffset();
     }
+    return false;
+  }
+
+  private static boolean isForeign(RecordBatch batch) {
+    boolean[] foreign = {false};
+    StoredRecords.visit(
+        batch,
+        first -> {
+          foreign[0] = !isTidemarks(first);
+          return false;
+        });
     return foreign[0];
   }
 

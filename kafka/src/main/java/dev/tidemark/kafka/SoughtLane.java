@@ -1,0 +1,32 @@
+package dev.tidemark.kafka;
+
+import dev.tidemark.model.table.Placement;
+import java.util.Set;
+
+/**
+ * A lane whose records are searched for excluded columns. Its figures must be older than the
+ * search, so that the schemas of the records that they count are known.
+ *
+ * @param excluded the names that none of its records may have
+ * @param former names that an excluded column once had here, and that another may have taken since
+ * @param earlySeq of its last record in early
+ * @param awaitsStart whether early may have a newer shape than any schema
+ */
+public record SoughtLane(
+    Placement table,
+    int index,
+    Set<String> excluded,
+    Set<String> former,
+    long seq,
+    long firstSeq,
+    long earlySeq,
+    boolean awaitsStart) {
+
+  public String name() {
+    return table.table().toString();
+  }
+
+  public int shard() {
+    return table.shards().get(index);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.kafka.topics;
+
+import dev.tidemark.kafka.common.Topic;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.TopicDescription;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Finds the tables' topics without the catalog, by what consumers have been told of them. */
+public final class WrittenTopics {
+  private WrittenTopics() {}
+
+  /**
+   * Tells for each whether the pipeline may have written to it. A table that was refused its topic
+   * is reported too, with no seq. Creates nothing.
+   */
+  public static Map<String, Boolean> of(Topics topics) {
+    Map<String, Boolean> found = new HashMap<>();
+    read(
+        topics,
+        Topic.PROGRESS,
+        report -> {
+          for (JsonNode lane : report.path("lanes")) {
+            boolean written = lane.path("seq").asLong() > 0;
+            found.merge(lane.path("topic").asString(), written, Boolean::logicalOr);
+          }
+        });
+    read(topics, Topic.SCHEMAS, schema -> found.putIfAbsent(schema.path("topic").asString(), true));
+    found.remove("");
+    return found;
+  }
+
+  private static void read(Topics topics, Topic topic, Consumer<JsonNode> sink) {
+    for (TopicDescription existing :
+        topics.maker().describe(List.of(topics.names().of(topic))).values()) {
+      for (int shard = 0; shard < existing.partitions().size(); shard++) {
+        topics.readAll(
+            topic,
+            shard,
+            value -> {
+              try {
+                sink.accept(JsonMapper.shared().readTree(value.toArray()));
+              } catch (JacksonException anotherPrograms) {
+                // It names none of the pipeline's topics.
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tidemark.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class LaneSchemasTest {
+  @Test
+  void aColumnThatWasRenamedAndExcludedAtOnceIsFound() {
+    LaneSchemas lane = lane(Set.of(), schema(1, "id", "phone"), schema(50, "id"));
+
+    assertThat(lane.exposesEarly(Set.of("id", "phone"), 1, 1)).isTrue();
+    assertThat(lane.exposed().orElseThrow().cleanSeq()).isEqualTo(50);
+  }
+
+  @Test
+  void aColumnThatWasAlwaysExcludedIsNot() {
+    LaneSchemas lane = lane(Set.of(), schema(1, "id"), schema(50, "id", "city"));
+
+    assertThat(lane.exposed()).isEmpty();
+    assertThat(lane.exposesEarly(Set.of("id", "city"), 1, 1)).isFalse();
+  }
+
+  @Test
+  void anEarlierExclusionHidesNoLaterOne() {
+    LaneSchemas lane =
+        lane(Set.of(), schema(1, "id", "mobile", "ssn"), schema(20, "id", "ssn"), schema(50, "id"));
+
+    assertThat(lane.exposed().orElseThrow().cleanSeq()).isEqualTo(50);
+  }
+
+  @Test
+  void aNameThatAnotherColumnHasTakenCountsUpToTheLatestCopy() {
+    LaneSchemas lane = lane(Set.of("phone"), schema(1, "id", "phone"), schema(50, "id", "phone"));
+
+    assertThat(lane.exposed().orElseThrow().cleanSeq()).isEqualTo(50);
+    assertThat(lane.exposesEarly(Set.of("id", "phone"), 1, 49)).isTrue();
+    assertThat(lane.exposesEarly(Set.of("id", "phone"), 2, 51)).isFalse();
+  }
+
+  @Test
+  void recordsWhoseSchemasAreLostMayHoldAnything() {
+    assertThat(lane(Set.of()).exposed().orElseThrow().cleanSeq()).isZero();
+    assertThat(lane(Set.of(), schema(50, "id")).exposed().orElseThrow().cleanSeq()).isEqualTo(50);
+  }
+
+  /** It excludes {@code mobile}, and its latest copy began at 50. */
+  private static LaneSchemas lane(Set<String> former, JsonNode... records) {
+    var table = new Placement(new TableName("public", "t"), "topic", false, List.of(0));
+    var schemas = new LaneSchemas(new SoughtLane(table, 0, Set.of("mobile"), former, 90, 50, 9, false));
+    Stream.of(records).forEach(schemas::add);
+    return schemas;
+  }
+
+  private static JsonNode schema(long seq, String... names) {
+    var columns = Stream.of(names).map(name -> Map.of("name", name)).toList();
+    return JsonMapper.shared()
+        .valueToTree(Map.of("seq", seq, "pos", seq, "format", "json", "columns", columns));
+  }
+}

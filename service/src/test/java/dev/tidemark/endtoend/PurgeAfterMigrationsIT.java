@@ -1,0 +1,105 @@
+package dev.tidemark.endtoend;
+
+import static dev.tidemark.endtoend.PurgeIT.topicsWithTheValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.testing.CommandResult;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
+
+/** Tables come to exclude a column by detours. */
+class PurgeAfterMigrationsIT {
+  @Test
+  void theValuesAreFoundAfterASwapAStopARenameAndANewTableOfTheName() throws Exception {
+    try (Secrets secrets = new Secrets(1);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", secrets.rig.bootstrap()))) {
+      Rig rig = secrets.rig;
+      List.of("cards", "kept", "twice").forEach(secrets::createCards);
+      secrets.sql(
+          "CREATE TABLE stopped (id int PRIMARY KEY); ALTER TABLE stopped REPLICA IDENTITY FULL",
+          "INSERT INTO stopped VALUES (1); ALTER TABLE twice ADD first text");
+      rig.set("tables.\"public.kept\".on_drop", "keep");
+      rig.set("tables.\"public.stopped\".on_schema_change", "stop");
+      rig.startNodes();
+      secrets.awaitLive();
+
+      rig.set("tables.\"public.twice\".exclude_columns", List.of("first"));
+      rig.restartNodesInTurn();
+      secrets.awaitLive();
+      secrets.sql(
+          """
+          CREATE TABLE cards_new (LIKE cards); ALTER TABLE cards_new REPLICA IDENTITY FULL;
+          ALTER TABLE cards RENAME TO cards_old; ALTER TABLE cards_new RENAME TO cards;
+          DROP TABLE kept
+          """);
+      secrets.awaitLive();
+      secrets.sql("ALTER TABLE stopped ADD ssn text DEFAULT ''", "UPDATE stopped SET ssn = 'withheld'");
+      secrets.await("stopped", lane -> lane.state() == TableState.FAILED && lane.earlySeq() > 0);
+      rig.watch().await("kept is forgotten", () -> secrets.lanes("kept").isEmpty());
+
+      rig.nodes().getFirst().stop();
+      secrets.sql("ALTER TABLE twice RENAME pan TO second");
+      rig.set("tables.\"public.twice\".exclude_columns", List.of("first", "second"));
+      rig.set("tables.\"public.cards\".exclude_columns", List.of("pan"));
+      rig.set("tables.\"public.kept\".exclude_columns", List.of("pan"));
+      rig.set("tables.\"public.stopped\".exclude_columns", List.of("ssn"));
+      rig.startNodes();
+      secrets.createCards("kept");
+      rig.run("resnapshot", "stopped").succeeded();
+      secrets.awaitLive();
+
+      assertThat(topicsWithTheValue(rig))
+          .contains("rig.early", "rig.public.cards_old", "rig.public.kept", "rig.public.twice");
+      String notes = rig.run("check").out();
+      CommandResult purged = rig.run("purge", "--yes");
+      if (purged.err().contains("rig.public.cards_new")) {
+        admin.deleteTopics(List.of("rig.public.cards_new")).all().get();
+        purged = rig.run("purge", "--yes");
+      }
+      purged.succeeded();
+
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+      assertThat(notes).contains("of public.cards_old hold", "of public.stopped hold");
+      assertThat(rig.run("tail", "kept").out().lines().findFirst().orElseThrow())
+          .contains("\"truncate\"");
+      assertThat(rig.run("purge").out()).contains("No record holds");
+      rig.run("verify").succeeded();
+    }
+  }
+
+  @Test
+  void nothingIsCutWhileAReplicaIsAway() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).brokers(3).set("shards", 1).build();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", rig.bootstrap()))) {
+      ((TestPostgres) rig.source())
+          .server()
+          .execute(
+              "CREATE TABLE t AS SELECT 1 AS id, 'withheld' AS pan",
+              "ALTER TABLE t REPLICA IDENTITY FULL");
+      rig.startNodes();
+      rig.run("status", "--wait-live=120").succeeded();
+      rig.set("tables.\"public.t\".exclude_columns", List.of("pan"));
+      rig.restartNodesInTurn();
+      rig.run("status", "--wait-live=120").succeeded();
+
+      rig.brokers().getLast().close();
+      Programs.await("Kafka has noticed", () -> replicasInSync(admin) == 2);
+
+      assertThat(rig.run("purge", "--yes").err()).contains("a replica of rig.public.t");
+      assertThat(rig.run("tail", "t").out()).contains("withheld");
+    }
+  }
+
+  private static int replicasInSync(Admin admin) {
+    var described = admin.describeTopics(List.of("rig.public.t")).topicNameValues();
+    var topic = described.get("rig.public.t").toCompletionStage().toCompletableFuture().join();
+    return topic.partitions().getFirst().isr().size();
+  }
+}
