@@ -3,11 +3,17 @@ groups:
   - name: tidemark
     rules:
       - alert: TidemarkSilent
-        expr: absent(tidemark_nodes{job="tidemark"})
+        # Only its earlier samples name a pipeline that has no node left.
+        expr: >
+          (
+            group by (pipeline) (last_over_time(tidemark_node_healthy{job="tidemark"}[15d]))
+            unless on (pipeline) tidemark_nodes{job="tidemark"}
+          )
+          or on () absent(tidemark_nodes{job="tidemark"})
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: No coordinator reports. The nodes or Kafka are down, and the source's log is piling up.
+          summary: "No coordinator reports for {{ or $labels.pipeline `any pipeline` }}. The nodes or Kafka are down, and the source's log is piling up."
       - alert: TidemarkLagging
         expr: max by (pipeline) (tidemark_lag_seconds) > 30
         for: 2m
@@ -29,9 +35,13 @@ groups:
         annotations:
           summary: "{{ $labels.table }} is not being captured. tidemark status names the remedy."
       - alert: TidemarkGap
+        # A gap usually follows an outage, in which there were no samples.
         expr: >
           max by (pipeline) (tidemark_last_gap_position)
-          > max by (pipeline) (tidemark_last_gap_position offset 30m)
+          > (
+            last_over_time((max by (pipeline) (tidemark_last_gap_position))[15d:1m] offset 30m)
+            or min by (pipeline) (min_over_time(tidemark_last_gap_position[30m]))
+          )
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.pipeline }} lost a stretch of the log. Tables are repaired, but single events are missing."

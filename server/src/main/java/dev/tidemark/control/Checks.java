@@ -1,5 +1,6 @@
 package dev.tidemark.control;
 
+import dev.tidemark.source.TableColumns;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.config.Spelling;
@@ -36,8 +37,10 @@ public final class Checks {
       if (problems.stream().noneMatch(problem -> problem.fatal() && !problem.scripted())) {
         List<TableName> others = source.admin().otherNames();
         try (Session session = source.connect(Source.COMMAND)) {
+          List<Session.Listing> tables = session.list();
           problems.addAll(
-              names(config, session.list().stream().map(Session.Listing::name).toList(), others));
+              names(config, tables.stream().map(Session.Listing::name).toList(), others));
+          problems.addAll(chunkColumns(config, session, tables));
         }
       }
       return problems;
@@ -45,6 +48,36 @@ public final class Checks {
       return List.of(
           new SourceAdmin.Problem(String.valueOf(e.getMessage()), "check source.url", true));
     }
+  }
+
+  /** A table that is live would otherwise fail only at its next repair. */
+  private static List<SourceAdmin.Problem> chunkColumns(
+      Config config, Session session, List<Session.Listing> tables) {
+    List<Long> configured =
+        tables.stream()
+            .filter(table -> config.includes(table.name()))
+            .filter(table -> config.table(table.name()).chunkColumn().isPresent())
+            .map(Session.Listing::relation)
+            .toList();
+    List<SourceAdmin.Problem> problems = new ArrayList<>();
+    for (TableColumns table : session.columns(configured)) {
+      var section = config.table(table.name());
+      List<String> captured =
+          table.columns().stream()
+              .map(TableColumns.Member::name)
+              .filter(name -> !section.excludeColumns().contains(name))
+              .toList();
+      section
+          .chunkColumn()
+          .filter(name -> !captured.contains(name))
+          .ifPresent(name ->
+              problems.add(
+                  new SourceAdmin.Problem(
+                      "chunk_column \"%s\" is not a captured column of %s".formatted(name, table.name()),
+                      "correct or remove the setting" + Spelling.suggestion(name, captured),
+                      false)));
+    }
+    return problems;
   }
 
   /** A misspelt name would quietly leave a table out, or let an excluded column through. */

@@ -76,7 +76,7 @@ final class Replicas implements AutoCloseable {
       }
       drop();
     }
-    StoreClient opened = new StoreClient(url.at(replica), owner);
+    StoreClient opened = StoreClient.toReplica(url.at(replica), owner);
     synchronized (this) {
       client = opened;
       address = replica;

@@ -25,17 +25,27 @@ public final class Connection implements AutoCloseable {
   private final String identity;
 
   public Connection(StoreUrl url, String owner) {
+    this(url, owner, false);
+  }
+
+  /** If {@code watched}, a server that is silent for some seconds must show that it still runs. */
+  Connection(StoreUrl url, String owner, boolean watched) {
     this.url = url;
     try {
       socket.connect(StoreUrl.socketAddress(url.address()), CONNECT_MILLIS);
       socket.setTcpNoDelay(true);
       socket.setSoTimeout(CONNECT_MILLIS);
-      wire = new Wire(socket.getInputStream(), socket.getOutputStream());
+      WatchedInput input = new WatchedInput(socket);
+      wire = new Wire(input, socket.getOutputStream());
       Slice greeting = wire.read(Wire.MAX_LOGIN_BYTES).body();
       String challenge = Fields.json(greeting, Reply.Greeting.class).challenge();
       Request login = new Request.Login(owner, Wire.proof(url.secret(), challenge));
       identity = call(login, Reply.Welcome.class).identity();
-      socket.setSoTimeout(SILENCE_MILLIS);
+      if (watched) {
+        input.allowSilences(SILENCE_MILLIS / CONNECT_MILLIS);
+      } else {
+        socket.setSoTimeout(SILENCE_MILLIS);
+      }
     } catch (IOException | DamagedDataException e) {
       throw failed(e);
     } catch (StoreException e) {

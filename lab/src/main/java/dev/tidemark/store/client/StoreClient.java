@@ -19,7 +19,16 @@ public final class StoreClient implements AutoCloseable {
 
   /** {@code owner} names the client, for {@link #disconnect}. */
   public StoreClient(StoreUrl url, String owner) {
-    connection = new Connection(url, owner);
+    this(new Connection(url, owner));
+  }
+
+  private StoreClient(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Gives up on a frozen server within seconds, as another can take its reads. */
+  public static StoreClient toReplica(StoreUrl url, String owner) {
+    return new StoreClient(new Connection(url, owner, true));
   }
 
   public static StoreClient connect(String url, String owner) {

@@ -1,0 +1,37 @@
+# For "promtool test rules", which AlertsIT runs.
+rule_files: [../../../../packaging/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: one of two pipelines loses its last node
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_node_healthy{job="tidemark",instance="a",pipeline="orders"}', values: 1x4 stale }
+      - { series: 'tidemark_nodes{job="tidemark",instance="a",pipeline="orders"}', values: 1x4 stale }
+      - { series: 'tidemark_node_healthy{job="tidemark",instance="b",pipeline="stock"}', values: 1x60 }
+      - { series: 'tidemark_nodes{job="tidemark",instance="b",pipeline="stock"}', values: 1x60 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 4m, exp_samples: [] }
+      - expr: count by (alertname, pipeline) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{ labels: '{alertname="TidemarkSilent",pipeline="orders"}', value: 1 }]
+  - name: no node has ever been scraped
+    interval: 1m
+    alert_rule_test:
+      - alertname: TidemarkSilent
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: tidemark, severity: page }
+            exp_annotations:
+              summary: No coordinator reports for any pipeline. The nodes or Kafka are down, and the source's log is piling up.
+  - name: a gap follows a long outage, which an old gap survives unchanged, and one comes at the start
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_last_gap_position{instance="a",pipeline="orders"}', values: 0x40 stale }
+      - { series: 'tidemark_last_gap_position{instance="b",pipeline="orders"}', values: _x100 900x60 }
+      - { series: 'tidemark_last_gap_position{instance="c",pipeline="stock"}', values: 7x40 _x59 7x60 }
+      - { series: 'tidemark_last_gap_position{instance="d",pipeline="young"}', values: _x100 0x2 5x57 }
+    promql_expr_test:
+      - expr: count by (pipeline) (ALERTS{alertname="TidemarkGap"})
+        eval_time: 110m
+        exp_samples: [{ labels: '{pipeline="orders"}', value: 1 }, { labels: '{pipeline="young"}', value: 1 }]
+      - { expr: 'ALERTS{alertname="TidemarkGap"}', eval_time: 140m, exp_samples: [] }
