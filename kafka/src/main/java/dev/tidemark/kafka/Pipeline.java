@@ -1,6 +1,5 @@
 package dev.tidemark.kafka;
 
-import dev.tidemark.kafka.topics.WrittenTopics;
 import dev.tidemark.config.Config;
 import dev.tidemark.copy.staging.RunStore;
 import dev.tidemark.copy.staging.StagingWriter;
@@ -32,6 +31,7 @@ import dev.tidemark.kafka.topics.KafkaCatalog;
 import dev.tidemark.kafka.topics.SettingsCheck;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
+import dev.tidemark.kafka.topics.WrittenTopics;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Capture;
@@ -310,10 +310,12 @@ public final class Pipeline implements AutoCloseable {
    * program's records is left alone.
    */
   public List<String> destroy(boolean remove) {
-    Map<String, Boolean> reported = exists() && !catalog.isLost() ? Map.of() : WrittenTopics.of(topics);
+    Map<String, Boolean> reported =
+        exists() && !catalog.isLost() ? Map.of() : WrittenTopics.of(topics);
     Set<String> all = named();
     all.addAll(reported.keySet());
-    Set<String> written = reported.keySet().stream().filter(reported::get).collect(Collectors.toSet());
+    Set<String> written =
+        reported.keySet().stream().filter(reported::get).collect(Collectors.toSet());
     List<String> own = tables.exclusive(all, written).stream().sorted().toList();
     if (remove) {
       // What names the tables' topics goes after them, so that a second try still finds them.

@@ -55,7 +55,8 @@ class LaneSchemasTest {
   /** It excludes {@code mobile}, and its latest copy began at 50. */
   private static LaneSchemas lane(Set<String> former, JsonNode... records) {
     var table = new Placement(new TableName("public", "t"), "topic", false, List.of(0));
-    var schemas = new LaneSchemas(new SoughtLane(table, 0, Set.of("mobile"), former, 90, 50, 9, false));
+    var schemas =
+        new LaneSchemas(new SoughtLane(table, 0, Set.of("mobile"), former, 90, 50, 9, false));
     Stream.of(records).forEach(schemas::add);
     return schemas;
   }

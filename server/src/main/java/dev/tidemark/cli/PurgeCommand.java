@@ -55,19 +55,19 @@ final class PurgeCommand implements Runnable {
   }
 
   private void carryOut(Purge purge, PrintWriter out) {
-      List<String> laggingConsumers =
-          purge.laggingConsumers().stream().map(Units::printable).toList();
-      if (delete && !laggingConsumers.isEmpty()) {
-        throw new IllegalStateException("nothing was deleted, as " + laggingConsumers.getFirst());
-      }
-      if (delete) {
-        purge.delete();
-      }
-      out.println(delete ? "Deleted:" : "To be deleted:");
-      purge.plan().forEach(line -> out.println("  " + line));
-      if (!delete) {
-        laggingConsumers.forEach(line -> out.println("In the way: " + line + "."));
-        out.println("Nothing was changed. Once every consumer is past these, add --yes.");
-      }
+    List<String> laggingConsumers =
+        purge.laggingConsumers().stream().map(Units::printable).toList();
+    if (delete && !laggingConsumers.isEmpty()) {
+      throw new IllegalStateException("nothing was deleted, as " + laggingConsumers.getFirst());
+    }
+    if (delete) {
+      purge.delete();
+    }
+    out.println(delete ? "Deleted:" : "To be deleted:");
+    purge.plan().forEach(line -> out.println("  " + line));
+    if (!delete) {
+      laggingConsumers.forEach(line -> out.println("In the way: " + line + "."));
+      out.println("Nothing was changed. Once every consumer is past these, add --yes.");
+    }
   }
 }

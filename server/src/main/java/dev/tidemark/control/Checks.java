@@ -1,6 +1,5 @@
 package dev.tidemark.control;
 
-import dev.tidemark.source.TableColumns;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.config.Spelling;
@@ -16,6 +15,7 @@ import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.TableColumns;
 import dev.tidemark.status.StatusReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -61,19 +61,16 @@ public final class Checks {
             .toList();
     List<SourceAdmin.Problem> problems = new ArrayList<>();
     for (TableColumns table : session.columns(configured)) {
-      var section = config.table(table.name());
-      List<String> captured =
-          table.columns().stream()
-              .map(TableColumns.Member::name)
-              .filter(name -> !section.excludeColumns().contains(name))
-              .toList();
-      section
+      List<String> captured = table.columns().stream().map(TableColumns.Member::name).toList();
+      config
+          .table(table.name())
           .chunkColumn()
           .filter(name -> !captured.contains(name))
           .ifPresent(name ->
               problems.add(
                   new SourceAdmin.Problem(
-                      "chunk_column \"%s\" is not a captured column of %s".formatted(name, table.name()),
+                      "chunk_column \"%s\" is not a captured column of %s"
+                          .formatted(name, table.name()),
                       "correct or remove the setting" + Spelling.suggestion(name, captured),
                       false)));
     }

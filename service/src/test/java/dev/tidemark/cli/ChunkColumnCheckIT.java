@@ -11,10 +11,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ChunkColumnCheckIT {
   @Test
-  void aColumnThatIsMisspeltOrExcludedIsAProblem(@TempDir Path directory) throws Exception {
+  void aColumnThatIsMisspeltIsAProblem(@TempDir Path directory) throws Exception {
     try (PostgresServer server = PostgresServer.start();
         Operator operator = new Operator(directory)) {
-      for (String table : new String[] {"right_one", "misspelt", "excluded"}) {
+      for (String table : new String[] {"right_one", "misspelt"}) {
         server.execute(
             "CREATE TABLE %s (id int, depot int); ALTER TABLE %1$s REPLICA IDENTITY FULL"
                 .formatted(table));
@@ -26,14 +26,13 @@ class ChunkColumnCheckIT {
           kafka = { embedded = true, bootstrap = '%s' }
           tables.'public.right_one'.chunk_column = 'depot'
           tables.'public.misspelt'.chunk_column = 'depto'
-          tables.'public.excluded' = { chunk_column = 'depot', exclude_columns = ['depot'] }
           """
               .formatted(server.url(), Ports.freeAddress()));
 
       CommandResult checked = operator.run("check");
 
       assertThat(checked.out())
-          .contains("column of public.misspelt", "column of public.excluded")
+          .contains("column of public.misspelt")
           .doesNotContain("column of public.right_one");
       assertThat(checked.code()).isOne();
     }

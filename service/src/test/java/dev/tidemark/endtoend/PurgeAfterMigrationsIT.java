@@ -40,7 +40,8 @@ class PurgeAfterMigrationsIT {
           DROP TABLE kept
           """);
       secrets.awaitLive();
-      secrets.sql("ALTER TABLE stopped ADD ssn text DEFAULT ''", "UPDATE stopped SET ssn = 'withheld'");
+      secrets.sql(
+          "ALTER TABLE stopped ADD ssn text DEFAULT ''", "UPDATE stopped SET ssn = 'withheld'");
       secrets.await("stopped", lane -> lane.state() == TableState.FAILED && lane.earlySeq() > 0);
       rig.watch().await("kept is forgotten", () -> secrets.lanes("kept").isEmpty());
 

@@ -22,7 +22,8 @@ class VerifyAfterChangesIT {
       server.execute(TABLE.formatted("t (id int PRIMARY KEY)", "t"));
       rig.startNodes();
       awaitLive(rig);
-      server.execute("DO $$ BEGIN FOR i IN 1..50000 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$");
+      server.execute(
+          "DO $$ BEGIN FOR i IN 1..50000 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$");
       source.lengthenLog();
       server.execute("INSERT INTO t VALUES (2); DELETE FROM t WHERE id = 1");
       awaitLive(rig);

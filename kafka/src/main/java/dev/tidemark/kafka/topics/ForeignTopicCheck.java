@@ -58,10 +58,7 @@ final class ForeignTopicCheck {
     Map<TopicPartition, Topics.Extent> wanted = new HashMap<>();
     offsets(partitions, OffsetSpec.latest())
         .forEach((partition, end) ->
-            wanted.put(
-                partition,
-                new Topics.Extent(
-                    requireNonNull(starts.get(partition)), end)));
+            wanted.put(partition, new Topics.Extent(requireNonNull(starts.get(partition)), end)));
     wanted.values().removeIf(extent -> extent.start() >= extent.end());
     return wanted.keySet().stream()
         .gather(Gatherers.windowFixed(wanted.size() / CLIENTS + 1))

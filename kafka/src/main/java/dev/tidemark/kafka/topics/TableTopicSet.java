@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.follow.journal.Catalog;
@@ -16,6 +15,7 @@ import dev.tidemark.model.table.Tombstone;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -146,7 +147,8 @@ public final class TableTopicSet {
         topics.maker().describe(names).values().stream()
             .collect(Collectors.partitioningBy(topic -> topics.names().isFixed(topic.name())));
     Set<String> foreign =
-        new TreeSet<>(foreign(requireNonNull(byFixed.get(false)), archivedTopics()));
+        new TreeSet<>(
+            foreign(requireNonNull(byFixed.get(false)), archivedTopics(), this::ownedTopics));
     foreign.addAll(foreignTopicCheck.begunByOthers(requireNonNull(byFixed.get(true))));
     List<Problem> problems = new ArrayList<>();
     if (!foreign.isEmpty()) {
@@ -181,7 +183,8 @@ public final class TableTopicSet {
                 found.values().stream()
                     .filter(topic -> !topics.names().isFixed(topic.name()))
                     .toList(),
-                used));
+                used,
+                hasCatalog() ? this::ownedTopics : Map::of));
     found.keySet().removeAll(foreignTopicCheck.writtenByOthers(found.values()));
     return found.keySet();
   }
@@ -198,7 +201,7 @@ public final class TableTopicSet {
 
   /** Returns why, for each that is the pipeline's own and could not be mended. */
   private Map<String, String> vet(List<NewTopic> existing, Map<String, TopicDescription> found) {
-    Set<String> foreign = foreign(found.values(), Set.of());
+    Set<String> foreign = foreign(found.values(), Set.of(), this::ownedTopics);
     Map<String, Uuid> ownedTopics = catalog.ownedTopics();
     List<NewTopic> unfit =
         existing.stream()
@@ -230,16 +233,17 @@ public final class TableTopicSet {
   }
 
   /** The pipeline has written to the {@code archived} topics, and no longer knows their ids. */
-  private Set<String> foreign(Collection<TopicDescription> found, Set<String> archived) {
+  private Set<String> foreign(
+      Collection<TopicDescription> found, Set<String> archived, Supplier<Map<String, Uuid>> owned) {
     if (found.isEmpty()) {
       return Set.of();
     }
-    Map<String, Uuid> before = ownedTopics();
+    Map<String, Uuid> before = owned.get();
     List<TopicDescription> unknown =
         found.stream().filter(topic -> !topic.topicId().equals(before.get(topic.name()))).toList();
     Set<String> foreign = foreignTopicCheck.written(unknown);
     // Another node may have recorded one as ours meanwhile, and a table may have written to it.
-    Map<String, Uuid> ownedTopics = foreign.isEmpty() ? before : ownedTopics();
+    Map<String, Uuid> ownedTopics = foreign.isEmpty() ? before : owned.get();
     List<TopicDescription> plausible =
         unknown.stream()
             .filter(topic -> foreign.contains(topic.name()))
@@ -253,12 +257,16 @@ public final class TableTopicSet {
   }
 
   private Set<String> archivedTopics() {
-    return !topics.exists(topics.names().of(Topic.CATALOG)) || catalog.isLost()
+    return !hasCatalog()
         ? Set.of()
         : catalog.archived().values().stream()
             .filter(Tombstone::hasOutput)
             .map(dead -> dead.placement().topic())
             .collect(Collectors.toSet());
+  }
+
+  private boolean hasCatalog() {
+    return topics.exists(topics.names().of(Topic.CATALOG)) && !catalog.isLost();
   }
 
   private Map<String, Uuid> ownedTopics() {

@@ -1,6 +1,5 @@
 package dev.tidemark.source.postgres;
 
-import dev.tidemark.source.postgres.setup.OtherHostsSlots;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
@@ -12,6 +11,7 @@ import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.source.postgres.connection.ServerErrors;
 import dev.tidemark.source.postgres.setup.FailoverCheck;
 import dev.tidemark.source.postgres.setup.Installation;
+import dev.tidemark.source.postgres.setup.OtherHostsSlots;
 import dev.tidemark.source.postgres.setup.ReplicationSlot;
 import dev.tidemark.source.postgres.setup.ServerChecks;
 import dev.tidemark.source.postgres.setup.SetUpScript;
