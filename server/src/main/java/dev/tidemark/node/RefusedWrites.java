@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.shard.ShardRunner;
@@ -38,10 +39,13 @@ final class RefusedWrites {
     known.clear();
     ShardRunner runner = opener.get();
     earlier.forEach(runner::avoid);
+    AtomicBoolean sound = new AtomicBoolean();
     return new Worker.Run(
         nowMillis -> {
           try {
+            sound.set(false);
             runner.step(nowMillis);
+            sound.set(true);
           } catch (RefusedWriteException e) {
             if (!e.concernsAll(pipeline) && (!e.isDenial() || hasLasted(nowMillis))) {
               known.addAll(runner.refusals(e::concerns, String.valueOf(e.getMessage())));
@@ -49,7 +53,13 @@ final class RefusedWrites {
             throw e;
           }
         },
-        runner::close);
+        () -> {
+          try (runner) {
+            if (sound.get()) {
+              runner.finish(Clock.nowMillis());
+            }
+          }
+        });
   }
 
   private boolean hasLasted(long nowMillis) {

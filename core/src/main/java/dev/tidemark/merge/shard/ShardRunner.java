@@ -1,5 +1,7 @@
 package dev.tidemark.merge.shard;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.merger.Merger;
@@ -24,6 +26,9 @@ public final class ShardRunner implements AutoCloseable {
   private static final int FLUSH_MILLIS = 5;
   private static final int PROGRESS_MILLIS = 200;
   private static final int PLAN_MILLIS = 20;
+
+  /** Within the time for which a node that is stopping waits for its roles. */
+  private static final int FINISH_MILLIS = 800;
 
   /**
    * The journal arrives in lumps. Taking one for a backlog would cut every gap short, and more
@@ -50,7 +55,7 @@ public final class ShardRunner implements AutoCloseable {
   private long sentCommitMillis;
   private long uncommittedMillis;
   private boolean hasState;
-  private boolean partlyCommitted;
+  private boolean commitIsOwed;
   private boolean stateIsPartial;
   private long savedEmitted;
   private long plannedEmitted;
@@ -152,6 +157,20 @@ public final class ShardRunner implements AutoCloseable {
             : IDLE_WAIT_MILLIS);
   }
 
+  /**
+   * Call before an orderly close. It commits the plain batches that have been sent, and waits a
+   * moment for that. They might expire before a successor comes, who could then not leave them out.
+   */
+  public void finish(long nowMillis) {
+    if (log.isPlain() && replayer.isAtRest() && !merger.isDamaged()) {
+      CompletableFuture<Boolean> committed = new CompletableFuture<>();
+      log.afterNextCommit(() -> committed.complete(true));
+      commitIsOwed = true;
+      commit(replayer.here(), nowMillis);
+      committed.completeOnTimeout(false, FINISH_MILLIS, TimeUnit.MILLISECONDS).join();
+    }
+  }
+
   /** The listener hears of each event once it is committed. */
   public ShardRunner withListener(Consumer<TableEvent> events) {
     listener = events;
@@ -224,7 +243,7 @@ public final class ShardRunner implements AutoCloseable {
           stateIsPartial ? new Checkpoint(here, here, merger.save()).encode() : null);
       committedEmitted = merger.emitted();
       uncommittedMillis = nowMillis;
-      partlyCommitted = true;
+      commitIsOwed = true;
       if (merger.mustSave()) {
         // A successor looks for tails only in the topics of tables that the saved state has.
         log.output().withhold();
@@ -245,7 +264,7 @@ public final class ShardRunner implements AutoCloseable {
     // A saved lane does not say whether its gap has been reported, so it must have been.
     boolean report =
         save || merger.isEventful() || (moved && nowMillis >= reportedMillis + PROGRESS_MILLIS);
-    boolean awaited = partlyCommitted || (!log.isPlain() && merger.emitted() != committedEmitted);
+    boolean awaited = commitIsOwed || (!log.isPlain() && merger.emitted() != committedEmitted);
     if (!save && !report && !awaited) {
       return;
     }
@@ -258,7 +277,7 @@ public final class ShardRunner implements AutoCloseable {
     committedEmitted = merger.emitted();
     committedMillis = nowMillis;
     noteSent(nowMillis);
-    partlyCommitted = false;
+    commitIsOwed = false;
     stateIsPartial = false;
     if (report) {
       reported = here;
