@@ -46,6 +46,9 @@ final class Broker {
     int owner;
     long producerId;
 
+    /** When the transaction coordinator last heard of the shard. */
+    long committedAt;
+
     /** As when the transactional id has expired, or has run out of epochs. */
     boolean nextOwnerGetsNewId;
 
@@ -87,7 +90,7 @@ final class Broker {
     this.oracle = oracle;
     journaled = world.new Bell();
     sharedTopic = world.chance(0.3);
-    plain = world.chance(0.9);
+    plain = world.chance(0.6);
     commitMillis = world.pick(List.of(0, 30, 100));
     markerLossRate = world.pick(List.of(0.0, 0.3));
     while (shards.size() < shardCount) {

@@ -65,6 +65,10 @@ class DeliveryShortcutsTest {
     TRUST_A_TRIMMED_TAIL("DELETE_TAIL", "merge/delivery/TailScan", "whole &= offset == next;", ""),
     TRUST_A_TOPIC_MADE_AGAIN(
         "DELETE_TAIL", "merge/delivery/TailScan", "presentId != topicId", "false"),
+    COMMIT_ON_TOP_OF_A_HOLE(
+        "OUTPUT_GOES_BACK", "merge/delivery/Delivery", "begin.isBefore(reached.getOrDefault(to, begin))", "false"),
+    TAKE_OVER_A_HOLE(
+        "OUTPUT_GOES_BACK KILL", "merge/delivery/Takeover", "tables.addAll(partitions.tablesIn(one));", ""),
     COMMIT_WHILE_CATCHING_UP(
         "KILL_ALL PAUSE_BEFORE_A_BATCH",
         "merge/shard/JournalReplayer",

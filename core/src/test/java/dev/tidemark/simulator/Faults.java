@@ -41,6 +41,8 @@ final class Faults {
     DELETE_BEFORE_A_BATCH,
     REGAIN_REPLICA,
     RUN_OUT_OF_EPOCHS,
+    EXPIRE_PRODUCER_ID,
+    OUTPUT_GOES_BACK,
     RENAME_OR_REFUSE
   }
 
@@ -53,11 +55,12 @@ final class Faults {
           Kind.LOSE_STAGING,
           Kind.LOSE_OUTPUT,
           Kind.DELETE_TAIL,
+          Kind.OUTPUT_GOES_BACK,
           Kind.DELETE_BEFORE_A_BATCH,
           Kind.LOSE_CHECKPOINTS,
           Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
-  /** Only a checkpoint names the predecessor's producer id, so these never meet its expiry. */
+  /** Only a checkpoint names the producer id, so these never meet one that is lost while in use. */
   private static final Set<Kind> LOSE_NOTE =
       Set.of(Kind.LOSE_CHECKPOINTS, Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
@@ -150,6 +153,17 @@ final class Faults {
       case RUN_OUT_OF_EPOCHS -> {
         shard.inLastEpochs = true;
         inject(Kind.PAUSE_BEFORE_A_BATCH);
+      }
+      case EXPIRE_PRODUCER_ID -> {
+        ambush(host, Broker.MEMORY_MILLIS + 1500, _ -> {});
+        broker.downUntil = world.now() + Broker.MEMORY_MILLIS + 500;
+      }
+      case OUTPUT_GOES_BACK -> {
+        // A plain batch is seen before its answer can show the hole.
+        if (!broker.plain) {
+          broker.oracle.kafkaLostData = true;
+          shard.output.values().forEach(one -> one.goBack(world.random.nextInt(6)));
+        }
       }
       case DELETE_TAIL -> {
         shard.output.values().forEach(this::deleteTail);

@@ -1,5 +1,8 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.output.Op;
+import java.util.HashSet;
+import java.util.Set;
 import dev.tidemark.merge.delivery.Lease;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +39,7 @@ final class OutputPartition {
 
   private final World world;
   private final Consumer<Oracle.Sent> consumer;
+  private final Set<Oracle.LaneId> holes = new HashSet<>();
   private final Map<Long, Memory> memories = new HashMap<>();
   private final Map<Producer, Batches> batches = new HashMap<>();
 
@@ -90,8 +94,19 @@ final class OutputPartition {
     forgetAll();
   }
 
+  /** Loses its last offsets. A consumer that comes later must then meet a truncate first. */
+  void goBack(int offsets) {
+    for (Stored lost : log.goBackTo(log.end() - offsets)) {
+      if (lost.record() != null && !lost.record().early()) {
+        world.count("committed record lost");
+        holes.add(lost.record().id());
+      }
+    }
+  }
+
   /** As when the topic is deleted and made again. */
   void recreate() {
+    holes.clear();
     log.recreate();
     topicId++;
     forgetAll();
@@ -108,6 +123,9 @@ final class OutputPartition {
         new Memory(producer.epoch(), world.now()),
         (known, fresh) -> known.epoch() < fresh.epoch() ? fresh : known);
     for (Oracle.Sent record : records) {
+      if (holes.remove(record.id()) && record.row().op() != Op.TRUNCATE) {
+        throw new AssertionError("a record on top of a hole: " + record);
+      }
       consumer.accept(record);
       log.append(new Stored(producer, transactional, record));
     }

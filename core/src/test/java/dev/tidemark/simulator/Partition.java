@@ -32,6 +32,14 @@ final class Partition<T> {
     start = Math.max(start, Math.min(offset, end()));
   }
 
+  /** As after an unclean election. Returns what is lost. */
+  List<T> goBackTo(long offset) {
+    List<T> end = records.subList((int) Math.max(start, offset), records.size());
+    List<T> lost = List.copyOf(end);
+    end.clear();
+    return lost;
+  }
+
   /** As when the topic is deleted and made again. */
   void recreate() {
     records.clear();

@@ -41,6 +41,11 @@ final class SimulatedProducer implements Takeover.Partitions {
         broker.call(
             host,
             () -> {
+              if (world.now() - topics.committedAt > Broker.MEMORY_MILLIS && topics.owner > 0) {
+                world.count("producer id expired");
+                topics.nextOwnerGetsNewId = true;
+              }
+              topics.committedAt = world.now();
               topics.producerId += topics.nextOwnerGetsNewId ? 1 : 0;
               topics.inLastEpochs &= !topics.nextOwnerGetsNewId;
               topics.nextOwnerGetsNewId = false;
@@ -178,6 +183,7 @@ final class SimulatedProducer implements Takeover.Partitions {
         host,
         () -> {
           checkOwner();
+          topics.committedAt = world.now();
           topics.offsets = offsets == null ? topics.offsets : offsets.encode();
           for (Destination destination : destinations) {
             if (world.stormy && world.chance(broker.markerLossRate)) {

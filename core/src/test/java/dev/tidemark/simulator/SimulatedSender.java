@@ -247,7 +247,15 @@ final class SimulatedSender {
 
     private Void store(Map<Destination, List<Oracle.Sent>> included, Offsets offsets) {
       producer.checkOwner();
+      for (Destination to : included.keySet()) {
+        Offsets.Next end = offsets.next().get(to);
+        OutputPartition partition = broker.partition(to);
+        if (end.topicId() == partition.topicId && partition.log.end() + included.get(to).size() + 1 < end.offset()) {
+          throw new Broker.Unreachable("the partition has gone back under the transaction");
+        }
+      }
       included.forEach(producer::commit);
+      topics.committedAt = world.now();
       topics.place = commit.place();
       topics.offsets = offsets.encode();
       topics.state = commit.state() == null ? topics.state : commit.state();
