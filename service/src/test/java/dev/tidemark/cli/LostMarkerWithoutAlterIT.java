@@ -66,8 +66,8 @@ class LostMarkerWithoutAlterIT {
       }
 
       assertThat(List.of(0, 1)).noneMatch(shard -> isOpen(kafka, shard));
-      assertThat(Observe.committed(pipeline, TABLE.topic(), 0)).hasSize(1);
-      assertThat(Observe.committed(pipeline, TABLE.topic(), 1)).isEmpty();
+      assertThat(Observe.committed(pipeline, TABLE.topic(), 0)).hasSize(2);
+      assertThat(Observe.committed(pipeline, TABLE.topic(), 1)).hasSize(1);
     }
   }
 
@@ -79,10 +79,14 @@ class LostMarkerWithoutAlterIT {
         new KafkaOptions("p", kafka.brokers.getFirst().bootstrap(), properties, 2, false));
   }
 
+  /** Commits one record, and leaves a second in an open transaction. */
   private static ShardLog begin(Pipeline pipeline, int shard) {
     ShardLog log = pipeline.openShard(shard, "first");
     Lane lane = new Lane(Samples.capture(TABLE, Format.JSON), shard);
     log.output().change(lane, insert(1, 9, image("1")), RecordFlags.LAST);
+    log.commit(new byte[1], new byte[1], null);
+    Observe.await(() -> !Observe.committed(pipeline, TABLE.topic(), shard).isEmpty());
+    log.output().change(lane, insert(2, 10, image("2")), RecordFlags.LAST);
     log.flush();
     return log;
   }

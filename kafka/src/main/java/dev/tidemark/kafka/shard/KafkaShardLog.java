@@ -108,7 +108,7 @@ public final class KafkaShardLog implements ShardLog {
               new ProducerFencer.Past(
                   () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
-      committer = new Committer(brokerClient, brokerClients, transactions, this::recreateTopics);
+      committer = new Committer(brokerClient, brokerClients, transactions, this::recreateTopics, this::mendTopics);
       var bookkeeping =
           new Dispatcher.Bookkeeping(
               partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),
@@ -376,6 +376,15 @@ public final class KafkaShardLog implements ShardLog {
 
   private Set<TopicPartition> takeDescribed() {
     return output.takeDescribed();
+  }
+
+  /** The coordinator would do so too, but only after some records were committed to one replica. */
+  private void mendTopics(Set<String> begun) {
+    if (topics.lackReplicas(begun)) {
+      topics.compaction().expect(output.captures());
+      topics.review();
+      tables.review();
+    }
   }
 
   private void recreateTopics() {

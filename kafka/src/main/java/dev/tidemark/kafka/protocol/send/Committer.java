@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.protocol.send;
 
+import java.util.function.Consumer;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.connection.Appends;
@@ -20,15 +21,22 @@ import org.jspecify.annotations.Nullable;
 public final class Committer implements Sender.Worker {
   private final Transactions transactions;
   private final Runnable recreateTopics;
+  private final Consumer<Set<String>> mendTopics;
   private final Writes writes;
   private final Map<TopicPartition, Written> uncommitted = new HashMap<>();
 
-  /** Takes over the link, which is that of the transactions. */
+  /**
+   * Takes over the link, which is that of the transactions.
+   *
+   * @param mendTopics is given those that have just had a partition's first record, before its commit
+   */
   public Committer(
       BrokerClient brokerClient,
       BrokerClientPool spareLinks,
       Transactions transactions,
-      Runnable recreateTopics) {
+      Runnable recreateTopics,
+      Consumer<Set<String>> mendTopics) {
+    this.mendTopics = mendTopics;
     this.transactions = transactions;
     this.recreateTopics = recreateTopics;
     writes =
@@ -42,8 +50,17 @@ public final class Committer implements Sender.Worker {
   @Override
   public void work(Sender.Turn turn) {
     transactions.join(turn.queues().keySet(), recreateTopics);
+    Set<String> begun = new HashSet<>();
     Writes.await(writes.store(turn.queues(), turn.release()))
-        .forEach((at, written) -> uncommitted.merge(at, written, Written::and));
+        .forEach((at, written) -> {
+          uncommitted.merge(at, written, Written::and);
+          if (written.offset() == 0) {
+            begun.add(at.topic());
+          }
+        });
+    if (!begun.isEmpty()) {
+      mendTopics.accept(begun);
+    }
     if (turn.commits()) {
       Map<TopicPartition, Long> ends = new HashMap<>();
       uncommitted.forEach((at, written) -> ends.put(at, written.end()));
