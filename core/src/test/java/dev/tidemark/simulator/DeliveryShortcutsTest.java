@@ -66,9 +66,15 @@ class DeliveryShortcutsTest {
     TRUST_A_TOPIC_MADE_AGAIN(
         "DELETE_TAIL", "merge/delivery/TailScan", "presentId != topicId", "false"),
     COMMIT_ON_TOP_OF_A_HOLE(
-        "OUTPUT_GOES_BACK", "merge/delivery/Delivery", "begin.isBefore(reached.getOrDefault(to, begin))", "false"),
+        "OUTPUT_GOES_BACK",
+        "merge/delivery/Delivery",
+        "begin.isBefore(reached.getOrDefault(to, begin))",
+        "false"),
     TAKE_OVER_A_HOLE(
-        "OUTPUT_GOES_BACK KILL", "merge/delivery/Takeover", "tables.addAll(partitions.tablesIn(one));", ""),
+        "OUTPUT_GOES_BACK KILL",
+        "merge/delivery/Takeover",
+        "tables.addAll(partitions.tablesIn(one));",
+        ""),
     COMMIT_WHILE_CATCHING_UP(
         "KILL_ALL PAUSE_BEFORE_A_BATCH",
         "merge/shard/JournalReplayer",

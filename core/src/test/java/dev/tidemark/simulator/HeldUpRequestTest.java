@@ -12,8 +12,11 @@ class HeldUpRequestTest {
   /** The simulator spares a partition while a plain batch is on its way there. Here it does not. */
   @Test
   @KnownIssue("with transactions = \"auto\", a replaced merger's late request can repeat records")
-  void aPartitionThatHasForgottenTheTakeoverGetsNoRecordTwice(@TempDir Path folder) throws Exception {
+  void aPartitionThatHasForgottenTheTakeoverGetsNoRecordTwice(@TempDir Path folder)
+      throws Exception {
     String faults = "../../../../test/java/dev/tidemark/simulator/Faults";
-    assertThat(new Planted(folder).breaksAPromise(List.of(faults, "partition.underWay == 0", "true"))).isFalse();
+    assertThat(
+            new Planted(folder).breaksAPromise(List.of(faults, "partition.underWay == 0", "true")))
+        .isFalse();
   }
 }

@@ -1,13 +1,13 @@
 package dev.tidemark.simulator;
 
-import dev.tidemark.output.Op;
-import java.util.HashSet;
-import java.util.Set;
 import dev.tidemark.merge.delivery.Lease;
+import dev.tidemark.output.Op;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**

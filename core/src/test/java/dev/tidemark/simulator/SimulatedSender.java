@@ -250,7 +250,8 @@ final class SimulatedSender {
       for (Destination to : included.keySet()) {
         Offsets.Next end = offsets.next().get(to);
         OutputPartition partition = broker.partition(to);
-        if (end.topicId() == partition.topicId && partition.log.end() + included.get(to).size() + 1 < end.offset()) {
+        if (end.topicId() == partition.topicId
+            && partition.log.end() + included.get(to).size() + 1 < end.offset()) {
           throw new Broker.Unreachable("the partition has gone back under the transaction");
         }
       }

@@ -1,11 +1,11 @@
 package dev.tidemark.node;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.shard.ShardRunner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**

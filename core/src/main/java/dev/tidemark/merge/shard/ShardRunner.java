@@ -1,7 +1,5 @@
 package dev.tidemark.merge.shard;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.merger.Merger;
@@ -12,6 +10,8 @@ import dev.tidemark.model.table.Placement;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;

@@ -11,7 +11,8 @@ class CleanStopTest {
   @Test
   void anOwnerOfPlainBatchesLeavesNoTail(@TempDir Path spills) {
     ScriptedShard shard = new ScriptedShard(spills);
-    try (ShardRunner owner = new ShardRunner(0, plain(shard), (_, _, _, _) -> {}, 1 << 20, spills)) {
+    try (ShardRunner owner =
+        new ShardRunner(0, plain(shard), (_, _, _, _) -> {}, 1 << 20, spills)) {
       shard.insert("a");
       owner.step(1000);
       owner.step(2000);

@@ -108,7 +108,9 @@ public final class KafkaShardLog implements ShardLog {
               new ProducerFencer.Past(
                   () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
-      committer = new Committer(brokerClient, brokerClients, transactions, this::recreateTopics, this::mendTopics);
+      committer =
+          new Committer(
+              brokerClient, brokerClients, transactions, this::recreateTopics, this::mendTopics);
       var bookkeeping =
           new Dispatcher.Bookkeeping(
               partitions(List.of(), Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS),

@@ -263,8 +263,10 @@ public final class KafkaCatalog implements Catalog {
   }
 
   private String topicId() {
-    return brokerClients.use(
-        on -> TopicMetadata.describe(on, partition.topic()).topicId().toString());
+    return brokerClients
+        .use(on -> TopicMetadata.id(on, partition.topic(), 1))
+        .orElse(Uuid.ZERO_UUID)
+        .toString();
   }
 
   private int epoch() {

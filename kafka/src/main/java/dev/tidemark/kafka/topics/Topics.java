@@ -128,7 +128,8 @@ public final class Topics {
 
   /** Whether any of these has too few replicas, as one that a broker made by itself may have. */
   public boolean lackReplicas(Set<String> topics) {
-    return maker().describe(topics).values().stream().anyMatch(one -> Replicas.of(one) < replicas());
+    return maker().describe(topics).values().stream()
+        .anyMatch(one -> Replicas.of(one) < replicas());
   }
 
   /** Makes a topic that this process has created before again, if it has been deleted. */

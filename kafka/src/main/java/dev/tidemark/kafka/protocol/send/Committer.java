@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.protocol.send;
 
-import java.util.function.Consumer;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.kafka.protocol.connection.Appends;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,8 @@ public final class Committer implements Sender.Worker {
   /**
    * Takes over the link, which is that of the transactions.
    *
-   * @param mendTopics is given those that have just had a partition's first record, before its commit
+   * @param mendTopics is given those that have just had a partition's first record, before its
+   *     commit
    */
   public Committer(
       BrokerClient brokerClient,
