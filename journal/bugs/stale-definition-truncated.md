@@ -13,4 +13,4 @@ immediate after the command. `ALTER SCHEMA` and `ALTER EXTENSION` still announce
 
 **Cost.** One more unlogged table.
 
-**Test.** `OverlappingDdlIT.aNewLabelIsAnnouncedWithTheColumnsThatTheTableHasAtTheCommit`.
+**Test.** `OverlappingDdlIT.aNewLabelIsAnnouncedWithTheColumnsThatTheTableHasAtTheCommit`. For what is left, `aCommandOnASchemaAnnouncesNoColumnsThatAreOutOfDate` is expected to fail.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
@@ -223,6 +224,20 @@ class OverlappingDdlIT {
     List<Column> columns = alterations.getLast().now().usableShape().orElseThrow().columns();
     assertThat(columns).extracting(Column::name).containsExactly("n", "m", "c");
     assertThat(columns.get(1).labels()).containsExactly("sad", "glad");
+  }
+
+  @Test
+  @KnownIssue(
+      "a command that locks no table can announce columns that are out of date at its commit")
+  void aCommandOnASchemaAnnouncesNoColumnsThatAreOutOfDate() {
+    Client altering =
+        database.client().execute("BEGIN", "ALTER SCHEMA public OWNER TO CURRENT_USER");
+    database.execute("ALTER TABLE t ADD c int");
+
+    altering.execute("COMMIT");
+
+    assertThat(database.alterations(shape).getLast().now().usableShape().orElseThrow().columns())
+        .hasSize(3);
   }
 
   @ParameterizedTest
