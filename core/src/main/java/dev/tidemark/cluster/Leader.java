@@ -133,9 +133,13 @@ final class Leader {
     List<LiveNode> successors = successors(nodes);
     boolean leaving = nodes.stream().anyMatch(node -> node.id().equals(self) && !node.staying());
     boolean cutOff = nowMillis - notLostMillis >= CUT_OFF_MILLIS;
+    boolean isolated = nodes.stream().anyMatch(node -> node.id().equals(self) && isIsolated(node));
     String heir =
         successors.stream()
-            .filter(node -> leaving || (cutOff && node.reach() == Reach.REACHED))
+            .filter(node ->
+                leaving
+                    || (cutOff && node.reach() == Reach.REACHED)
+                    || (isolated && !isIsolated(node) && node.reach() != Reach.LOST))
             .map(LiveNode::id)
             .findFirst()
             .orElse(null);
@@ -163,6 +167,10 @@ final class Leader {
       resigned = true;
       publisher.accept(new Claim(term + 1, heir, number));
     }
+  }
+
+  private static boolean isIsolated(LiveNode node) {
+    return node.fitness() == Fitness.ISOLATED;
   }
 
   private Assignment assign(List<LiveNode> nodes, Reach reach, long nowMillis) {

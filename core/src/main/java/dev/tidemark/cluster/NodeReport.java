@@ -49,7 +49,9 @@ public record NodeReport(
     /** Its heap is enough to stand by, but hardly for a role. */
     CRAMPED,
     /** Its disk has failed a role, and is not known to work again. */
-    STUCK
+    STUCK,
+    /** It cannot reach one of the brokers, so not even the coordinator's duties are safe there. */
+    ISOLATED
   }
 
   /** What a node knows about its way to the source. */

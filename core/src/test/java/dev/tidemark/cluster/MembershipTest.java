@@ -180,6 +180,27 @@ class MembershipTest {
   }
 
   @Test
+  void aNodeThatCannotReachABrokerLosesEveryRoleUnlessNoneCan() {
+    SimulatedCluster cluster = settled(1, 3);
+    String coordinator = cluster.assignment().coordinator();
+    Peer isolated =
+        cluster.peers.stream()
+            .filter(peer -> peer.id.equals(coordinator))
+            .findFirst()
+            .orElseThrow();
+    isolated.fitness = Fitness.ISOLATED;
+    assertThat(cluster.millisUntil(without(isolated))).isLessThan(2000);
+
+    cluster.peers.forEach(peer -> peer.fitness = Fitness.ISOLATED);
+    cluster.run(5000);
+    Assignment settled = cluster.assignment();
+    cluster.run(5000);
+    assertThat(cluster.assignment().coordinator()).isEqualTo(settled.coordinator());
+    assertThat(cluster.assignment().relay()).isEqualTo(settled.relay());
+    assertThat(cluster.assignment().mergers()).isEqualTo(settled.mergers()).doesNotContain("");
+  }
+
+  @Test
   void crampedNodesStandByUntilNoOtherIsLeft() {
     SimulatedCluster cluster = settled(1, 1);
     Peer roomy = cluster.peers.getFirst();

@@ -3,6 +3,8 @@ package dev.tidemark.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +19,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,11 +41,7 @@ final class ControlReader implements AutoCloseable {
     // After a break, old cluster states must arrive together with the ones that overrule them.
     settings.put("max.poll.records", 100_000);
     settings.remove("group.id");
-    consumer = connect(settings);
-  }
-
-  private static KafkaConsumer<byte[], byte[]> connect(Map<String, Object> settings) {
-    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    consumer = Clients.stockConsumer(settings);
   }
 
   /** Control clients give up on a broker, and find it again, much sooner than by default. */
@@ -68,11 +65,11 @@ final class ControlReader implements AutoCloseable {
    * If it reads from a broker that Kafka has given up, goes on with a new client. Does not wait.
    */
   void keepTo(LivingBrokers living) {
-    if (followed.stream().noneMatch(partition -> hasLostLeader(partition, living))) {
+    if (!living.leaveOut(consumer, followed)) {
       return;
     }
     LOG.info("a broker of the control topics is gone; connecting to the others");
-    KafkaConsumer<byte[], byte[]> next = connect(living.asBootstrap(settings));
+    KafkaConsumer<byte[], byte[]> next = Clients.stockConsumer(living.asBootstrap(settings));
     next.assign(followed);
     for (TopicPartition partition : followed) {
       try {
@@ -83,16 +80,6 @@ final class ControlReader implements AutoCloseable {
     }
     close();
     consumer = next;
-  }
-
-  private boolean hasLostLeader(TopicPartition partition, LivingBrokers living) {
-    try {
-      return consumer.partitionsFor(partition.topic(), Duration.ZERO).stream()
-          .anyMatch(
-              known -> known.partition() == partition.partition() && living.lackLeader(known));
-    } catch (TimeoutException | WakeupException e) {
-      return false;
-    }
   }
 
   /** Starts at the partition's end, or stops. Does not wait. */

@@ -6,6 +6,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

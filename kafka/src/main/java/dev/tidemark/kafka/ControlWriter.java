@@ -1,5 +1,7 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.kafka.protocol.connection.LivingBrokers;
+import dev.tidemark.kafka.protocol.connection.MonotonicTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,9 @@ final class ControlWriter implements AutoCloseable {
     settings.put("buffer.memory", 4 * LARGEST_MESSAGE_BYTES);
     settings.put("max.request.size", LARGEST_MESSAGE_BYTES);
     settings.put("metadata.max.idle.ms", Long.MAX_VALUE / 2);
-    producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    producer =
+        MonotonicTime.impose(
+            new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
     throttleMillis =
         producer.metrics().values().stream()
             .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
@@ -69,7 +73,7 @@ final class ControlWriter implements AutoCloseable {
     try {
       var _ =
           producer.send(
-              record,
+              stamped(record),
               (_, failure) -> {
                 if (failure != null) {
                   ifLost.run();
@@ -78,6 +82,19 @@ final class ControlWriter implements AutoCloseable {
     } catch (KafkaException | IllegalStateException e) {
       LOG.debug("a control message was lost: {}", e.getMessage());
     }
+  }
+
+  /**
+   * The producer's own clock misses corrections, and a broker may refuse a time that is far off.
+   */
+  private static ProducerRecord<byte[], byte[]> stamped(ProducerRecord<byte[], byte[]> record) {
+    return new ProducerRecord<>(
+        record.topic(),
+        record.partition(),
+        System.currentTimeMillis(),
+        record.key(),
+        record.value(),
+        record.headers());
   }
 
   @Override

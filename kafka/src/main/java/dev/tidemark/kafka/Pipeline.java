@@ -13,8 +13,9 @@ import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.BrokerClient;
 import dev.tidemark.kafka.protocol.connection.Clients;
+import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import dev.tidemark.kafka.protocol.connection.QuotaProbe;
-import dev.tidemark.kafka.protocol.connection.TopicMetadata;
+import dev.tidemark.kafka.protocol.connection.SizeLimits;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.readback.KafkaOutputReader;
 import dev.tidemark.kafka.readback.KafkaProgress;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
@@ -60,6 +62,7 @@ public final class Pipeline implements AutoCloseable {
   private final KafkaOptions options;
   private final Clients clients;
   private final Topics topics;
+  private final AtomicBoolean journalRefusedSize = new AtomicBoolean();
   private final TopicNames names;
   private final CommittedReads reads;
   private final KafkaStaging staging;
@@ -141,7 +144,10 @@ public final class Pipeline implements AutoCloseable {
 
   /** A staged chunk is one record. It may exceed this aim by half, and then by one row. */
   public long largestChunkBytes() {
-    return topics.messageBytes() / 3;
+    String staging = topics.names().of(Topic.STAGING);
+    int acceptedBytes =
+        clients.brokerClients().use(client -> SizeLimits.batchBytes(client, staging));
+    return Math.min(topics.messageBytes(), acceptedBytes) / 3;
   }
 
   public Catalog catalog() {
@@ -170,7 +176,7 @@ public final class Pipeline implements AutoCloseable {
   }
 
   public JournalWriter journalWriter() {
-    return new KafkaJournalWriter(clients, topics);
+    return new KafkaJournalWriter(clients, topics, journalRefusedSize);
   }
 
   /** Fences the shard's earlier owners. */
@@ -249,8 +255,16 @@ public final class Pipeline implements AutoCloseable {
   }
 
   LivingBrokers livingBrokers(String anyTopic) {
-    return new LivingBrokers(
-        clients.brokerClients().use(client -> TopicMetadata.brokers(client, anyTopic)));
+    return clients.findLivingBrokers(anyTopic);
+  }
+
+  /** Why this process is unfit for work, if it has long been unable to reach a living broker. */
+  public Optional<String> unreachedBroker() {
+    return clients
+        .unreachedBroker()
+        .map(broker ->
+            "cannot reach broker %d at %s:%d, which the other brokers count as alive"
+                .formatted(broker.id(), broker.host(), broker.port()));
   }
 
   /** Whether the leader of one of these is holding back this Kafka user's writes. */

@@ -1,6 +1,7 @@
 package dev.tidemark.node;
 
 import dev.tidemark.cluster.NodeReport.Fitness;
+import dev.tidemark.config.ConfigException;
 
 /**
  * Divides the heap so that one node can hold every role at once. Half is left for Kafka's clients,
@@ -11,6 +12,21 @@ record MemoryBudgets(long heapBytes, int shards) {
   private static final long LARGEST_SHARD_BYTES = 256 << 20;
   private static final long CRAMPED_BELOW_BYTES = 100 << 20;
   private static final long HEAP_BYTES_PER_READ = 56 << 20;
+
+  /** Each shard has clients of its own, and each of those knows all shards' partitions. */
+  private static final long HEAP_BYTES_PER_PAIR_OF_SHARDS = 8 << 10;
+
+  /** Throws unless the heap holds every shard, as it must when the other nodes are gone. */
+  void check() {
+    long neededBytes = HEAP_BYTES_PER_PAIR_OF_SHARDS * shards * shards;
+    if (heapBytes < neededBytes) {
+      // Java keeps a part of what it is given to itself.
+      long advisedMegabytes = (neededBytes * 5 / 4 / (1 << 20)) + 1;
+      throw new ConfigException(
+          "a heap of %d MB is too small for %d shards; give the node %d MB, or choose fewer shards before the pipeline first starts"
+              .formatted(heapBytes >> 20, shards, advisedMegabytes));
+    }
+  }
 
   long shardBytes() {
     return Math.clamp(heapBytes / 4 / shards, SMALLEST_BYTES, LARGEST_SHARD_BYTES);

@@ -80,6 +80,9 @@ public final class Node implements AutoCloseable {
     BooleanSupplier reachedBefore = () -> Preflight.hasReached(pipeline, source);
     Preflight.checkSource(source, reachedBefore);
     kafkaWait = new KafkaWait(pipeline);
+    // First, as the number of shards is fixed once the topics exist.
+    kafkaWait.run(
+        () -> new MemoryBudgets(Runtime.getRuntime().maxMemory(), pipeline.shards()).check());
     kafkaWait.run(pipeline::create);
     kafkaWait.run(() -> Preflight.checkFixedSettings(config, pipeline));
     SecureRandom random = new SecureRandom();
@@ -88,7 +91,8 @@ public final class Node implements AutoCloseable {
         new NodeIdentity(
             id, hostName(), ProcessHandle.current().pid(), http, config.exclusionsHash());
     control = kafkaWait.get(() -> new ControlTopics(pipeline, id));
-    roleSupervisor = new RoleSupervisor(config, pipeline, source, inbox, this::fail);
+    roleSupervisor =
+        kafkaWait.get(() -> new RoleSupervisor(config, pipeline, source, inbox, this::fail));
     Quotas quotas =
         new Quotas(
             pipeline.shards(),
@@ -144,7 +148,9 @@ public final class Node implements AutoCloseable {
       roleSupervisor.obey(clusterState, membership.coordinatorState(), leaseEndsMillis, nowMillis);
     }
     NodeReport vitals = roleSupervisor.vitals(nowMillis);
-    error = control.trouble().orElse(vitals.error());
+    String sourceError =
+        vitals.reach() == NodeReport.Reach.LOST ? "this node cannot reach the source" : null;
+    error = control.trouble().orElse(vitals.error() != null ? vitals.error() : sourceError);
     membership.step(vitals, nowMillis);
     // A read may go on after the node has lost its share of readers, and must still hear from its
     // planner.

@@ -62,6 +62,8 @@ final class RoleHealth {
       }
     }
     String diskError = diskHealth.error(nowMillis);
+    String brokerError = pipeline.unreachedBroker().orElse(null);
+    Fitness fitness = diskError != null ? Fitness.STUCK : budgets.fitness();
 
     if (reading.rowsRead() != rowsRead) {
       // A long scan is one call, and must not be doubted while its rows arrive.
@@ -80,9 +82,9 @@ final class RoleHealth {
         reading.caps().serverRates(),
         shardLoads,
         relayLoad,
-        diskError != null ? Fitness.STUCK : budgets.fitness(),
+        brokerError != null ? Fitness.ISOLATED : fitness,
         cold,
-        Stream.of(error, diskError)
+        Stream.of(brokerError, error, diskError)
             .filter(Objects::nonNull)
             .findFirst()
             .or(pipeline::trimRefusal)

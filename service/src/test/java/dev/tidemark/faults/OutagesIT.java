@@ -1,7 +1,6 @@
 package dev.tidemark.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.local.Broker;
 import dev.tidemark.testing.Programs;
@@ -9,19 +8,11 @@ import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestNode;
 import dev.tidemark.testing.TestSource;
 import dev.tidemark.testing.TopicAccess;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -96,25 +87,9 @@ class OutagesIT {
   @ParameterizedTest
   @EnumSource
   void survivesClocksThatDisagreeAndJump(TestSource.Kind kind) {
-    Optional<Path> library =
-        Stream.of("x86_64", "aarch64")
-            .map(machine ->
-                Path.of("/usr/lib/" + machine + "-linux-gnu/faketime/libfaketimeMT.so.1"))
-            .filter(Files::exists)
-            .findFirst();
-    assumeTrue(library.isPresent(), "libfaketime is not installed");
     try (Drill drill = new Drill(kind, _ -> {})) {
       List<TestNode> nodes = drill.rig.nodes();
-      for (TestNode node : nodes) {
-        setClock(node, "+0");
-        node.setEnvironment(
-            Map.of(
-                "LD_PRELOAD", library.get().toString(),
-                "FAKETIME_TIMESTAMP_FILE", clockFile(node).toString(),
-                "FAKETIME_CACHE_DURATION", "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC", "1",
-                "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
-      }
+      nodes.forEach(FakeClock::install);
       inBothPhases(
           drill,
           () -> {
@@ -122,7 +97,7 @@ class OutagesIT {
             for (Role role : List.of(Role.RELAY, Role.COORDINATOR, Role.MERGER)) {
               Collections.rotate(offsets, 1);
               for (int index = 0; index < nodes.size(); index++) {
-                setClock(nodes.get(index), offsets.get(index));
+                FakeClock.set(nodes.get(index), offsets.get(index));
               }
               Programs.sleep(Duration.ofSeconds(2));
               drill.awaitRecovery("clocks jump", Instant.now());
@@ -169,19 +144,5 @@ class OutagesIT {
     Programs.sleep(outage);
     broker.restart();
     drill.awaitRecovery("Kafka down " + outage.toSeconds() + " s, from its return", Instant.now());
-  }
-
-  private static Path clockFile(TestNode node) {
-    return node.disk().resolveSibling("clock");
-  }
-
-  private static void setClock(TestNode node, String offset) {
-    try {
-      Files.createDirectories(node.disk());
-      Path next = Files.writeString(node.disk().resolveSibling("next-clock"), offset + "\n");
-      Files.move(next, clockFile(node), StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

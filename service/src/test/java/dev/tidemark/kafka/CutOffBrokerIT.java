@@ -6,11 +6,13 @@ import dev.tidemark.cluster.ClusterMessage;
 import dev.tidemark.cluster.ClusterMessage.Ping;
 import dev.tidemark.cluster.MailboxMessage;
 import dev.tidemark.config.Addresses;
+import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.local.Broker;
 import dev.tidemark.local.BrokerSettings;
 import dev.tidemark.local.Ports;
+import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.testing.TcpProxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -22,82 +24,145 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Broker 1 loses the controller, which is broker 0, while its clients can still reach it. */
+/** Broker 1 loses the controller, which is broker 0, or its clients, but not both. */
 class CutOffBrokerIT implements ControlTopics.Listener {
   private static final TopicPartition LEAD = new TopicPartition("p._lead", 0);
 
+  private final List<InetSocketAddress> addresses =
+      Stream.generate(CutOffBrokerIT::freeAddress).limit(2).toList();
+  private final InetSocketAddress controller = freeAddress();
+  @AutoClose private final TcpProxy toController = new TcpProxy(controller.getPort());
+  @AutoClose private final TcpProxy toSecond = new TcpProxy(addresses.getLast().getPort());
+  private final List<Broker> brokers = new ArrayList<>();
   private final List<Long> heard = new ArrayList<>();
   private long said;
 
-  @Test
-  void nodesHearEachOtherAgainOnceKafkaHasReplacedIt(@TempDir Path directory) {
-    List<InetSocketAddress> addresses =
-        Stream.generate(CutOffBrokerIT::freeAddress).limit(2).toList();
-    InetSocketAddress controller = freeAddress();
-    List<Broker> brokers = new ArrayList<>();
-    try (TcpProxy proxy = new TcpProxy(controller.getPort())) {
-      String first = "CLIENT://" + Addresses.format(addresses.getFirst());
-      String second = "CLIENT://" + Addresses.format(addresses.getLast());
-      String proxied = "127.0.0.1:" + proxy.port();
-      // A broker goes on to the address that the controller advertises, so that is the proxy's too.
-      List<Map<String, String>> overrides =
-          List.of(
-              Map.of(
-                  "controller.quorum.voters",
-                  "0@" + Addresses.format(controller),
-                  "advertised.listeners",
-                  first + ",CONTROLLER://" + proxied),
-              Map.of(
-                  "controller.quorum.voters",
-                  "0@" + proxied,
-                  "process.roles",
-                  "broker",
-                  "listeners",
-                  second,
-                  "advertised.listeners",
-                  second));
-      for (int index = 0; index < 2; index++) {
-        brokers.add(
-            new Broker(
-                new BrokerSettings(
-                    directory.resolve("b" + index),
-                    addresses,
-                    List.of(controller, controller),
-                    index,
-                    overrides.get(index))));
-      }
-      brokers.forEach(Broker::launch);
-      brokers.forEach(Broker::awaitReady);
-      var options = new KafkaOptions("p", brokers.getFirst().bootstrap(), Map.of(), 1, false);
-      try (Pipeline pipeline = Pipeline.open(options);
-          Admin admin =
-              Admin.create(
-                  Map.of("bootstrap.servers", "127.0.0.1:" + addresses.getFirst().getPort()));
-          ControlTopics control = new ControlTopics(pipeline, "node")) {
-        for (List<Integer> replicas : List.of(List.of(1), List.of(1, 0))) {
-          var move = Map.of(LEAD, Optional.of(new NewPartitionReassignment(replicas)));
-          Futures.await("move", admin.alterPartitionReassignments(move).all());
-          Observe.await(() ->
-              Futures.await("look", admin.listPartitionReassignments().reassignments()).isEmpty());
-        }
-        control.join(this);
-        awaitEcho(control);
-
-        proxy.cut(TcpProxy.Cut.BOTH);
-        Observe.await(() -> {
-          ping(control);
-          return pipeline.livingBrokers(LEAD.topic()).brokers().size() == 1;
-        });
-
-        awaitEcho(control);
-        assertThat(heard).doesNotHaveDuplicates().isSorted();
-      }
-    } finally {
-      brokers.forEach(Broker::close);
+  @BeforeEach
+  void startBrokers(@TempDir Path directory) {
+    String first = "CLIENT://" + Addresses.format(addresses.getFirst());
+    String proxied = "127.0.0.1:" + toController.port();
+    // A broker goes on to the address that the controller advertises, so that is the proxy's too.
+    List<Map<String, String>> overrides =
+        List.of(
+            Map.of(
+                "controller.quorum.voters",
+                "0@" + Addresses.format(controller),
+                "advertised.listeners",
+                first + ",CONTROLLER://" + proxied),
+            Map.of(
+                "controller.quorum.voters",
+                "0@" + proxied,
+                "process.roles",
+                "broker",
+                "listeners",
+                "CLIENT://" + Addresses.format(addresses.getLast()),
+                "advertised.listeners",
+                "CLIENT://127.0.0.1:" + toSecond.port()));
+    for (int index = 0; index < 2; index++) {
+      brokers.add(
+          new Broker(
+              new BrokerSettings(
+                  directory.resolve("b" + index),
+                  addresses,
+                  List.of(controller, controller),
+                  index,
+                  overrides.get(index))));
     }
+    brokers.forEach(Broker::launch);
+    brokers.forEach(Broker::awaitReady);
+  }
+
+  @AfterEach
+  void stopBrokers() {
+    brokers.forEach(Broker::close);
+  }
+
+  @Test
+  void nodesHearEachOtherAgainOnceKafkaHasReplacedIt() {
+    try (Pipeline pipeline = open(brokers.getFirst().bootstrap());
+        ControlTopics control = new ControlTopics(pipeline, "node")) {
+      letSecondLead(LEAD);
+      control.join(this);
+      awaitEcho(control);
+
+      toController.cut(TcpProxy.Cut.BOTH);
+      Observe.await(() -> {
+        ping(control);
+        return pipeline.livingBrokers(LEAD.topic()).brokers().size() == 1;
+      });
+
+      awaitEcho(control);
+      assertThat(heard).doesNotHaveDuplicates().isSorted();
+    }
+  }
+
+  @Test
+  void aMergerReadsOnOnceKafkaHasReplacedIt() {
+    try (Pipeline relay = open(Addresses.format(addresses.getFirst()));
+        Pipeline merger = open(Addresses.format(addresses.getLast()))) {
+      relay.create();
+      letSecondLead(new TopicPartition("p._journal", 0));
+      try (ShardLog log = merger.openShard(0, "a")) {
+        log.seek(-1);
+        assertThat(appendAndRead(relay, log)).containsExactly(0L);
+
+        toController.cut(TcpProxy.Cut.BOTH);
+        Observe.await(() ->
+            log.poll(50).isEmpty() && merger.livingBrokers("p._journal").brokers().size() == 1);
+
+        assertThat(appendAndRead(relay, log)).containsExactly(1L);
+      }
+    }
+  }
+
+  @Test
+  void aNodeSaysSoWhileItCannotReachABrokerThatIsAlive() {
+    try (Pipeline pipeline = open(Addresses.format(addresses.getFirst()))) {
+      assertThat(pipeline.unreachedBroker()).isEmpty();
+
+      toSecond.cut(TcpProxy.Cut.BOTH);
+      Observe.await(
+          () -> pipeline.unreachedBroker().filter(why -> why.contains("broker 1")).isPresent());
+
+      toSecond.cut(TcpProxy.Cut.NONE);
+      Observe.await(() -> pipeline.unreachedBroker().isEmpty());
+    }
+  }
+
+  private static Pipeline open(String bootstrap) {
+    return Pipeline.open(new KafkaOptions("p", bootstrap, Map.of(), 1, false));
+  }
+
+  private void letSecondLead(TopicPartition partition) {
+    try (Admin admin =
+        Admin.create(Map.of("bootstrap.servers", Addresses.format(addresses.getFirst())))) {
+      for (List<Integer> replicas : List.of(List.of(1), List.of(1, 0))) {
+        var move = Map.of(partition, Optional.of(new NewPartitionReassignment(replicas)));
+        Futures.await("move", admin.alterPartitionReassignments(move).all());
+        Observe.await(() ->
+            Futures.await("look", admin.listPartitionReassignments().reassignments()).isEmpty());
+      }
+    }
+  }
+
+  /** Returns the offsets that the first poll with a record brings. */
+  private static List<Long> appendAndRead(Pipeline relay, ShardLog log) {
+    try (JournalWriter writer = relay.journalWriter()) {
+      writer.append(0, new byte[100]);
+      Observe.await(() -> writer.durable() == 1);
+    }
+    List<Long> offsets = new ArrayList<>();
+    Observe.await(() -> {
+      log.poll(50).forEach(stored -> offsets.add(stored.offset()));
+      return !offsets.isEmpty();
+    });
+    return offsets;
   }
 
   /** Waits for ten of the messages that it sends from now on. */
@@ -114,7 +179,7 @@ class CutOffBrokerIT implements ControlTopics.Listener {
     control.poll(100, this);
   }
 
-  private static InetSocketAddress freeAddress() {
+  static InetSocketAddress freeAddress() {
     return Addresses.parse("a port", Ports.freeAddress());
   }
 

@@ -47,9 +47,14 @@ public final class RefusedWriteException extends PipelineException {
     return table == null && (names.fixed().contains(topic) || names.shared().equals(topic));
   }
 
+  /** Whether one record is over the limit of the topic or of its broker. */
+  public boolean isTooLarge() {
+    return error instanceof RecordTooLargeException;
+  }
+
   /** For a write of one table's copied rows, where no other table is to blame for their size. */
   public RuntimeException whileCopying() {
-    return error instanceof RecordTooLargeException
+    return isTooLarge()
         ? new TableException(
             "a row is too large for the topic %s; shorten it, exclude its large column, or raise that topic's max.message.bytes"
                 .formatted(topic))
@@ -59,7 +64,7 @@ public final class RefusedWriteException extends PipelineException {
   private static String explain(ApiException error) {
     return switch (error) {
       case RecordTooLargeException _ ->
-          " refuses a record as too large; raise its max.message.bytes";
+          " refuses a record as too large; raise its max.message.bytes, and the brokers' socket.request.max.bytes if that is lower";
       case RecordBatchTooLargeException _ ->
           " refuses a record as too large; raise its segment.bytes";
       case InvalidRecordException _ ->

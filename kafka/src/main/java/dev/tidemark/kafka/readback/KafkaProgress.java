@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class KafkaProgress implements ProgressView, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaProgress.class);
   private static final long UNUSED_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int FETCH_BYTES = 1 << 20;
   private static final int POLL_RECORDS = 16;
@@ -123,10 +124,20 @@ public final class KafkaProgress implements ProgressView, AutoCloseable {
       Map<TopicPartition, Long> ends = new HashMap<>(consumer.endOffsets(partitions));
       consumer.seekToBeginning(partitions);
       LatestProgress latest = new LatestProgress();
+      long leadersCheckedNanos = System.nanoTime();
       while (System.nanoTime() - usedNanos < UNUSED_NANOS || !caughtUp.isDone()) {
         ends.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
         if (ends.isEmpty()) {
           caughtUp.complete(latest);
+        }
+        if (System.nanoTime() - leadersCheckedNanos > CHECK_NANOS) {
+          leadersCheckedNanos = System.nanoTime();
+          if (clients
+              .livingBrokers()
+              .filter(living -> living.leaveOut(consumer, partitions))
+              .isPresent()) {
+            throw new PipelineException("Kafka has given up a broker that it was read from");
+          }
         }
         try {
           var records = consumer.poll(POLL);

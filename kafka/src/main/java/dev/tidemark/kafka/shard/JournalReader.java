@@ -7,6 +7,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.FetchMemoryPool;
+import dev.tidemark.kafka.protocol.connection.LivingBrokers;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.merge.shard.JournalLostException;
 import dev.tidemark.merge.shard.ShardLog;
@@ -28,7 +29,7 @@ final class JournalReader implements AutoCloseable {
   private static final Duration LARGE_BATCH_WAIT = Duration.ofSeconds(5);
   private static final long CHECK_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Clients clients;
   private final TopicPartition partition;
   private final Topics topics;
   private final LongPredicate leaderHas;
@@ -37,19 +38,40 @@ final class JournalReader implements AutoCloseable {
   private Uuid journal;
 
   private Uuid present;
+  private KafkaConsumer<byte[], byte[]> consumer;
+
+  /** Where a new consumer would go on. Negative for the journal's beginning. */
+  private long nextOffset = -1;
+
   private BatchStarts starts = new BatchStarts();
   private long checkedNanos = System.nanoTime();
+  private long leaderCheckedNanos = System.nanoTime();
   private @Nullable CompletableFuture<Boolean> check;
 
   JournalReader(Clients clients, Topics topics, TopicPartition partition, LongPredicate leaderHas) {
+    this.clients = clients;
     this.leaderHas = leaderHas;
     this.partition = partition;
     this.topics = topics;
     present = topics.id(partition.topic());
     journal = present;
-    consumer = clients.consumer("journal", FETCH_BYTES, Duration.ofMillis(500));
+    consumer = connect(clients, partition, nextOffset);
+  }
+
+  private static KafkaConsumer<byte[], byte[]> connect(
+      Clients clients, TopicPartition partition, long offset) {
+    var consumer = clients.consumer("journal", FETCH_BYTES, Duration.ofMillis(500));
     consumer.assign(List.of(partition));
-    consumer.seekToBeginning(List.of(partition));
+    seek(consumer, partition, offset);
+    return consumer;
+  }
+
+  private static void seek(KafkaConsumer<?, ?> consumer, TopicPartition partition, long offset) {
+    if (offset < 0) {
+      consumer.seekToBeginning(List.of(partition));
+    } else {
+      consumer.seek(partition, offset);
+    }
   }
 
   Uuid journal() {
@@ -72,15 +94,15 @@ final class JournalReader implements AutoCloseable {
       present = topics.id(partition.topic());
       journal = present;
       check = null;
-      consumer.seekToBeginning(List.of(partition));
-    } else {
-      consumer.seek(partition, offset);
     }
+    nextOffset = offset;
+    seek(consumer, partition, offset);
   }
 
   List<ShardLog.Stored> poll(int waitMillis) {
     checkIdentity();
     try {
+      leaveLostLeader();
       return unpack(Duration.ofMillis(waitMillis));
     } catch (OffsetOutOfRangeException e) {
       // A deposed leader, or a follower that is behind, also says that an offset is out of range.
@@ -114,12 +136,27 @@ final class JournalReader implements AutoCloseable {
         batches.add(new ShardLog.Stored(record.offset(), Slice.of(record.value())));
         bytes += record.value().length;
         starts.saw(record);
+        nextOffset = record.offset() + 1;
       }
     }
     if (!batches.isEmpty()) {
       FetchMemoryPool.letGoIfLarge(consumer, partition);
     }
     return batches;
+  }
+
+  /** See {@link LivingBrokers} for why the consumer cannot be left to find that out itself. */
+  private void leaveLostLeader() {
+    LivingBrokers living = clients.livingBrokers().orElse(null);
+    if (living == null || System.nanoTime() - leaderCheckedNanos < CHECK_NANOS) {
+      return;
+    }
+    leaderCheckedNanos = System.nanoTime();
+    if (living.leaveOut(consumer, List.of(partition))) {
+      KafkaConsumer<byte[], byte[]> next = connect(clients, partition, nextOffset);
+      Clients.close(consumer);
+      consumer = next;
+    }
   }
 
   /** A consumer just waits for a deleted topic, and may read on in a new one of the same name. */

@@ -10,6 +10,7 @@ import dev.tidemark.kafka.protocol.connection.BrokerClientPool;
 import dev.tidemark.kafka.protocol.connection.ClientSettings;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Fetches;
+import dev.tidemark.kafka.protocol.connection.SizeLimits;
 import dev.tidemark.kafka.protocol.send.JournalWrites;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.Sender;
@@ -19,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
 
 /** Appends to the journal outside any transaction: mergers drop repeats by themselves. */
@@ -29,7 +31,13 @@ public final class KafkaJournalWriter implements JournalWriter {
   /** One that is on its way, one that is being encoded, and one that gathers. */
   private static final int BACKLOG_BATCHES = 3;
 
+  /** Under a lower limit, a batch of ordinary changes has no room, so the relay must wait. */
+  private static final int SMALLEST_LIMIT_BYTES = 768 << 10;
+
+  private static final int BATCH_HEADER_BYTES = 1 << 10;
+
   private final Topics topics;
+  private final AtomicBoolean refusedSize;
   private final BrokerClientPool brokerClients;
   private final ClientSettings settings;
   private final Executor encoders;
@@ -42,7 +50,9 @@ public final class KafkaJournalWriter implements JournalWriter {
 
   private long appends;
 
-  public KafkaJournalWriter(Clients clients, Topics topics) {
+  /** {@code refusedSize} tells this process's later writers that a batch was too large. */
+  public KafkaJournalWriter(Clients clients, Topics topics, AtomicBoolean refusedSize) {
+    this.refusedSize = refusedSize;
     this.topics = topics;
     brokerClients = clients.brokerClients();
     settings = clients.settings();
@@ -53,7 +63,11 @@ public final class KafkaJournalWriter implements JournalWriter {
     sender =
         new Sender(
             "sender-journal",
-            new JournalWrites(clients.brokerClient("relay"), topics::createFixed, batchBytes),
+            new JournalWrites(
+                clients.brokerClient("relay"),
+                topics::createFixed,
+                () -> refusedSize.set(true),
+                batchBytes),
             clients.buffers());
   }
 
@@ -62,9 +76,20 @@ public final class KafkaJournalWriter implements JournalWriter {
     return shards;
   }
 
+  /**
+   * A change over the limit costs its table a gap, and one that compresses may pass a limit that it
+   * is over. So a lowered limit counts only once the journal has refused a batch.
+   */
   @Override
   public long maxBatchBytes() {
-    return topics.messageBytes();
+    if (!refusedSize.get()) {
+      return topics.messageBytes();
+    }
+    String journal = topics.names().of(Topic.JOURNAL);
+    int bytes = brokerClients.use(client -> SizeLimits.batchBytes(client, journal));
+    return bytes < SMALLEST_LIMIT_BYTES
+        ? topics.messageBytes()
+        : Math.min(bytes - BATCH_HEADER_BYTES, topics.messageBytes());
   }
 
   @Override

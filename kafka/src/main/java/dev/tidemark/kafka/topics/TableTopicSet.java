@@ -41,6 +41,7 @@ import org.apache.kafka.common.Uuid;
 public final class TableTopicSet {
   static final String REMEDY = "give the pipeline another name, or delete that topic";
 
+  private final Clients clients;
   private final BrokerClientPool brokerClients;
   private final Topics topics;
   private final KafkaCatalog catalog;
@@ -48,8 +49,10 @@ public final class TableTopicSet {
   private final OtherPipelines otherPipelines;
   private final TopicAdopter adopter;
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
+  private volatile boolean indexesEnlarged;
 
   public TableTopicSet(Clients clients, Topics topics, KafkaCatalog catalog) {
+    this.clients = clients;
     brokerClients = clients.brokerClients();
     this.topics = topics;
     this.catalog = catalog;
@@ -121,7 +124,14 @@ public final class TableTopicSet {
 
   /** Looks for topics that were replaced, or lack replicas, and mends them if they are its own. */
   public void review() {
-    review(placements());
+    List<Placement> placements = placements();
+    review(placements);
+    if (!indexesEnlarged) {
+      List<NewTopic> own = new ArrayList<>(topics.wantedFor(placements));
+      own.removeIf(topic -> refusals.containsKey(topic.name()));
+      SegmentIndexes.enlarge(clients, topics, own);
+      indexesEnlarged = !own.isEmpty();
+    }
   }
 
   /**

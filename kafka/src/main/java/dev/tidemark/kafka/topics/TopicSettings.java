@@ -34,8 +34,9 @@ final class TopicSettings {
     settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
     settings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
     settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
-    // The stock 10 MB are mapped twice for each partition, which thousands of topics cannot afford.
-    settings.put(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, String.valueOf(128 << 10));
+    // An entry of 12 bytes for each 4 KiB fills this only with the whole of a 1 GiB segment. The
+    // stock 10 MB are mapped twice for each partition, which thousands of topics cannot afford.
+    settings.put(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, String.valueOf(3 << 20));
     settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, replicas < REPLICAS ? "1" : "2");
     if (replicas < REPLICAS) {
       // One replica may be all there is, so only the disk can vouch for a write.

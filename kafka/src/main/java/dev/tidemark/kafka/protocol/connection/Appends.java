@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Node;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class Appends {
   /** Far below the 100 MB that a stock broker takes. A larger batch travels alone. */
   private static final int REQUEST_BYTES = 16 << 20;
+
+  /** What a request says of a batch, besides its topic's name. */
+  private static final int ENTRY_BYTES = 32;
 
   private static final int REPLICATION_MILLIS = 10_000;
 
@@ -107,6 +111,7 @@ public final class Appends {
     Errors passing = Errors.NONE;
     Map<TopicPartition, Node> leaders = brokerClient.leaders(left.keySet());
     Map<Node, Request> requests = new HashMap<>();
+    Map<Node, OptionalInt> limits = new HashMap<>();
     Map<Uuid, String> names = new HashMap<>();
     Map<Destination, Lease.Replica> replicas = new HashMap<>();
     for (Map.Entry<TopicPartition, Deque<MemoryRecords>> batch : left.entrySet()) {
@@ -114,12 +119,17 @@ public final class Appends {
       if (leader == null) {
         passing = brokerClient.absence(batch.getKey());
         refuseIfDenied(batch.getKey(), passing);
+        continue;
+      }
+      OptionalInt limit = limits.computeIfAbsent(leader, brokerClient.sizeLimits()::requestBytes);
+      if (limit.isEmpty()) {
+        passing = Errors.NETWORK_EXCEPTION;
       } else {
         TopicPartition partition = batch.getKey();
         Uuid id = brokerClient.wholeTopicId(partition.topic());
         names.put(id, partition.topic());
-        Request request = requests.computeIfAbsent(leader, _ -> new Request());
-        if (request.offer(partition, id, fitting(partition, batch.getValue()))) {
+        Request request = requests.computeIfAbsent(leader, _ -> new Request(limit.getAsInt()));
+        if (request.offer(partition, id, fitting(partition, batch.getValue(), limit.getAsInt()))) {
           replicas.put(destination(partition), new Lease.Replica(id, leader.id()));
         }
       }
@@ -158,6 +168,13 @@ public final class Appends {
         }
       }
     }
+    requests.forEach((leader, request) -> {
+      if (answers.containsKey(leader)) {
+        brokerClient.sizeLimits().answered(leader);
+      } else {
+        brokerClient.sizeLimits().unanswered(leader, request.bytes);
+      }
+    });
     return answers.size() < requests.size() ? Errors.NETWORK_EXCEPTION : passing;
   }
 
@@ -199,13 +216,25 @@ public final class Appends {
     cutFirst(parts, 2);
   }
 
-  /** The next part to send, which is smaller than any that the topic has refused, if it can be. */
-  private MemoryRecords fitting(TopicPartition partition, Deque<MemoryRecords> parts) {
+  /**
+   * The next part to send, which fits a request, and is smaller than any that the topic has refused
+   * if it can be.
+   */
+  private MemoryRecords fitting(
+      TopicPartition partition, Deque<MemoryRecords> parts, int requestBytes) {
     int refusedBytes =
-        brokerClient.refusedBytes().getOrDefault(partition.topic(), Integer.MAX_VALUE);
+        Math.min(
+            requestBytes,
+            brokerClient.refusedBytes().getOrDefault(partition.topic(), Integer.MAX_VALUE));
     while (parts.getFirst().sizeInBytes() >= refusedBytes
         && BatchSplitter.records(parts.getFirst()) > 1) {
       cutFirst(parts, parts.getFirst().sizeInBytes() / refusedBytes + 1);
+    }
+    if (parts.getFirst().sizeInBytes() > requestBytes) {
+      throw new RefusedWriteException(
+          partition.topic(),
+          BatchSplitter.table(parts.getFirst()),
+          Errors.MESSAGE_TOO_LARGE.exception());
     }
     return parts.getFirst();
   }
@@ -216,13 +245,19 @@ public final class Appends {
 
   private final class Request {
     private final Map<String, ProduceRequestData.TopicProduceData> topics = new LinkedHashMap<>();
+    private final int roomBytes;
     private long bytes;
 
+    Request(int limitBytes) {
+      roomBytes = Math.min(limitBytes, REQUEST_BYTES);
+    }
+
     boolean offer(TopicPartition partition, Uuid id, MemoryRecords batch) {
-      if (bytes > 0 && bytes + batch.sizeInBytes() > REQUEST_BYTES) {
+      long addedBytes = (long) batch.sizeInBytes() + partition.topic().length() + ENTRY_BYTES;
+      if (bytes > 0 && bytes + addedBytes > roomBytes) {
         return false;
       }
-      bytes += batch.sizeInBytes();
+      bytes += addedBytes;
       topics
           .computeIfAbsent(
               partition.topic(),

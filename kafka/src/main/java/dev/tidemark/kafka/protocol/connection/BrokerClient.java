@@ -50,6 +50,7 @@ public final class BrokerClient implements AutoCloseable {
 
   private final Set<Node> used = new HashSet<>();
   private final Map<String, Integer> refusedBytes = new HashMap<>();
+  private final SizeLimits sizeLimits = new SizeLimits(this);
   private final Metrics metrics = new Metrics();
   private final BrokerMonitor brokerMonitor;
   private final MetadataCache metadata;
@@ -82,6 +83,7 @@ public final class BrokerClient implements AutoCloseable {
             null,
             null);
     FetchMemoryPool.budget(client);
+    PatientSelector.install(client);
   }
 
   /** Starts the clock on one operation. {@code what} completes "cannot ...". */
@@ -143,6 +145,10 @@ public final class BrokerClient implements AutoCloseable {
   /** The smallest batch that each topic has refused as too large on this client. */
   Map<String, Integer> refusedBytes() {
     return refusedBytes;
+  }
+
+  SizeLimits sizeLimits() {
+    return sizeLimits;
   }
 
   /** A hash of the topic's id as it was last heard of, or zero. */

@@ -67,6 +67,11 @@ public final class ClientSettings {
     return number(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, String.valueOf(REQUEST_MILLIS));
   }
 
+  /** How long it waits for the answer to a small question. */
+  int lookupMillis() {
+    return number(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, LOOKUP_MILLIS);
+  }
+
   Map<String, Object> forAdmin(String role) {
     return tuned(role);
   }

@@ -5,6 +5,7 @@ import dev.tidemark.kafka.common.PipelineException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -13,12 +14,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a process's Kafka clients, and holds what they share. Nothing starts before it is used. */
 public final class Clients implements AutoCloseable {
@@ -27,12 +31,15 @@ public final class Clients implements AutoCloseable {
   private final MemoryLimits buffers = new MemoryLimits(Runtime.getRuntime().maxMemory());
   private final BrokerMonitor brokerMonitor =
       new BrokerMonitor(() -> brokerClient("broker-monitor"));
+  private final BrokerReach brokerReach =
+      new BrokerReach(() -> brokerClient("broker-reach", settings().lookupMillis()));
   private final BrokerClientPool brokerClients = new BrokerClientPool(() -> brokerClient("shared"));
   private final ExecutorService encoders =
       pool("encoder-", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
   private final ExecutorService fetchers =
       pool("fetcher-", buffers.prefetches().availablePermits());
   private final Map<String, Admin> admins = new HashMap<>();
+  private volatile @Nullable LivingBrokers living;
   private boolean closed;
 
   public Clients(KafkaOptions options) {
@@ -61,13 +68,38 @@ public final class Clients implements AutoCloseable {
     if (closed) {
       throw new PipelineException("the pipeline is closed");
     }
-    return admins.computeIfAbsent(role, _ -> connect(() -> Admin.create(properties.apply(role))));
+    return admins.computeIfAbsent(
+        role, _ -> connect(() -> MonotonicTime.impose(Admin.create(properties.apply(role)))));
   }
 
   public BrokerClient brokerClient(String role) {
+    return brokerClient(role, settings.requestMillis());
+  }
+
+  private BrokerClient brokerClient(String role, int requestMillis) {
     return connect(() ->
         new BrokerClient(
-            avoidingLost(settings.forLink(role)), settings.requestMillis(), brokerMonitor));
+            avoidingLost(settings.forLink(role), bootstrap), requestMillis, brokerMonitor));
+  }
+
+  /** Asks two brokers, and keeps the answer for {@link #livingBrokers}. */
+  public LivingBrokers findLivingBrokers(String anyTopic) {
+    LivingBrokers found =
+        new LivingBrokers(brokerClients.use(client -> TopicMetadata.brokers(client, anyTopic)));
+    if (!found.brokers().isEmpty()) {
+      living = found;
+    }
+    return found;
+  }
+
+  /** As they were last found, which a node does every few seconds. Does not wait. */
+  public Optional<LivingBrokers> livingBrokers() {
+    return Optional.ofNullable(living);
+  }
+
+  /** See {@link BrokerReach}. Does not wait. */
+  public Optional<Node> unreachedBroker() {
+    return brokerReach.unreached();
   }
 
   /**
@@ -81,13 +113,23 @@ public final class Clients implements AutoCloseable {
   /** For records that are known to be small. */
   public KafkaConsumer<byte[], byte[]> consumer(
       String role, int fetchBytes, Duration fetchWait, int pollRecords) {
+    // The configured addresses may name only a broker that has been cut off from the others.
+    String addresses = livingBrokers().map(brokers -> brokers.besides(bootstrap)).orElse(bootstrap);
     Map<String, Object> properties =
-        avoidingLost(settings.forConsumer(role, fetchBytes, fetchWait));
+        avoidingLost(settings.forConsumer(role, fetchBytes, fetchWait), addresses);
     properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, pollRecords);
-    return connect(() ->
-        FetchMemoryPool.budget(
-            new KafkaConsumer<>(
-                properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())));
+    KafkaConsumer<byte[], byte[]> consumer = connect(() -> stockConsumer(properties));
+    NetworkClient client =
+        (NetworkClient) ClientFields.get(consumer, "delegate", "client", "client");
+    FetchMemoryPool.budget(client);
+    PatientSelector.install(client);
+    return consumer;
+  }
+
+  /** Kafka's own consumer, except that its waits do not go by the wall clock. */
+  public static KafkaConsumer<byte[], byte[]> stockConsumer(Map<String, Object> properties) {
+    return MonotonicTime.impose(
+        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
   }
 
   /** Never waits for a broker, and works on an interrupted thread. */
@@ -125,14 +167,15 @@ public final class Clients implements AutoCloseable {
     encoders.shutdown();
     fetchers.shutdownNow();
     brokerMonitor.close();
+    brokerReach.close();
     brokerClients.close();
     admins.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 
   /** A client that first asks a silent broker waits for seconds. */
-  private Map<String, Object> avoidingLost(Map<String, Object> properties) {
+  private Map<String, Object> avoidingLost(Map<String, Object> properties, String addresses) {
     properties.put(
-        CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokerMonitor.withoutLost(bootstrap));
+        CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokerMonitor.withoutLost(addresses));
     return properties;
   }
 

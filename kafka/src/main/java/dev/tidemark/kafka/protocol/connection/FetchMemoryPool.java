@@ -1,7 +1,6 @@
 package dev.tidemark.kafka.protocol.connection;
 
 import dev.tidemark.bytes.LargeRowLock;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.clients.NetworkClient;
@@ -17,14 +16,9 @@ import org.apache.kafka.common.memory.MemoryPool;
 public final class FetchMemoryPool implements MemoryPool {
   private FetchMemoryPool() {}
 
-  /** Before its first connection, as is the other form. */
-  static <C extends KafkaConsumer<?, ?>> C budget(C consumer) {
-    install(consumer, List.of("delegate", "client", "client", "selector"));
-    return consumer;
-  }
-
+  /** Before its first connection. */
   static void budget(NetworkClient client) {
-    install(client, List.of("selector"));
+    ClientFields.set(ClientFields.get(client, "selector"), "memoryPool", new FetchMemoryPool());
   }
 
   /** A consumer keeps its last answer until the next, which may have to wait for the lock again. */
@@ -35,24 +29,6 @@ public final class FetchMemoryPool implements MemoryPool {
       consumer.assign(List.of(partition));
       consumer.seek(partition, position);
     }
-  }
-
-  private static void install(Object client, List<String> pathToSelector) {
-    try {
-      Object owner = client;
-      for (String name : pathToSelector) {
-        owner = field(owner, name).get(owner);
-      }
-      field(owner, "memoryPool").set(owner, new FetchMemoryPool());
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Kafka's client hides its memory pool", e);
-    }
-  }
-
-  private static Field field(Object owner, String name) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
   }
 
   @Override

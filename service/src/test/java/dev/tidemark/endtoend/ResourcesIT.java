@@ -1,0 +1,67 @@
+package dev.tidemark.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.RigBuilder;
+import dev.tidemark.testing.TestNode;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Settings and rows that the manual allows, and that ask much of one small node. */
+class ResourcesIT {
+  @Test
+  void aNodeRefusesMoreShardsThanItsHeapHoldsAndFixesNothing() {
+    try (Rig rig = Rig.on(Kind.STORE).nodes(1).heapMegabytes(256).set("shards", 256).build()) {
+      TestNode node = rig.nodes().getFirst();
+      node.start();
+      assertThat(node.process().awaitExit(Programs.PATIENCE)).isEqualTo(2);
+      assertThat(node.log()).contains("too small for 256 shards");
+      node.close();
+
+      rig.set("shards", 2);
+      rig.startNodes();
+      rig.watch().awaitCaughtUp();
+      assertThat(rig.watch().shards()).hasSize(2);
+    }
+  }
+
+  /** A shard emits all that it has for one position before it turns to the next change. */
+  @Test
+  @KnownIssue("all copies of one row in a debezium table are emitted at once, and the shard waits")
+  void identicalRowsAreCopiedInChunksLikeOthers() {
+    RigBuilder plan = small().set("output.format", "debezium").set("copy.chunk_mb", 0.03);
+    try (Rig rig = withRows(plan, "SELECT 7 AS n FROM generate_series(1, 30000)")) {
+      rig.startNodes();
+      rig.assertExact();
+
+      Set<Long> positions = new HashSet<>();
+      new TopicAccess(rig)
+          .forEach(
+              Rig.NAME + ".public.t",
+              record -> positions.add(record.findValue("source").get("lsn").asLong()));
+      assertThat(positions).hasSizeGreaterThan(1);
+    }
+  }
+
+  private static RigBuilder small() {
+    return Rig.on(Kind.POSTGRES).nodes(1).heapMegabytes(256);
+  }
+
+  private static Rig withRows(RigBuilder plan, String query) {
+    Rig rig = plan.build();
+    PostgresServer server = ((TestPostgres) rig.source()).server();
+    rig.checker()
+        .rebase(() ->
+            server.execute(
+                "CREATE TABLE t AS " + query + "; ALTER TABLE t REPLICA IDENTITY FULL; ANALYZE t"));
+    return rig;
+  }
+}
