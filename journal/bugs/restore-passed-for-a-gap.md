@@ -12,4 +12,7 @@
 
 **Cost.** A slot that is dropped by hand, together with a restart of the server, now costs a `truncate`. A slot or log that is lost alone still costs a gap.
 
-**Test.** `RestoreDetectorTest` and `OtherHistoryTest`.
+**Test.** `RestoreDetectorTest` and `OtherHistoryTest`. The simulator now checks events across restores.
+
+**Still open.** The simulator found that a stand-alone backup which runs past the old position, and is then promoted before any relay has seen it, has the timelines of a failover that lost nothing.
+Without a slot only such a record would tell them apart. The repair makes the rows right, but the gap begins too late. `WentBackIT.aRestoreIsNoticedThroughALaterPromotion` shows it.

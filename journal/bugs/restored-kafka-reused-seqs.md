@@ -13,4 +13,8 @@ Each batch carries that position. A merger whose cursor lies below it treats the
 
 **Cost.** Journal batches have version 4. A `debezium` table needs `resnapshot --fresh` after such a restore. The slot is the only witness: if it is dropped too, or the source is restored as well, the loss goes unnoticed. The test store has no such mark on its cursors.
 
-**Test.** `OtherHistoryTest` and `WentBackIT`.
+**Test.** `OtherHistoryTest`, `WentBackIT` and the simulator.
+
+**Still open.** With the slot gone, the nodes see just what a lost slot alone gives. A record of the journal's position in a table of the source could tell the two apart, and has not been tried.
+The simulator also found that a copy of Kafka which is younger than the last confirmation leaves no sign. The same records are then made again, unless the catalog or the journal is lost as well.
+`WentBackIT.norDoesOneWhoseSlotIsGone` shows the first.

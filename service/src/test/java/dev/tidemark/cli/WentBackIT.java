@@ -2,8 +2,10 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
+import dev.tidemark.local.JavaProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
@@ -23,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Kafka's disk is put back to an older copy, or is lost, while the source keeps its slot. */
+/** Kafka or the source is put back to an older copy, or Kafka loses its data. */
 class WentBackIT {
   private final PostgresServer source = PostgresServer.start();
   private final String bootstrap = Ports.freeAddress();
@@ -49,6 +51,47 @@ class WentBackIT {
 
   @Test
   void aRestoredKafkaGivesNoSeqToOtherContent() {
+    restoreKafka(() -> {});
+  }
+
+  @Test
+  @KnownIssue("a restore of Kafka goes unnoticed if the slot is dropped too")
+  void norDoesOneWhoseSlotIsGone() {
+    restoreKafka(() ->
+        source.execute(
+            "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots",
+            "SELECT pg_drop_replication_slot('tidemark_orders')"));
+  }
+
+  @Test
+  @KnownIssue(
+      "a restored backup that is promoted before any relay has seen it passes for a failover")
+  void aRestoreIsNoticedThroughALaterPromotion() throws IOException {
+    Path backup = directory.resolve("backup");
+    source.stop();
+    Programs.copy(source.dataDirectory(), backup);
+    Programs.delete(backup.resolve("pg_replslot/tidemark_orders"));
+    source.resume();
+    source.execute("INSERT INTO ledger VALUES (1)");
+    operator.ok("status", "--wait-live=120");
+    long undonePos = operator.tail("ledger").getLast().get("pos").asLong();
+    operator.cluster().nodes().forEach(JavaProcess::kill);
+    source.stop();
+
+    Programs.copy(backup, source.dataDirectory());
+    source.resume();
+    source.execute(
+        "SELECT pg_switch_wal()", "INSERT INTO ledger VALUES (2)", "SELECT pg_switch_wal()");
+    source.stop();
+    source.giveToServer(Files.createFile(source.dataDirectory().resolve("standby.signal")));
+    source.resume();
+    source.promote();
+    up();
+
+    assertThat(operator.status().at("/tables/0/gap/from").asLong()).isLessThan(undonePos);
+  }
+
+  private void restoreKafka(Runnable meanwhile) {
     Path backup = directory.resolve("backup");
     operator.ok("down");
     Programs.copy(operator.folder(), backup);
@@ -59,6 +102,7 @@ class WentBackIT {
     operator.ok("down");
 
     Programs.copy(backup, operator.folder());
+    meanwhile.run();
     up();
 
     long lastSeq = seen.getLast().get("seq").asLong();

@@ -16,7 +16,6 @@ import dev.tidemark.store.protocol.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The store's log from the pipeline's cursor on. */
@@ -49,7 +48,7 @@ final class StoreTail implements LogTail {
             .inLog(start, client.describe(listed).stream().map(Projection::columns).toList());
     this.options = options.with(exclusions);
     end = client.status().logEnd();
-    boot = UUID.fromString(client.look(0).run()).getLeastSignificantBits();
+    boot = StoreSession.boot(client);
     reader = client.log(start);
   }
 
