@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public record Change(
     long txid,
     long commitMicros,
     Origin origin) {
+  private static final int OVERHEAD_BYTES = 64;
 
   /** What happened. */
   public enum Op {
@@ -52,6 +54,19 @@ public record Change(
   /** As {@code schema.table}. */
   public String table() {
     return schema.table();
+  }
+
+  /** About how much memory it takes. */
+  long bytes() {
+    return OVERHEAD_BYTES + bytes(before) + bytes(after);
+  }
+
+  private static long bytes(@Nullable Map<String, Object> row) {
+    long bytes = 0;
+    for (Object cell : row == null ? List.of() : row.values()) {
+      bytes += OVERHEAD_BYTES + (cell instanceof String text ? text.length() : 0);
+    }
+    return bytes;
   }
 
   boolean isBusinessEvent() {

@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,19 +22,32 @@ final class Cursor {
     }
   }
 
+  /** The seqs that the truncate before a fresh copy leaves out. No record is lost there. */
+  private static final long FRESH_COPY_SKIP = 400_000;
+
+  /** The fewest that a truncate leaves out after the pipeline has lost count. */
+  private static final long LOSS_SKIP = 1_000_000;
+
   private final Schemas schemas;
+  private final boolean wantsAllTables;
   private final boolean wantsEvents;
   private long seq;
   private long earlySeq;
   private long jumpPos;
   private boolean earlyMayJump;
   private long doubtOffset;
+  private boolean expired;
+
+  /** The rest of a record that has been delivered in part. */
+  private Deque<Change> opened = new ArrayDeque<>(0);
+
   LaneReport laneReport;
 
-  Cursor(LaneReport laneReport, Saved saved, Schemas schemas, boolean wantsEvents) {
+  Cursor(LaneReport laneReport, Saved saved, Schemas schemas, Selection selection) {
     this.laneReport = laneReport;
     this.schemas = schemas;
-    this.wantsEvents = wantsEvents;
+    wantsEvents = selection.wantsEvents();
+    wantsAllTables = selection.tables().isEmpty();
     seq = saved.seq;
     earlySeq = saved.earlySeq;
     jumpPos = saved.jumpPos;
@@ -57,36 +72,57 @@ final class Cursor {
         && (laneRecord.pos() <= targetPos || laneRecord.lastSeq() <= settled(early));
   }
 
+  /** Whether records before this one are missing, which no truncate makes up for. */
+  boolean lacksRecordsBefore(LaneRecord laneRecord) {
+    return laneRecord.seq() > Math.max(seq + 1, laneReport.firstSeq());
+  }
+
   void doubt(long offset) {
     doubtOffset = Math.max(doubtOffset, offset);
   }
 
-  void take(LaneRecord laneRecord, List<Change> changes) {
+  /** Takes at least one change that is new, and none after that with a seq above {@code toSeq}. */
+  void take(LaneRecord laneRecord, long toSeq, List<Change> changes) {
     boolean doubtful = doubtOffset > 0 && laneRecord.offset() >= doubtOffset;
     if (!wantsEvents && laneRecord.seq() > seq + 1 && laneRecord.seq() <= laneReport.firstSeq()) {
       startOver(laneRecord.pos(), changes);
+    } else if (laneRecord.seq() > seq + 1 && mayGoWithout()) {
+      goWithout(laneRecord.pos(), changes);
     }
     if (laneRecord.lastSeq() > seq) {
-      for (Change change : laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq()))) {
-        if (change.seq() > seq + 1) {
-          jump(change, doubtful);
-        }
-        if (change.seq() > seq) {
-          seq = change.seq();
-          if (!wantsEvents || change.isBusinessEvent()) {
-            changes.add(change);
-          }
-        }
+      if (schemas.isReadable(laneReport.id(), laneRecord.seq())) {
+        deliver(laneRecord, toSeq, doubtful, changes);
+      } else {
+        // The table had the debezium format then. Its rows were taken back before it had another.
+        seq = laneRecord.lastSeq();
+        jumpPos = laneRecord.pos();
       }
     }
     doubtOffset = doubtful ? 0 : doubtOffset;
   }
 
-  void takeEarly(LaneRecord laneRecord, List<Change> changes) {
-    if (laneRecord.seq() > earlySeq + 1 && !earlyMayJump) {
-      throw missing(true, laneRecord.seq() - 1);
+  private void deliver(LaneRecord laneRecord, long toSeq, boolean doubtful, List<Change> changes) {
+    if (opened.isEmpty() || opened.getLast().seq() != laneRecord.lastSeq()) {
+      opened = new ArrayDeque<>(laneRecord.open(schemas.of(laneReport.id(), laneRecord.seq())));
+      opened.removeIf(change -> change.seq() <= seq);
     }
-    changes.addAll(laneRecord.open(Schemas.require(laneReport.id(), schemaAt(laneRecord.pos()))));
+    do {
+      Change change = opened.remove();
+      if (change.seq() > seq + 1) {
+        jump(change, doubtful);
+      }
+      seq = change.seq();
+      if (!wantsEvents || change.isBusinessEvent()) {
+        changes.add(change);
+      }
+    } while (!opened.isEmpty() && seq < toSeq);
+  }
+
+  void takeEarly(LaneRecord laneRecord, List<Change> changes) {
+    if (laneRecord.seq() > earlySeq + 1) {
+      jumpEarly(laneRecord.seq() - 1, laneRecord.pos());
+    }
+    changes.addAll(laneRecord.open(schemas.ofEarly(laneRecord, seq)));
     earlySeq = laneRecord.seq();
     earlyMayJump = false;
   }
@@ -98,17 +134,17 @@ final class Cursor {
     if (!wantsEvents && seq < dueSeq && seq + 1 < laneReport.firstSeq()) {
       startOver(targetPos, changes);
     }
+    if (seq < dueSeq && mayGoWithout()) {
+      goWithout(targetPos, changes);
+    }
     if (seq < dueSeq) {
       throw missing(false, dueSeq);
     }
     long dueEarlySeq = reportIsDue ? laneReport.earlySeq() : laneReport.settledEarlySeq();
     if (wantsEvents && earlySeq < dueEarlySeq) {
-      if (!earlyMayJump) {
-        throw missing(true, dueEarlySeq);
-      }
-      earlySeq = dueEarlySeq;
-      earlyMayJump = false;
+      jumpEarly(dueEarlySeq, targetPos);
     }
+    earlyMayJump &= !reportIsDue;
   }
 
   /**
@@ -118,7 +154,14 @@ final class Cursor {
   boolean isExactAt(long pos, @Nullable LaneRecord next) {
     boolean whole =
         !owes(false) || (next != null && next.seq() <= seq + 1 && !isDue(next, false, pos));
-    return !wantsEvents && laneReport.liveSincePos() <= pos && whole;
+    // A report that lies behind what was delivered comes from a Kafka that has gone back in time.
+    return !wantsEvents && laneReport.isLiveAt(pos) && whole && seq <= laneReport.seq();
+  }
+
+  Optional<String> error() {
+    return expired && laneReport.isRetired()
+        ? Optional.of("Kafka no longer holds all of its rows, so none was delivered")
+        : laneReport.error();
   }
 
   Optional<Schema> schemaAt(long pos) {
@@ -156,14 +199,46 @@ final class Cursor {
     seq = lastSeq;
   }
 
+  /**
+   * Nothing can bring back a retired table's rows. They must not stop a consumer that has none of
+   * them, and did not ask for the table by name.
+   */
+  private boolean mayGoWithout() {
+    return !wantsEvents && wantsAllTables && laneReport.isRetired() && seq < laneReport.firstSeq();
+  }
+
+  private void goWithout(long pos, List<Change> changes) {
+    if (seq + 1 < laneReport.firstSeq()) {
+      startOver(pos, changes);
+    }
+    seq = laneReport.seq();
+    jumpPos = pos;
+    expired = true;
+  }
+
   /** A truncate makes up for lost rows, but not for events that Kafka deleted. */
   private void jump(Change change, boolean doubtful) {
-    boolean byPipeline = change.origin() == Change.Origin.REPAIR && !doubtful;
-    if (change.op() != Change.Op.TRUNCATE || (wantsEvents && !byPipeline)) {
+    long skipped = change.seq() - seq - 1;
+    boolean truncates = change.op() == Change.Op.TRUNCATE;
+    boolean repairs = truncates && change.origin() == Change.Origin.REPAIR;
+    if (repairs && skipped == FRESH_COPY_SKIP) {
+      return;
+    }
+    if (wantsEvents ? !repairs || doubtful || skipped < LOSS_SKIP : !truncates) {
       throw missing(false, change.seq() - 1);
     }
     jumpPos = change.pos();
     earlyMayJump = true;
+  }
+
+  /** Nothing says where the jump ended, so the gap has to cover any record that followed it. */
+  private void jumpEarly(long lastSeq, long pos) {
+    if (!earlyMayJump) {
+      throw missing(true, lastSeq);
+    }
+    earlySeq = lastSeq;
+    jumpPos = pos;
+    earlyMayJump = false;
   }
 
   private MissingRecordsException missing(boolean early, long lastSeq) {
@@ -177,8 +252,15 @@ final class Cursor {
                 lastSeq,
                 table,
                 laneReport.shards().size() > 1 ? ", lane " + laneReport.id().lane() : "",
-                wantsEvents
-                    ? "To go on without those events, open with eventsFromNow() and no bookmark."
-                    : "Run: tidemark resnapshot " + table + ", and open again once it is live."));
+                remedy(table)));
+  }
+
+  private String remedy(String table) {
+    if (wantsEvents) {
+      return "To go on without those events, open with eventsFromNow() and no bookmark.";
+    }
+    return laneReport.isRetired()
+        ? "It is no longer captured, so name only the other tables with tables(), and open again."
+        : "Run: tidemark resnapshot " + table + ", and open again once it is live.";
   }
 }

@@ -22,13 +22,24 @@ final class Feed {
   private final Selection selection;
   private final Map<LaneId, Cursor> cursors = new HashMap<>();
   private final Deque<LaneRecord> queue = new ArrayDeque<>();
+
+  /** For early only: the same records by lane. */
+  private final Map<LaneId, Deque<LaneRecord>> byLane = new HashMap<>();
+
   private long queuedBytes;
   private long fetchedTo;
   private long trimmedTo;
   private long end;
+  private long rewoundFrom;
+  private SourcePosition rewoundAt = SourcePosition.START;
 
   /** The topic was made again, and a fetch has yet to find that out. */
   private boolean beyondEnd;
+
+  /** Nothing can be delivered until it has fetched more, however much it holds. */
+  boolean mustGrow;
+
+  SourcePosition target = SourcePosition.START;
 
   Feed(TopicPartition partition, boolean early, Selection selection, long offset) {
     this.partition = partition;
@@ -53,11 +64,16 @@ final class Feed {
         break;
       }
       LaneRecord laneRecord = LaneRecord.of(record);
-      if (selection.includes(laneRecord.lane().table())) {
+      boolean late = record.offset() < rewoundFrom && laneRecord.place().compareTo(rewoundAt) < 0;
+      if (!late && selection.includes(laneRecord.lane().table())) {
         queue.add(laneRecord);
         queuedBytes += laneRecord.bytes();
+        if (early) {
+          byLane.computeIfAbsent(laneRecord.lane(), unused -> new ArrayDeque<>()).add(laneRecord);
+        }
       }
     }
+    rewoundFrom = fetchedTo < rewoundFrom ? rewoundFrom : 0;
     return fetchedTo;
   }
 
@@ -70,12 +86,30 @@ final class Feed {
     }
   }
 
-  /** The first record that is no resend. */
+  /**
+   * Forgets what was fetched, to fetch from the start again. What it then finds below the place
+   * that delivery has reached would come out of order, and so stays lost.
+   */
+  void rewind(SourcePosition deliveredTo) {
+    rewoundFrom = resumeOffset();
+    rewoundAt = deliveredTo;
+    beyondEnd = false;
+    queue.clear();
+    queuedBytes = 0;
+    fetchedTo = 0;
+  }
+
+  /**
+   * The first record that is no resend. A lane that no report names began beyond the target, or
+   * else its reports were lost. Its records must then not hold up the reported ones behind them.
+   */
   @Nullable LaneRecord head() {
     while (!queue.isEmpty()) {
       LaneRecord head = queue.element();
       Cursor cursor = cursors.get(head.lane());
-      if (cursor == null || head.lastSeq() > cursor.delivered(early)) {
+      if (cursor == null
+          ? head.place().compareTo(target) > 0 || !owes()
+          : head.lastSeq() > cursor.delivered(early)) {
         return head;
       }
       drop();
@@ -89,14 +123,28 @@ final class Feed {
     return cursor != null && cursor.isDue(head, early, targetPos);
   }
 
-  void take(LaneRecord head, List<Change> changes) {
-    Cursor cursor = requireNonNull(cursors.get(head.lane()));
-    if (early) {
-      cursor.takeEarly(head, changes);
-    } else {
-      cursor.take(head, changes);
+  /** The lane's first early record at hand that has not been delivered. */
+  @Nullable LaneRecord nextOf(Cursor cursor) {
+    Deque<LaneRecord> own = byLane.getOrDefault(cursor.laneReport.id(), new ArrayDeque<>(0));
+    while (!own.isEmpty() && own.element().lastSeq() <= cursor.delivered(true)) {
+      own.remove();
     }
-    drop();
+    return own.peek();
+  }
+
+  /** Whether all of its records at this place, which is its head's, are at hand. */
+  boolean hasAllAt(SourcePosition place) {
+    return isFetched() || !queue.getLast().place().equals(place);
+  }
+
+  /** Delivers one of the records at hand, or its part up to {@code toSeq}. */
+  void take(LaneRecord laneRecord, long toSeq, List<Change> changes) {
+    Cursor cursor = requireNonNull(cursors.get(laneRecord.lane()));
+    if (early) {
+      cursor.takeEarly(laneRecord, changes);
+    } else {
+      cursor.take(laneRecord, toSeq, changes);
+    }
   }
 
   /** The next record at hand of each lane that is owed some. */
@@ -122,16 +170,17 @@ final class Feed {
     return cursors.values().stream().anyMatch(cursor -> cursor.owes(early));
   }
 
-  /** Takes the partition's end, as of a moment after the last fetch. */
-  void endsAt(long offset) {
-    end = offset;
-    beyondEnd = fetchedTo > offset;
+  /** Takes the partition's end, as of a moment after the last fetch; null if its topic is gone. */
+  void endsAt(@Nullable Long offset) {
+    end = offset == null ? 0 : offset;
+    beyondEnd = offset != null && fetchedTo > offset;
   }
 
   /** As above, but what was written meanwhile is not waited for. */
-  void endsBy(long offset) {
-    end = Math.min(end, offset);
-    beyondEnd = fetchedTo > offset;
+  void endsBy(@Nullable Long offset) {
+    long earlier = end;
+    endsAt(offset);
+    end = Math.min(end, earlier);
   }
 
   boolean isFetched() {
@@ -147,6 +196,11 @@ final class Feed {
   }
 
   private void drop() {
-    queuedBytes -= queue.remove().bytes();
+    LaneRecord dropped = queue.remove();
+    queuedBytes -= dropped.bytes();
+    Deque<LaneRecord> own = byLane.get(dropped.lane());
+    if (own != null && !own.isEmpty() && own.element().offset() == dropped.offset()) {
+      own.remove();
+    }
   }
 }

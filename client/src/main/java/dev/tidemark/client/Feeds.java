@@ -25,8 +25,8 @@ final class Feeds {
   private final Map<TopicPartition, Long> savedOffsets;
   private final Map<LaneId, Cursor.Saved> savedLanes;
   private final Map<TopicPartition, Long> rewinds = new HashMap<>();
+  private SourcePosition deliveredTo;
   private long spareBytes;
-  private boolean skipsPast;
 
   Feeds(
       String pipeline,
@@ -38,15 +38,19 @@ final class Feeds {
     this.topics = topics;
     this.selection = selection;
     this.schemas = schemas;
-    savedLanes = bookmark == null ? Map.of() : bookmark.lanes;
+    deliveredTo = bookmark == null ? SourcePosition.START : bookmark.place;
+    savedLanes = new HashMap<>(bookmark == null ? Map.of() : bookmark.lanes);
     // A table that was not selected before may have records below the offsets. Seqs sort them out.
     savedOffsets =
         bookmark != null && bookmark.selection.tables().equals(selection.tables())
             ? bookmark.offsets
             : Map.of();
-    boolean begun =
-        bookmark != null && !(savedLanes.isEmpty() && bookmark.place.equals(SourcePosition.START));
-    skipsPast = selection.mode() == Selection.Mode.EVENTS_FROM_NOW && !begun;
+  }
+
+  /** Has the lanes begin after what these reports name. */
+  void skip(List<LaneReport> laneReports) {
+    laneReports.forEach(
+        lane -> savedLanes.put(lane.id(), Cursor.Saved.at(lane.seq(), lane.earlySeq())));
   }
 
   /** Gives each lane its report, and returns the feeds that have records to deliver. */
@@ -70,13 +74,27 @@ final class Feeds {
         open(new TopicPartition(earlyTopic, shard), true, opened).join(cursor);
       }
     }
-    skipsPast = false;
     if (!opened.isEmpty()) {
       topics.read(opened);
     }
     // Asking for the head drops resends, which would otherwise keep an idle feed full.
-    feeds.values().forEach(Feed::head);
+    for (Feed feed : feeds.values()) {
+      feed.target = target.place();
+      feed.head();
+    }
     return feeds.values().stream().filter(Feed::owes).toList();
+  }
+
+  /**
+   * In a topic that was made again, or restored, records that seem lost may lie below the offset.
+   */
+  void search(Feed feed) {
+    feed.rewind(deliveredTo);
+    topics.read(Map.of(feed.partition, 0L));
+  }
+
+  void delivering(SourcePosition place) {
+    deliveredTo = place;
   }
 
   Feed of(TopicPartition partition) {
@@ -108,7 +126,12 @@ final class Feeds {
       TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
     Feed feed = of(partition);
     long before = feed.queuedBytes();
-    long next = feed.add(records, nextOffset, Math.max(shareBytes(), before + spareBytes));
+    long next =
+        feed.add(
+            records,
+            nextOffset,
+            feed.mustGrow ? Long.MAX_VALUE : Math.max(shareBytes(), before + spareBytes));
+    feed.mustGrow = false;
     spareBytes -= feed.queuedBytes() - before;
     if (next < nextOffset) {
       rewinds.put(partition, next);
@@ -123,7 +146,7 @@ final class Feeds {
   }
 
   boolean isFull(Feed feed) {
-    return feed.queuedBytes() > shareBytes();
+    return feed.queuedBytes() > shareBytes() && !feed.mustGrow;
   }
 
   private long shareBytes() {
@@ -144,14 +167,9 @@ final class Feeds {
 
   private Cursor newCursor(LaneReport laneReport) {
     Cursor.Saved start =
-        skipsPast
-            ? Cursor.Saved.at(laneReport.seq(), laneReport.earlySeq())
-            : Cursor.Saved.at(selection.wantsEvents() ? 0 : laneReport.firstSeq() - 1, 0);
+        Cursor.Saved.at(selection.wantsEvents() ? 0 : laneReport.firstSeq() - 1, 0);
     return new Cursor(
-        laneReport,
-        savedLanes.getOrDefault(laneReport.id(), start),
-        schemas,
-        selection.wantsEvents());
+        laneReport, savedLanes.getOrDefault(laneReport.id(), start), schemas, selection);
   }
 
   private Feed open(TopicPartition partition, boolean early, Map<TopicPartition, Long> opened) {

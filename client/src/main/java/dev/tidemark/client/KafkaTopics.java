@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -26,13 +27,18 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** One consumer, and an admin client, since that consumer cannot see past open transactions. */
 final class KafkaTopics implements Topics {
+  private static final int CONFIRMATIONS = 4;
+  private static final long CONFIRMATION_GAP_MILLIS = 1000;
+
   private final String pipeline;
+  private final Map<String, Object> settings;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Admin admin;
   private final PollLimit pollLimit = new PollLimit();
 
   KafkaTopics(String pipeline, Map<String, Object> settings) {
     this.pipeline = pipeline;
+    this.settings = settings;
     Map<String, Object> consuming = new HashMap<>(settings);
     // A partition that is resumed waits for the fetch under way.
     consuming.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 25);
@@ -75,7 +81,23 @@ final class KafkaTopics implements Topics {
 
   @Override
   public Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
-    return offsets(partitions, OffsetSpec.latest());
+    return offsets(admin, partitions, OffsetSpec.latest());
+  }
+
+  /** An admin client keeps asking the leader that it knows, so each time a new one looks it up. */
+  @Override
+  public Map<TopicPartition, Long> confirmedEnds(Collection<TopicPartition> partitions) {
+    Map<TopicPartition, Long> highest = new HashMap<>();
+    for (int asked = 0; asked < CONFIRMATIONS; asked++) {
+      try (Admin fresh = Admin.create(settings)) {
+        Thread.sleep(asked == 0 ? 0 : CONFIRMATION_GAP_MILLIS);
+        offsets(fresh, partitions, OffsetSpec.latest())
+            .forEach((partition, end) -> highest.merge(partition, end, Math::max));
+      } catch (InterruptedException e) {
+        throw new InterruptException(e);
+      }
+    }
+    return highest;
   }
 
   @Override
@@ -90,7 +112,7 @@ final class KafkaTopics implements Topics {
           .forEach((partition, next) ->
               receiver.records(partition, records.records(partition), next.offset()));
     } catch (OffsetOutOfRangeException e) {
-      offsets(e.partitions(), OffsetSpec.earliest())
+      offsets(admin, e.partitions(), OffsetSpec.earliest())
           .forEach((partition, start) -> {
             consumer.seek(partition, start);
             receiver.trimmed(partition, start);
@@ -105,13 +127,19 @@ final class KafkaTopics implements Topics {
     }
   }
 
-  private Map<TopicPartition, Long> offsets(
-      Collection<TopicPartition> partitions, OffsetSpec which) {
+  private static Map<TopicPartition, Long> offsets(
+      Admin admin, Collection<TopicPartition> partitions, OffsetSpec which) {
     Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
     partitions.forEach(partition -> asked.put(partition, which));
     Map<TopicPartition, Long> offsets = new HashMap<>();
-    await(admin.listOffsets(asked).all())
-        .forEach((partition, found) -> offsets.put(partition, found.offset()));
+    ListOffsetsResult answers = admin.listOffsets(asked);
+    for (TopicPartition partition : asked.keySet()) {
+      try {
+        offsets.put(partition, await(answers.partitionResult(partition)).offset());
+      } catch (UnknownTopicOrPartitionException e) {
+        // Whether its records are missed depends on the lanes' reports.
+      }
+    }
     return offsets;
   }
 

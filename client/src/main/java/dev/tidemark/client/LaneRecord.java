@@ -8,9 +8,24 @@ import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 
-/** One Kafka record of a lane. Its headers place it, so its value is decoded only on delivery. */
+/**
+ * One Kafka record of a lane. Its headers place it, so its value is decoded only on delivery.
+ *
+ * @param place a record that names no epoch counts as one of the first
+ * @param afterSeq for an early record, the lane's last record in its own topic before this one
+ */
 @SuppressWarnings("ArrayRecordComponent")
-record LaneRecord(LaneId lane, long offset, long seq, long lastSeq, long pos, byte[] value) {
+record LaneRecord(
+    LaneId lane,
+    long offset,
+    long seq,
+    long lastSeq,
+    SourcePosition place,
+    long afterSeq,
+    byte[] value) {
+  /** As {@code afterSeq}, for a record that does not say. */
+  static final long UNORDERED = Long.MAX_VALUE;
+
   private static final int OVERHEAD_BYTES = 128;
 
   static LaneRecord of(ConsumerRecord<byte[], byte[]> record) {
@@ -18,19 +33,27 @@ record LaneRecord(LaneId lane, long offset, long seq, long lastSeq, long pos, by
     String lane = header(record, "lane");
     String seq = header(record, "seq");
     String lastSeq = header(record, "last_seq");
+    String epoch = header(record, "epoch");
+    String afterSeq = header(record, "after_seq");
     try {
       return new LaneRecord(
           new LaneId(table, lane.isEmpty() ? 0 : Integer.parseInt(lane)),
           record.offset(),
           Long.parseLong(seq),
           Long.parseLong(lastSeq.isEmpty() ? seq : lastSeq),
-          Long.parseLong(header(record, "pos")),
+          new SourcePosition(
+              epoch.isEmpty() ? 1 : Integer.parseInt(epoch), Long.parseLong(header(record, "pos"))),
+          afterSeq.isEmpty() ? UNORDERED : Long.parseLong(afterSeq),
           Objects.requireNonNullElse(record.value(), new byte[0]));
     } catch (NumberFormatException e) {
       throw new SubscriptionException(
           "Tidemark did not write the record at offset %d of %s-%d"
               .formatted(record.offset(), record.topic(), record.partition()));
     }
+  }
+
+  long pos() {
+    return place.pos();
   }
 
   long bytes() {
@@ -45,7 +68,7 @@ record LaneRecord(LaneId lane, long offset, long seq, long lastSeq, long pos, by
             : ArrowRecord.read(value, what);
     List<Change> changes = new ArrayList<>(rows.size());
     for (Json row : rows) {
-      row.require(row.number("seq") == seq + changes.size() && row.number("pos") == pos);
+      row.require(row.number("seq") == seq + changes.size() && row.number("pos") == pos());
       changes.add(change(schema, row));
     }
     if (changes.size() != lastSeq - seq + 1) {
@@ -59,7 +82,7 @@ record LaneRecord(LaneId lane, long offset, long seq, long lastSeq, long pos, by
         schema,
         lane.lane(),
         row.number("seq"),
-        pos,
+        pos(),
         row.label("op", Change.Op.class),
         row.number("count"),
         row.has("before") ? row.object("before").members() : null,

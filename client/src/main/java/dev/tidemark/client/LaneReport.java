@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What the reports have said of one lane.
  *
  * @param sincePos the position of the first report with these seqs
- * @param liveSincePos the position of the first report since which it has been live without a break
+ * @param stateSincePos the position of the first report since which it has had this state without a
+ *     break
  * @param settledSeq its seq at the first report of this epoch. Records up to there can be from
  *     before a restore, so their positions say nothing.
  * @param gapPos zero if there has been no gap
@@ -24,7 +25,7 @@ record LaneReport(
     long earlySeq,
     long firstSeq,
     long sincePos,
-    long liveSincePos,
+    long stateSincePos,
     long settledSeq,
     long settledEarlySeq,
     long gapPos,
@@ -38,13 +39,6 @@ record LaneReport(
     long generation = lane.number("generation");
     long seq = lane.number("seq");
     long earlySeq = lane.number("early_seq");
-    long liveSincePos = Long.MAX_VALUE;
-    if (state == TablePosition.State.LIVE) {
-      liveSincePos =
-          earlier != null && earlier.generation == generation
-              ? Math.min(pos, earlier.liveSincePos)
-              : pos;
-    }
     return new LaneReport(
         id,
         new TopicPartition(lane.text("topic"), (int) lane.number("partition")),
@@ -57,11 +51,31 @@ record LaneReport(
         earlier != null && earlier.seq == seq && earlier.earlySeq == earlySeq
             ? earlier.sincePos
             : pos,
-        liveSincePos,
+        earlier != null && earlier.generation == generation && earlier.state == state
+            ? earlier.stateSincePos
+            : pos,
         earlier != null ? earlier.settledSeq : opensEpoch ? seq : 0,
         earlier != null ? earlier.settledEarlySeq : opensEpoch ? earlySeq : 0,
         lane.has("gap") ? lane.object("gap").number("to") : 0,
-        !lane.has("format") || !lane.text("format").equals("debezium"),
+        state == TablePosition.State.RETIRED || isReadable(lane),
         lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty());
+  }
+
+  /** Takes a lane's report or its schema. */
+  static boolean isReadable(Json lane) {
+    return !lane.has("format") || !lane.text("format").equals("debezium");
+  }
+
+  boolean isRetired() {
+    return state == TablePosition.State.RETIRED;
+  }
+
+  /** The report may lie beyond the position, where the lane may still have been in any state. */
+  TablePosition.State stateAt(long pos) {
+    return isRetired() && stateSincePos > pos ? TablePosition.State.PENDING : state;
+  }
+
+  boolean isLiveAt(long pos) {
+    return state == TablePosition.State.LIVE && stateSincePos <= pos;
   }
 }

@@ -3,12 +3,14 @@ package dev.tidemark.client;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Adds up the progress topic, whose partitions may begin, or go on after a trim, with partial
@@ -29,6 +31,8 @@ final class Progress {
     long epochSeenPos;
     long pos;
     long commitMicros;
+    long epochSeenMicros;
+    RollCall rollCall = new RollCall(0, 0, List.of());
   }
 
   Progress(int shardCount, Selection selection) {
@@ -48,18 +52,17 @@ final class Progress {
     }
     shard.pos = report.number("pos");
     shard.commitMicros = report.number("ts");
+    shard.rollCall = RollCall.of(report);
     Map<LaneId, LaneReport> earlier = opensEpoch ? Map.of() : shard.laneReports;
     if (opensEpoch) {
       shard.epoch = epoch;
       shard.epochSeenPos = shard.pos;
+      shard.epochSeenMicros = shard.commitMicros;
     }
     if (full) {
       // A retired lane leaves the reports, perhaps before its last one has been fetched.
       shard.laneReports = new HashMap<>(earlier);
-      shard
-          .laneReports
-          .values()
-          .removeIf(laneReport -> laneReport.state() != TablePosition.State.RETIRED);
+      shard.laneReports.values().removeIf(laneReport -> !laneReport.isRetired());
     }
     for (Json lane : report.objects("lanes")) {
       LaneId id = idOf(lane);
@@ -105,11 +108,19 @@ final class Progress {
     shards.get(index).whole = false;
   }
 
+  boolean isWhole(int index) {
+    return shards.get(index).whole;
+  }
+
+  /** The latest of each selected lane. */
+  List<LaneReport> laneReports() {
+    shards.forEach(Progress::reportEnded);
+    return shards.stream().flatMap(shard -> shard.laneReports.values().stream()).toList();
+  }
+
   /** The furthest place that all the selected tables have reached, if there is one. */
   Optional<Target> target() {
-    shards.forEach(Progress::reportEnded);
-    List<LaneReport> laneReports =
-        shards.stream().flatMap(shard -> shard.laneReports.values().stream()).toList();
+    List<LaneReport> laneReports = laneReports();
     Set<Integer> needed = neededShards(laneReports);
     List<Shard> counted = needed.stream().map(shards::get).toList();
     Shard last = Collections.min(counted, Comparator.comparingLong(shard -> shard.pos));
@@ -119,15 +130,48 @@ final class Progress {
             shard.epoch < 0 || shard.epoch != last.epoch || shard.epochSeenPos > last.pos)) {
       return Optional.empty();
     }
+    if (!needsRollCall(laneReports)) {
+      SourcePosition place = new SourcePosition(last.epoch, last.pos);
+      return Optional.of(new Target(place, last.commitMicros, needed, laneReports, Set.of()));
+    }
+    List<RollCall> calls = counted.stream().map(shard -> shard.rollCall).toList();
+    RollCall call = Collections.min(calls, Comparator.comparingLong(RollCall::pos));
+    Shard latest = Collections.max(counted, Comparator.comparingLong(shard -> shard.epochSeenPos));
+    if (call.pos() < latest.epochSeenPos) {
+      SourcePosition place = new SourcePosition(last.epoch, latest.epochSeenPos);
+      return Optional.of(
+          new Target(
+              place, latest.epochSeenMicros, needed, laneReports, names(laneReports.stream())));
+    }
+    SourcePosition place = new SourcePosition(last.epoch, call.pos());
     return Optional.of(
-        new Target(
-            new SourcePosition(last.epoch, last.pos), last.commitMicros, needed, laneReports));
+        new Target(place, call.commitMicros(), needed, laneReports, unsure(calls, laneReports)));
+  }
+
+  /**
+   * Whether a cut could pass for exact though a table is new, or has taken a dropped one's name.
+   */
+  private boolean needsRollCall(List<LaneReport> laneReports) {
+    return !selection.wantsEvents()
+        && (selection.tables().isEmpty() || laneReports.stream().anyMatch(LaneReport::isRetired));
+  }
+
+  private Set<String> unsure(List<RollCall> calls, List<LaneReport> laneReports) {
+    Set<String> unsure = new HashSet<>();
+    calls.forEach(call -> call.absent().stream().filter(selection::includes).forEach(unsure::add));
+    if (unsure.isEmpty() && calls.stream().anyMatch(RollCall::mayLackNames)) {
+      return names(laneReports.stream().filter(LaneReport::isRetired));
+    }
+    return unsure;
+  }
+
+  private static Set<String> names(Stream<LaneReport> laneReports) {
+    return laneReports.map(laneReport -> laneReport.id().table()).collect(Collectors.toSet());
   }
 
   /** A table that is not placed yet may turn up in any shard. */
   private Set<Integer> neededShards(List<LaneReport> laneReports) {
-    long placed =
-        laneReports.stream().map(laneReport -> laneReport.id().table()).distinct().count();
+    int placed = names(laneReports.stream()).size();
     return selection.tables().isEmpty() || placed < selection.tables().size()
         ? IntStream.range(0, shards.size()).boxed().collect(Collectors.toSet())
         : laneReports.stream()

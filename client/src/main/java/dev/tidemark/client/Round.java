@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 
@@ -15,10 +17,9 @@ import org.apache.kafka.common.TopicPartition;
 final class Round {
   private static final long BATCH_BYTES = 1 << 20;
 
-  /** A truncate that lets the early seq jump must come before the early record that does. */
   private static final Comparator<Head> ORDER =
-      Comparator.comparingLong((Head head) -> head.laneRecord.pos())
-          .thenComparing(head -> head.feed.early)
+      Comparator.comparing((Head head) -> head.laneRecord.place())
+          .thenComparingInt(Head::rank)
           .thenComparing(head -> head.feed.partition.topic())
           .thenComparingInt(head -> head.feed.partition.partition());
 
@@ -31,7 +32,21 @@ final class Round {
   /** Feeds whose next record is not fetched yet. It could be the earliest, so all wait for it. */
   private final List<Feed> starved;
 
-  private record Head(Feed feed, LaneRecord laneRecord) {}
+  /** Whether the partitions' ends have been asked for in a way that no stale broker misleads. */
+  private boolean endsConfirmed;
+
+  private final Set<Feed> searched = new HashSet<>();
+  private boolean awaitsEarly;
+
+  private record Head(Feed feed, LaneRecord laneRecord) {
+    /**
+     * An early record leads if it says which of the table's come before it. If not, it comes last,
+     * as a truncate that lets the early seq jump must come before the early record that does.
+     */
+    int rank() {
+      return !feed.early ? 1 : laneRecord.afterSeq() == LaneRecord.UNORDERED ? 2 : 0;
+    }
+  }
 
   Round(Target target, Selection selection, Feeds feeds, List<Feed> owing) {
     this.target = target;
@@ -44,18 +59,60 @@ final class Round {
   /** Adds about a batch of changes. Returns the cut if they are the last. */
   Optional<Cut> advance(List<Change> changes) {
     starved.removeIf(this::place);
+    awaitsEarly = false;
     long bytes = 0;
     while (isReady() && bytes < BATCH_BYTES) {
+      int from = changes.size();
       Head head = due.remove();
-      head.feed.take(head.laneRecord, changes);
-      bytes += head.laneRecord.bytes();
-      if (!place(head.feed)) {
-        starved.add(head.feed);
+      feeds.delivering(head.laneRecord.place());
+      Optional<Head> before = awaitedBy(head);
+      if (before.isPresent()) {
+        due.remove(before.get());
+        interleave(before.get(), head.feed, changes);
+        placeOrStarve(before.get().feed);
+      } else {
+        head.feed.take(head.laneRecord, Long.MAX_VALUE, changes);
       }
+      placeOrStarve(head.feed);
+      // An arrow record may open to a thousand times its size.
+      long opened = changes.subList(from, changes.size()).stream().mapToLong(Change::bytes).sum();
+      bytes += Math.max(opened, head.laneRecord.bytes());
     }
     return starved.isEmpty() && due.isEmpty()
         ? lookAhead().map(next -> cut(next, changes))
         : Optional.empty();
+  }
+
+  /** The head of the partition that has a record which must come before this early one. */
+  private Optional<Head> awaitedBy(Head head) {
+    Cursor lane = feeds.of(head.laneRecord.lane());
+    if (head.rank() != 0 || head.laneRecord.afterSeq() <= lane.delivered(false)) {
+      return Optional.empty();
+    }
+    return due.stream()
+        .filter(other -> other.feed.partition.equals(lane.laneReport.partition()))
+        .filter(other -> other.laneRecord.place().equals(head.laneRecord.place()))
+        .findAny();
+  }
+
+  /**
+   * Delivers what is next for the lane of a table's record. In a shared topic that may be another
+   * lane than the one at the head of early, as the two partitions order lanes differently.
+   */
+  private void interleave(Head table, Feed early, List<Change> changes) {
+    Cursor lane = feeds.of(table.laneRecord.lane());
+    SourcePosition place = table.laneRecord.place();
+    LaneRecord next = early.nextOf(lane);
+    if (next == null && lane.owes(true) && !early.hasAllAt(place)) {
+      early.mustGrow = true;
+      awaitsEarly = true;
+    } else if (next == null || !next.place().equals(place)) {
+      table.feed.take(table.laneRecord, Long.MAX_VALUE, changes);
+    } else if (next.afterSeq() > lane.delivered(false)) {
+      table.feed.take(table.laneRecord, next.afterSeq(), changes);
+    } else {
+      early.take(next, Long.MAX_VALUE, changes);
+    }
   }
 
   /**
@@ -79,18 +136,53 @@ final class Round {
 
   /** Whether it can go on without a fetch. */
   boolean isReady() {
-    return starved.isEmpty() && !due.isEmpty();
+    return starved.isEmpty() && !due.isEmpty() && !awaitsEarly;
+  }
+
+  /** Whether it waits for a partition that seems to end short of the records that were reported. */
+  boolean suspectsLoss() {
+    return !endsConfirmed
+        && starved.stream().anyMatch(feed -> feed.head() == null && feed.isFetched());
+  }
+
+  /** Takes the ends that are beyond doubt. */
+  void confirm(Map<TopicPartition, Long> ends) {
+    owing.forEach(feed -> feed.endsAt(ends.get(feed.partition)));
+    endsConfirmed = true;
+  }
+
+  /** Takes the ends that have fallen, which are in doubt like any others. */
+  void shorten(Map<TopicPartition, Long> ends) {
+    owing.forEach(feed -> feed.endsBy(ends.get(feed.partition)));
+    endsConfirmed = false;
+  }
+
+  private void placeOrStarve(Feed feed) {
+    if (!place(feed)) {
+      starved.add(feed);
+    }
   }
 
   /** Returns false if it takes a fetch to know whether the feed has more for this round. */
   private boolean place(Feed feed) {
     LaneRecord head = feed.head();
     if (head == null) {
-      return !feed.owes() || feed.isFetched();
+      return !feed.owes() || (feed.isFetched() && endsConfirmed && !beginsSearch(feed));
     }
     if (feed.isDue(head, target.place().pos())) {
+      if (feeds.of(head.lane()).lacksRecordsBefore(head) && beginsSearch(feed)) {
+        return false;
+      }
       due.add(new Head(feed, head));
     }
+    return true;
+  }
+
+  private boolean beginsSearch(Feed feed) {
+    if (feed.early || !searched.add(feed)) {
+      return false;
+    }
+    feeds.search(feed);
     return true;
   }
 
@@ -98,29 +190,34 @@ final class Round {
     long pos = target.place().pos();
     Map<String, List<Cursor>> lanes = new HashMap<>();
     selection.tables().forEach(table -> lanes.put(table, new ArrayList<>()));
+    target.unsure().forEach(table -> lanes.put(table, new ArrayList<>()));
     for (LaneReport laneReport : target.laneReports()) {
       Cursor cursor = feeds.of(laneReport.id());
       cursor.finish(pos, changes);
       lanes.computeIfAbsent(laneReport.id().table(), unused -> new ArrayList<>()).add(cursor);
     }
     Map<String, TablePosition> tables = new TreeMap<>();
-    lanes.forEach((table, cursors) -> tables.put(table, position(pos, cursors, next)));
+    lanes.forEach((table, cursors) ->
+        tables.put(table, position(pos, cursors, next, target.unsure().contains(table))));
     return new Cut(
         target.place().epoch(), pos, target.commitMicros(), Collections.unmodifiableMap(tables));
   }
 
   private static TablePosition position(
-      long pos, List<Cursor> lanes, Map<Cursor, LaneRecord> next) {
+      long pos, List<Cursor> lanes, Map<Cursor, LaneRecord> next, boolean unsure) {
     boolean allLanes = !lanes.isEmpty() && lanes.size() == lanes.get(0).laneReport.shards().size();
+    TablePosition.State state =
+        lanes.stream()
+            .map(lane -> lane.laneReport.stateAt(pos))
+            .min(Comparator.naturalOrder())
+            .orElse(TablePosition.State.ABSENT);
+    boolean unstarted = state == TablePosition.State.ABSENT || state == TablePosition.State.RETIRED;
     return new TablePosition(
         pos,
-        allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
-        lanes.stream()
-            .map(lane -> lane.laneReport.state())
-            .min(Comparator.naturalOrder())
-            .orElse(TablePosition.State.ABSENT),
+        !unsure && allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
+        unsure && unstarted ? TablePosition.State.PENDING : state,
         lanes.stream().flatMap(lane -> lane.schemaAt(pos).stream()).findFirst(),
         lanes.stream().mapToLong(Cursor::gapPos).filter(gapPos -> gapPos > 0).max(),
-        lanes.stream().flatMap(lane -> lane.laneReport.error().stream()).findFirst());
+        lanes.stream().flatMap(lane -> lane.error().stream()).findFirst());
   }
 }

@@ -5,12 +5,18 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Each lane's columns over time, from the schemas topic. */
 final class Schemas {
   private final Map<LaneId, Deque<Version>> newestFirst = new HashMap<>();
 
-  private record Version(long seq, Schema schema) {}
+  /** {@code earlySeq} is zero in a record from before 0.5.0. */
+  private record Version(long seq, long earlySeq, boolean readable, Schema schema) {
+    boolean hasBegun(long lastSeq, long pos) {
+      return seq <= lastSeq || (seq == lastSeq + 1 && schema.pos() <= pos);
+    }
+  }
 
   void add(byte[] value) {
     Json json = Json.versioned(value, "a schema");
@@ -28,26 +34,52 @@ final class Schemas {
     newestFirst
         .computeIfAbsent(
             new LaneId(schema.table(), (int) json.number("lane")), unused -> new ArrayDeque<>())
-        .addFirst(new Version(json.number("seq"), schema));
+        .addFirst(
+            new Version(
+                json.number("seq"),
+                json.has("early_seq") ? json.number("early_seq") : 0,
+                LaneReport.isReadable(json),
+                schema));
   }
 
   /** The schema at a position, for a lane whose last record up to there has this seq. */
   Optional<Schema> find(LaneId lane, long seq, long pos) {
-    for (Version version : newestFirst.getOrDefault(lane, new ArrayDeque<>(0))) {
-      if (version.seq <= seq || (version.seq == seq + 1 && version.schema.pos() <= pos)) {
-        return Optional.of(version.schema);
-      }
-    }
-    return Optional.empty();
+    return newest(lane, version -> version.hasBegun(seq, pos)).map(Version::schema);
   }
 
   /** The schema of one of the table's records. */
   Schema of(LaneId lane, long seq) {
-    return require(lane, find(lane, seq, -1));
+    return require(lane, version -> version.seq <= seq).schema;
   }
 
-  static Schema require(LaneId lane, Optional<Schema> found) {
-    return found.orElseThrow(
-        () -> new SubscriptionException("the schemas topic does not describe " + lane.table()));
+  /** The schema of an early record, which follows the table's record with this seq. */
+  Schema ofEarly(LaneRecord early, long seq) {
+    return require(
+            early.lane(),
+            version ->
+                version.earlySeq > 0
+                    ? version.earlySeq <= early.seq()
+                    : version.hasBegun(seq, early.pos()))
+        .schema;
+  }
+
+  /** False if the table had the debezium format at this record. */
+  boolean isReadable(LaneId lane, long seq) {
+    return require(lane, version -> version.seq <= seq).readable;
+  }
+
+  private Version require(LaneId lane, Predicate<Version> applies) {
+    return newest(lane, applies)
+        .orElseThrow(
+            () -> new SubscriptionException("the schemas topic does not describe " + lane.table()));
+  }
+
+  private Optional<Version> newest(LaneId lane, Predicate<Version> applies) {
+    for (Version version : newestFirst.getOrDefault(lane, new ArrayDeque<>(0))) {
+      if (applies.test(version)) {
+        return Optional.of(version);
+      }
+    }
+    return Optional.empty();
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,10 @@ public final class Subscription implements AutoCloseable {
   private static final int PATIENT_FETCHES = 64;
 
   private static final Duration ROUND_WAIT = Duration.ofMillis(100);
+  private static final Duration OPEN_WAIT = Duration.ofMinutes(2);
+
+  /** Below every position, but shows in a bookmark that the past has been passed over. */
+  private static final SourcePosition PAST_SKIPPED = new SourcePosition(-1, 0);
 
   private final Topics topics;
   private final Topics.Identity identity;
@@ -52,6 +57,10 @@ public final class Subscription implements AutoCloseable {
   /** Tables may have come and gone meanwhile, of which only the schemas topic tells. */
   private boolean missedReports = true;
 
+  /** Whether something was fetched since Kafka last confirmed that this is the same pipeline. */
+  private boolean unverified;
+
+  private @Nullable SourcePosition offered;
   private boolean announced;
   private int idleFetches;
   private @Nullable Round round;
@@ -79,6 +88,11 @@ public final class Subscription implements AutoCloseable {
     topics.read(fetchedTo);
     // An older report could call for records that a fresh copy has since made needless.
     awaited = topics.ends(progressPartitions);
+    if (selection.mode() == Selection.Mode.EVENTS_FROM_NOW
+        && reached.equals(SourcePosition.START)
+        && feeds.lanes().isEmpty()) {
+      skipPast();
+    }
   }
 
   /**
@@ -123,20 +137,58 @@ public final class Subscription implements AutoCloseable {
     topics.close();
   }
 
-  private Optional<Cut> advance(List<Change> changes) {
-    if (round == null && missedReports && hasAwaited()) {
+  /** The first poll may come when the present reports are long gone. */
+  private void skipPast() {
+    long start = System.nanoTime();
+    while (!hasReports() || !progressPartitions.stream().allMatch(this::isWholeOrEmpty)) {
+      if (System.nanoTime() - start > OPEN_WAIT.toNanos()) {
+        throw new TimeoutException("the pipeline's progress could not be read");
+      }
+      feeds.poll(ROUND_WAIT, receiver);
+    }
+    feeds.skip(progress.laneReports());
+    reached = PAST_SKIPPED;
+  }
+
+  private boolean isWholeOrEmpty(TopicPartition reports) {
+    return progress.isWhole(reports.partition()) || fetchedTo.getOrDefault(reports, 0L) == 0;
+  }
+
+  private boolean hasReports() {
+    if (missedReports && hasAwaited()) {
       awaited = topics.ends(schemaPartitions);
       missedReports = false;
     }
-    if (round == null && hasAwaited()) {
-      progress
-          .target()
-          .filter(target -> target.place().compareTo(reached) > (announced ? 0 : -1))
-          .ifPresent(this::begin);
+    return hasAwaited();
+  }
+
+  /** A pipeline that was destroyed and made again counts from 1, which would pass for resends. */
+  private void verify() {
+    if (unverified && !topics.identity().equals(identity)) {
+      throw new SubscriptionException(
+          "the pipeline was destroyed and made again; start with no bookmark and no rows");
+    }
+    unverified = false;
+  }
+
+  private void offer(Target target) {
+    if (!target.place().equals(offered)) {
+      verify();
+      offered = target.place();
+    }
+    if (target.place().compareTo(reached) > (announced ? 0 : -1)) {
+      begin(target);
+    }
+  }
+
+  private Optional<Cut> advance(List<Change> changes) {
+    if (round == null && hasReports()) {
+      progress.target().ifPresent(this::offer);
     }
     if (round == null || !hasAwaited()) {
       return Optional.empty();
     }
+    verify();
     Optional<Cut> cut = round.advance(changes);
     if (cut.isPresent()) {
       round = null;
@@ -149,8 +201,10 @@ public final class Subscription implements AutoCloseable {
   private void fetch(Duration left) {
     Duration wait = left;
     if (round != null) {
-      if (++idleFetches % PATIENT_FETCHES == 0) {
-        topics.ends(round.partitions()).forEach((where, end) -> feeds.of(where).endsBy(end));
+      if (round.suspectsLoss()) {
+        round.confirm(topics.confirmedEnds(round.partitions()));
+      } else if (++idleFetches % PATIENT_FETCHES == 0) {
+        round.shorten(topics.ends(round.partitions()));
       }
       wait = round.isReady() ? Duration.ZERO : Collections.min(List.of(left, ROUND_WAIT));
     }
@@ -166,7 +220,7 @@ public final class Subscription implements AutoCloseable {
     Map<TopicPartition, Long> ends = topics.ends(asked);
     awaited = new HashMap<>(ends);
     awaited.keySet().retainAll(described);
-    owing.forEach(feed -> feed.endsAt(ends.getOrDefault(feed.partition, 0L)));
+    owing.forEach(feed -> feed.endsAt(ends.get(feed.partition)));
     round = new Round(target, selection, feeds, owing);
     reached = target.place();
   }
@@ -186,6 +240,7 @@ public final class Subscription implements AutoCloseable {
     @Override
     public void records(
         TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+      unverified = true;
       if (fetchedTo.replace(partition, nextOffset) == null) {
         feeds.add(partition, records, nextOffset);
       } else if (progressPartitions.contains(partition)) {
@@ -206,6 +261,7 @@ public final class Subscription implements AutoCloseable {
 
     @Override
     public void trimmed(TopicPartition partition, long startOffset) {
+      unverified = true;
       if (fetchedTo.replace(partition, startOffset) == null) {
         feeds.of(partition).trimmed(startOffset);
       } else if (progressPartitions.contains(partition)) {

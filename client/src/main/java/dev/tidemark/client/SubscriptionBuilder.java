@@ -33,7 +33,9 @@ public final class SubscriptionBuilder {
     return this;
   }
 
-  /** As {@link #events}, but with no bookmark it passes over what has been emitted so far. */
+  /**
+   * As {@link #events}, but with no bookmark it passes over what was emitted before {@link #open}.
+   */
   public SubscriptionBuilder eventsFromNow() {
     mode = Selection.Mode.EVENTS_FROM_NOW;
     return this;

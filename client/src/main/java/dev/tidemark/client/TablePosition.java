@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  * @param schema absent until the table's capture has started
  * @param gapPos the end of the latest stretch of the source's log whose changes have no events. A
  *     repair brings their net effect.
- * @param error why the table has failed
+ * @param error why the table has failed, or why a retired one's rows were not delivered
  */
 public record TablePosition(
     long pos,
@@ -23,7 +23,8 @@ public record TablePosition(
     Optional<String> error) {
 
   /**
-   * The latest that the pipeline has said. Of a table's lanes, the one listed first here counts.
+   * The latest that the pipeline has said, but {@code RETIRED} only if it was so at the cut. Of a
+   * table's lanes, the one listed first here counts.
    */
   public enum State {
     FAILED,

@@ -5,6 +5,12 @@ import java.util.Set;
 
 /**
  * A place that these shards have all reached, and their latest reports, which may lie beyond it.
+ *
+ * @param unsure selected tables for which the reports may not speak at that place
  */
 record Target(
-    SourcePosition place, long commitMicros, Set<Integer> shards, List<LaneReport> laneReports) {}
+    SourcePosition place,
+    long commitMicros,
+    Set<Integer> shards,
+    List<LaneReport> laneReports,
+    Set<String> unsure) {}

@@ -26,8 +26,14 @@ interface Topics extends AutoCloseable {
   /** Adds partitions to those being read. */
   void read(Map<TopicPartition, Long> offsets);
 
-  /** The offsets after the last records, those of open transactions included. */
+  /**
+   * The offsets after the last records, those of open transactions included. A topic that is gone
+   * has none. A broker that has yet to learn that it was deposed gives one that is too low.
+   */
   Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions);
+
+  /** As {@link #ends}, but it takes seconds, so as not to go by a deposed broker. */
+  Map<TopicPartition, Long> confirmedEnds(Collection<TopicPartition> partitions);
 
   void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver);
 

@@ -110,7 +110,7 @@ final class FakePipeline {
         merged[shard] < end;
         merged[shard]++) {
       Commit commit = log.get(merged[shard]);
-      commit.steps.forEach(step -> own.forEach(lane -> emit(lane, step, commit.place.pos())));
+      commit.steps.forEach(step -> own.forEach(lane -> emit(lane, step, commit.place)));
     }
     SourcePosition reached = log.get(merged[shard] - 1).place;
     String laneReports =
@@ -185,13 +185,14 @@ final class FakePipeline {
                     table -> table, table -> rows.get(table).stream().sorted().toList())));
   }
 
-  private void emit(Lane lane, Step step, long pos) {
+  private void emit(Lane lane, Step step, SourcePosition at) {
+    long pos = at.pos();
     boolean truncate = step.op.equals("truncate");
     if (!lane.table.equals(step.table)
         || !(truncate || step.value % LANES.get(step.table).size() == lane.index)) {
       return;
     }
-    lane.seq += step.restore ? 1 + random.nextInt(2) * 1_000 : 1;
+    lane.seq += step.restore ? 1 + random.nextInt(2) * 1_000_000 : 1;
     lane.unreported = true;
     if (truncate) {
       lane.firstSeq = lane.seq + 1;
@@ -211,7 +212,17 @@ final class FakePipeline {
       topics.append(
           lane.partition,
           value,
-          Map.of("table", lane.table, "lane", lane.index, "seq", lane.seq, "pos", pos));
+          Map.of(
+              "table",
+              lane.table,
+              "lane",
+              lane.index,
+              "seq",
+              lane.seq,
+              "pos",
+              pos,
+              "epoch",
+              at.epoch()));
     }
   }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,15 +23,28 @@ final class FakeTopics {
   private final Random random;
   String id = "first";
 
+  /** Topics that were deleted for good. */
+  final Set<TopicPartition> gone = new HashSet<>();
+
+  /** The ends that a deposed broker gives. */
+  final Map<TopicPartition, Long> staleEnds = new HashMap<>();
+
+  /** Partitions from which no fetch returns. */
+  final Set<TopicPartition> stalled = new HashSet<>();
+
   FakeTopics(int shards, Random random) {
     this.shards = shards;
     this.random = random;
   }
 
   void append(TopicPartition partition, String value, Map<String, ?> headers) {
+    append(partition, value.getBytes(UTF_8), headers);
+  }
+
+  void append(TopicPartition partition, byte[] value, Map<String, ?> headers) {
     var record =
         new ConsumerRecord<byte[], byte[]>(
-            partition.topic(), partition.partition(), end(partition), null, value.getBytes(UTF_8));
+            partition.topic(), partition.partition(), end(partition), null, value);
     headers.forEach((name, text) -> record.headers().add(name, text.toString().getBytes(UTF_8)));
     log(partition).add(record);
   }
@@ -72,13 +86,25 @@ final class FakeTopics {
 
     @Override
     public Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
-      return partitions.stream().collect(Collectors.toMap(one -> one, FakeTopics.this::end));
+      Map<TopicPartition, Long> ends = confirmedEnds(partitions);
+      ends.replaceAll(staleEnds::getOrDefault);
+      return ends;
+    }
+
+    @Override
+    public Map<TopicPartition, Long> confirmedEnds(Collection<TopicPartition> partitions) {
+      return partitions.stream()
+          .filter(one -> !gone.contains(one))
+          .collect(Collectors.toMap(one -> one, FakeTopics.this::end));
     }
 
     @Override
     public void poll(Duration timeout, Set<TopicPartition> paused, Receiver receiver) {
       offsets.replaceAll((partition, offset) -> {
-        if (paused.contains(partition) || random.nextInt(3) == 0) {
+        if (paused.contains(partition)
+            || gone.contains(partition)
+            || stalled.contains(partition)
+            || random.nextInt(3) == 0) {
           return offset;
         }
         long start = starts.getOrDefault(partition, 0L);

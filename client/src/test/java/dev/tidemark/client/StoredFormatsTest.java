@@ -119,10 +119,12 @@ class StoredFormatsTest {
   }
 
   private static List<Change> open(byte[] value, long seq, long lastSeq) {
-    return new LaneRecord(LANE, 0, seq, lastSeq, 9, value).open(SCHEMA);
+    return new LaneRecord(
+            LANE, 0, seq, lastSeq, new SourcePosition(0, 9), LaneRecord.UNORDERED, value)
+        .open(SCHEMA);
   }
 
-  private static byte[] saved(String name) throws IOException {
+  static byte[] saved(String name) throws IOException {
     try (InputStream in = StoredFormatsTest.class.getResourceAsStream(name)) {
       return in.readAllBytes();
     }

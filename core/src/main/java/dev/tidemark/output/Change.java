@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param txid with {@code commitMicros}, zero if no source transaction is behind the record
  * @param origin null for a business event
+ * @param afterSeq only for an early change: the last record of the lane's own topic before it
  */
 public record Change(
     long seq,
@@ -17,7 +18,19 @@ public record Change(
     @Nullable Slice after,
     long txid,
     long commitMicros,
-    @Nullable Origin origin) {
+    @Nullable Origin origin,
+    @Nullable Long afterSeq) {
+
+  public Change(
+      long seq,
+      long pos,
+      @Nullable Slice before,
+      @Nullable Slice after,
+      long txid,
+      long commitMicros,
+      @Nullable Origin origin) {
+    this(seq, pos, before, after, txid, commitMicros, origin, null);
+  }
 
   /** Why a record that is no business event exists. */
   public enum Origin {
@@ -26,6 +39,10 @@ public record Change(
   }
 
   public Change withImages(@Nullable Slice newBefore, @Nullable Slice newAfter) {
-    return new Change(seq, pos, newBefore, newAfter, txid, commitMicros, origin);
+    return new Change(seq, pos, newBefore, newAfter, txid, commitMicros, origin, afterSeq);
+  }
+
+  public Change following(long tableSeq) {
+    return new Change(seq, pos, before, after, txid, commitMicros, origin, tableSeq);
   }
 }

@@ -34,6 +34,9 @@ public final class SchemaJson {
         .put("seq", seq)
         .put("pos", pos)
         .put("format", lowerCase(capture.settings().format()));
+    if (lane.earlySeq() > 0) {
+      json.put("early_seq", lane.earlySeq());
+    }
     if (lane.freshSeq() > 0) {
       json.put("fresh_seq", lane.freshSeq());
     }

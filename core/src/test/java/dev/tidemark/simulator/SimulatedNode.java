@@ -11,6 +11,7 @@ import dev.tidemark.cluster.Quotas;
 import dev.tidemark.cluster.coordinator.Brake;
 import dev.tidemark.cluster.coordinator.Heartbeats;
 import dev.tidemark.cluster.coordinator.IdleDetector;
+import dev.tidemark.cluster.coordinator.RollCaller;
 import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.Strain;
 import dev.tidemark.cluster.coordinator.tables.TableReconciler;
@@ -180,6 +181,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
                   coordinatorState,
                   strain,
                   new IdleDetector(pipeline, broker.shards.size()),
+                  new RollCaller(_ -> true, pipeline, broker.shards.size()),
                   () -> world.now() * 1_000_000);
           SourceGuard guard =
               new SourceGuard(

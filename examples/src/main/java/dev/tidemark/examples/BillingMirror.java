@@ -93,12 +93,21 @@ public final class BillingMirror {
       // An earlier run may have had tables that this one leaves behind.
       Sql.run(database, "DELETE FROM tidemark_mirror.tables");
     }
+    for (String name : List.copyOf(recordedExact.keySet())) {
+      TablePosition position = cut.tables().get(name);
+      if (position == null || !isRecorded(position)) {
+        recordedExact.remove(name);
+        Sql.run(database, "DELETE FROM tidemark_mirror.tables WHERE name = ?", name);
+      }
+    }
     for (Map.Entry<String, TablePosition> entry : cut.tables().entrySet()) {
       TablePosition position = entry.getValue();
       if (position.schema().isPresent()) {
         table(position.schema().get()).conform(position.schema().get());
       }
-      if (!Objects.equals(recordedExact.put(entry.getKey(), position.exact()), position.exact())) {
+      if (isRecorded(position)
+          && !Objects.equals(
+              recordedExact.put(entry.getKey(), position.exact()), position.exact())) {
         Sql.run(
             database,
             "INSERT INTO tidemark_mirror.tables VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET exact = excluded.exact",
@@ -117,6 +126,11 @@ public final class BillingMirror {
         cut.commitMicros(),
         bookmark.toBytes());
     database.commit();
+  }
+
+  /** A table that is no longer captured will never be exact, and takes nothing from the others. */
+  private static boolean isRecorded(TablePosition position) {
+    return position.state() != TablePosition.State.RETIRED;
   }
 
   private MirrorTable table(Schema schema) {

@@ -4,6 +4,7 @@ import dev.tidemark.cluster.CoordinatorState;
 import dev.tidemark.cluster.coordinator.Brake;
 import dev.tidemark.cluster.coordinator.Heartbeats;
 import dev.tidemark.cluster.coordinator.IdleDetector;
+import dev.tidemark.cluster.coordinator.RollCaller;
 import dev.tidemark.cluster.coordinator.SourceGuard;
 import dev.tidemark.cluster.coordinator.StandbyGuard;
 import dev.tidemark.cluster.coordinator.Strain;
@@ -88,8 +89,10 @@ final class CoordinatorRoles {
   private Run guard() {
     Session session = gate.connect(self);
     IdleDetector activity = new IdleDetector(pipeline.progress(), pipeline.shards());
+    RollCaller rollCaller =
+        new RollCaller(config::includes, pipeline.progress(), pipeline.shards());
     Heartbeats heartbeats =
-        new Heartbeats(session, coordinatorState, strain, activity, System::nanoTime);
+        new Heartbeats(session, coordinatorState, strain, activity, rollCaller, System::nanoTime);
     SourceGuard guard = new SourceGuard(session, coordinatorState, strain, brake, heartbeats);
     return new Run(guard::step, guard::close);
   }

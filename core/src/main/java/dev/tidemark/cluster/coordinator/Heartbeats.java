@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Writes the heartbeat marks. They move idle tables and the source's slot on, settle doubtful
- * commits and supply barriers. Close it once a step has thrown.
+ * commits, supply barriers and carry roll calls. Close it once a step has thrown.
  */
 public final class Heartbeats implements AutoCloseable {
   public static final long INTERVAL_MILLIS = 100;
@@ -25,6 +25,7 @@ public final class Heartbeats implements AutoCloseable {
   private final CoordinatorState coordinatorState;
   private final Strain strain;
   private final IdleDetector activity;
+  private final RollCaller rollCaller;
   private final LongSupplier nanoClock;
   private long since;
   private long nextIdleMillis = Long.MIN_VALUE;
@@ -35,7 +36,9 @@ public final class Heartbeats implements AutoCloseable {
       CoordinatorState coordinatorState,
       Strain strain,
       IdleDetector activity,
+      RollCaller rollCaller,
       LongSupplier nanoClock) {
+    this.rollCaller = rollCaller;
     this.activity = activity;
     this.session = session;
     this.coordinatorState = coordinatorState;
@@ -54,7 +57,8 @@ public final class Heartbeats implements AutoCloseable {
     if (since == 0) {
       session.protection().expireWhenIdle();
     }
-    byte[] mark = new Mark.Heartbeat(token, since).encode();
+    byte[] mark =
+        new Mark.Heartbeat(token, since, List.of(), rollCaller.call(session, nowMillis)).encode();
     long startNanos = nanoClock.getAsLong();
     since = session.mark(List.of(mark));
     strain.addCommit((nanoClock.getAsLong() - startNanos) / 1000);

@@ -74,6 +74,13 @@ final class EventContinuity {
     }
   }
 
+  /** The lane ends at {@code pos}, so no later start will announce what it has missed. */
+  void abandon(long pos) {
+    if (eventsTo < pos - 1) {
+      announce(eventsTo, pos);
+    }
+  }
+
   /** Every transaction that was open at the start has ended by {@code pos}. */
   void passBarrier(long pos) {
     if (phase == Phase.JOINING) {

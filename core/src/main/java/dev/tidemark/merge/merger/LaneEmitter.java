@@ -35,7 +35,7 @@ final class LaneEmitter {
     private final Change change;
 
     HeldChange(Lane lane, Change change) {
-      this.lane = lane;
+      this.lane = lane.inEpoch(shard.epoch);
       this.change = change;
     }
 
@@ -81,7 +81,8 @@ final class LaneEmitter {
 
   void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
     shard.emitted++;
-    shard.output.early(lane, inTransaction(++earlySeq, before, after, null));
+    shard.output.early(
+        lane.inEpoch(shard.epoch), inTransaction(++earlySeq, before, after, null).following(seq));
   }
 
   void rows(Lane lane, Segment rows, boolean repair) {
@@ -89,7 +90,8 @@ final class LaneEmitter {
     boolean counts = lane.capture().settings().format().hasCounts();
     long first = take(counts ? rows.entries() : rows.copies());
     long pos = shard.pos();
-    hold(ending -> shard.output.rows(lane, first, pos, rows, repair, ending));
+    Lane present = lane.inEpoch(shard.epoch);
+    hold(ending -> shard.output.rows(present, first, pos, rows, repair, ending));
   }
 
   /** {@code bySource} tells the source's own truncate from one that precedes a fresh copy. */
@@ -98,7 +100,7 @@ final class LaneEmitter {
         bySource
             ? inTransaction(take(1), null, null, null)
             : new Change(take(1), shard.pos(), null, null, 0, 0, Change.Origin.REPAIR);
-    hold(ending -> shard.output.change(lane, change, ending));
+    hold(new HeldChange(lane, change));
     emptied();
   }
 
@@ -110,7 +112,7 @@ final class LaneEmitter {
   /** A consumer must be able to find the schema of any record that it gets. */
   void schema(Lane lane) {
     shard.output.withhold();
-    shard.output.schema(lane, seq + 1, shard.pos());
+    shard.output.schema(lane.describingEarly(earlySeq + 1), seq + 1, shard.pos());
   }
 
   /**
@@ -139,7 +141,8 @@ final class LaneEmitter {
 
   /**
    * Moves seq past the next few, which stray records may bear, so that no consumer skips the next
-   * truncate. The step is small enough for a later {@link #jump} to clear it.
+   * truncate. The step is small enough for a later {@link #jump} to clear it. Consumers tell it
+   * from a loss by its size, which docs/formats.md gives.
    */
   void skipStrays() {
     seq += 100 * SEQS_PER_MILLI;

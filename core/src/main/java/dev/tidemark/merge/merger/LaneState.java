@@ -402,6 +402,9 @@ final class LaneState {
 
   /** What was emitted stays as it is. A complete copy keeps its generation; all else ends it. */
   void move(Transition transition) {
+    if (transition == Transition.RETIRE && state == TableState.FAILED) {
+      following.abandon(shard.pos());
+    }
     state = transition.from(state);
     generation = transition == Transition.COMPLETE ? generation : shard.pos();
     failure = null;

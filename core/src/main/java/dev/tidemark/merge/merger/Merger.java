@@ -36,6 +36,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final Lanes lanes;
   private final StagingFloor stagingFloor = new StagingFloor();
   private final List<LaneState> touched = new ArrayList<>();
+  private final RollCalls rollCalls = new RollCalls();
   private final TableEvents events;
   private @Nullable Entry merging;
   private boolean orphaned;
@@ -114,6 +115,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     switch (entry) {
       case Entry.Begin begin -> {
         shard.transaction = begin;
+        rollCalls.begin(begin);
         if (!refusals.isEmpty() && !replaying) {
           failRefused();
         }
@@ -238,7 +240,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       }
     }
     long commitMicros = shard.transaction.commitMicros();
-    return new ShardProgress(shard.index, shard.epoch, pos, commitMicros, changes, full, reported);
+    return new ShardProgress(
+        shard.index, shard.epoch, pos, commitMicros, changes, full, reported, rollCalls.latest());
   }
 
   /** What has happened to tables since the last call, other than in a replay. */
@@ -361,6 +364,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         }
       }
     }
+    if (heartbeat.absent() != null) {
+      rollCalls.take(heartbeat.token(), heartbeat.absent());
+    }
     for (Fingerprint now : heartbeat.fingerprints()) {
       apply(now.relation(), lane -> LaneLifecycle.inspected(lane, now));
     }
@@ -466,6 +472,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     release();
     stagingFloor.forget();
+    rollCalls.forget();
     damaged = true;
     eventful = true;
     reshaped = true;

@@ -36,6 +36,7 @@ public final class ProgressJson {
   private ProgressJson() {}
 
   public static byte[] encode(ShardProgress progress) {
+    RollCall rollCall = progress.rollCall();
     return JSON.writeValueAsBytes(
         new Report(
             VERSION,
@@ -45,6 +46,9 @@ public final class ProgressJson {
             progress.commitMicros(),
             progress.changes(),
             progress.full(),
+            rollCall == null
+                ? null
+                : new RollCallReport(rollCall.pos(), rollCall.commitMicros(), rollCall.absent()),
             progress.lanes().stream().map(LaneReport::of).toList()));
   }
 
@@ -82,7 +86,10 @@ public final class ProgressJson {
       long ts,
       long changes,
       boolean full,
+      @Nullable RollCallReport rollCall,
       List<LaneReport> lanes) {}
+
+  private record RollCallReport(long pos, long ts, List<String> absent) {}
 
   private record FrozenReport(long seq, long rows, String digest) {}
 

@@ -1,6 +1,7 @@
 package dev.tidemark.model.progress;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every lane of a shard has emitted all its records up to {@code pos}.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param commitMicros the source's time at {@code pos}
  * @param changes a running count of the source changes that the shard has merged
  * @param full whether {@code lanes} has every lane, or only those that differ from the last report
+ * @param rollCall for consumers alone, so null in a report that a node has read back
  */
 public record ShardProgress(
     int shard,
@@ -17,7 +19,19 @@ public record ShardProgress(
     long commitMicros,
     long changes,
     boolean full,
-    List<LaneProgress> lanes) {
+    List<LaneProgress> lanes,
+    @Nullable RollCall rollCall) {
+
+  public ShardProgress(
+      int shard,
+      int epoch,
+      long pos,
+      long commitMicros,
+      long changes,
+      boolean full,
+      List<LaneProgress> lanes) {
+    this(shard, epoch, pos, commitMicros, changes, full, lanes, null);
+  }
 
   /** Says nothing of any lane. */
   public static ShardProgress none(int shard) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The json format: one record per row, with a count. See docs/formats.md. */
 public final class JsonCodec implements Codec {
+  private static final Slice AFTER_SEQ = Slice.utf8("after_seq");
   private static final Slice SEQ = Slice.utf8("{\"seq\":");
   private static final Slice POS = Slice.utf8(",\"pos\":");
   private static final Slice OP = Slice.utf8(",\"op\":");
@@ -48,6 +49,11 @@ public final class JsonCodec implements Codec {
 
   @Override
   public void changes(List<Change> run, RecordFlags ending, RecordSink sink) {
+    // An early change is a run of its own.
+    Long afterSeq = run.size() == 1 ? run.getFirst().afterSeq() : null;
+    if (afterSeq != null) {
+      sink.header(AFTER_SEQ, afterSeq);
+    }
     Rows.of(run, ending, new Writer(sink)::write);
   }
 

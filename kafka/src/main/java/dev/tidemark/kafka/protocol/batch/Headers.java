@@ -10,6 +10,7 @@ public final class Headers {
   public static final Slice TABLE = Slice.utf8("table");
   static final Slice LANE = Slice.utf8("lane");
   private static final Slice FRESH_SEQ = Slice.utf8("fresh_seq");
+  private static final Slice EPOCH = Slice.utf8("epoch");
   public static final Slice SEQ = Slice.utf8("seq");
   public static final Slice POS = Slice.utf8("pos");
   static final Fixed NONE = new Fixed(Slice.utf8(""), 0);
@@ -30,6 +31,10 @@ public final class Headers {
     }
     if (lane.freshSeq() > 0) {
       write(out, FRESH_SEQ, lane.freshSeq());
+      count++;
+    }
+    if (lane.epoch() > 0) {
+      write(out, EPOCH, lane.epoch());
       count++;
     }
     return new Fixed(out.slice(), count);

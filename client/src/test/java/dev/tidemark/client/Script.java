@@ -1,0 +1,149 @@
+package dev.tidemark.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+
+/** One shard whose records and reports a test writes one by one, and a consumer of them. */
+final class Script {
+  static final TopicPartition EARLY = new TopicPartition("p.early", 0);
+
+  final FakeTopics topics = new FakeTopics(1, new Random(1));
+  final List<Change> changes = new ArrayList<>();
+  final List<Cut> cuts = new ArrayList<>();
+  Subscription subscription;
+  int largestBatch;
+  int epoch = 1;
+  long pos = 10;
+  boolean shared;
+
+  private final Map<String, Table> tables = new TreeMap<>();
+
+  final class Table {
+    final String name;
+    final TopicPartition partition;
+    String state = "live";
+    long seq;
+    long earlySeq;
+    long firstSeq = 1;
+
+    Table(String name) {
+      this.name = name;
+      partition = new TopicPartition(shared ? "p.tables" : "p." + name, 0);
+      describe("n", "json");
+    }
+
+    void describe(String column, String format) {
+      topics.append(
+          new TopicPartition("p.schemas", 0),
+          json(
+              "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
+              name, seq + 1, earlySeq + 1, pos, format, column),
+          Map.of());
+    }
+
+    void insert(long value) {
+      topics.append(partition, inserted(++seq, value), headers(seq));
+    }
+
+    void early(long value) {
+      Map<String, Object> headers = headers(++earlySeq);
+      headers.put("after_seq", seq);
+      topics.append(EARLY, inserted(earlySeq, value), headers);
+    }
+
+    /** As the pipeline does before it copies the table again. */
+    void truncate(long skippedSeqs) {
+      seq += skippedSeqs + 1;
+      firstSeq = seq + 1;
+      topics.append(
+          partition,
+          json("{'seq':%d,'pos':%d,'op':'truncate','count':1,'origin':'repair'}", seq, pos),
+          headers(seq));
+    }
+
+    Map<String, Object> headers(long id) {
+      return new HashMap<>(Map.of("table", name, "seq", id, "pos", pos, "epoch", epoch));
+    }
+
+    void loseReports() {
+      tables.remove(name);
+    }
+
+    private String inserted(long id, long value) {
+      return json("{'seq':%d,'pos':%d,'op':'insert','count':1,'after':{'n':%d}}", id, pos, value);
+    }
+
+    private String report() {
+      return json(
+          "{'table':'%s','lane':0,'topic':'%s','partition':0,'shards':[0],'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d}",
+          name, partition.topic(), state, firstSeq, seq, firstSeq, earlySeq);
+    }
+  }
+
+  Table table(String name) {
+    return tables.computeIfAbsent(name, Table::new);
+  }
+
+  /** Ends the present transaction. */
+  void report() {
+    report(pos);
+  }
+
+  void report(long rollCallPos, String... absent) {
+    topics.append(
+        new TopicPartition("p.progress", 0),
+        json(
+            "{'version':1,'epoch':%d,'pos':%d,'ts':0,'full':true,'roll_call':{'pos':%d,'ts':0,'absent':[%s]},'lanes':[%s]}",
+            epoch,
+            pos++,
+            rollCallPos,
+            List.of(absent).stream().map(name -> "'" + name + "'").collect(Collectors.joining(",")),
+            tables.values().stream().map(Table::report).collect(Collectors.joining(","))),
+        Map.of());
+  }
+
+  static SubscriptionBuilder wanted() {
+    return Subscription.to("p", Map.of());
+  }
+
+  void open(SubscriptionBuilder wanted) {
+    subscription = wanted.open(topics.connect());
+  }
+
+  void resume(SubscriptionBuilder wanted) {
+    open(wanted.resumeFrom(Bookmark.fromBytes(subscription.bookmark().toBytes())));
+  }
+
+  /** Polls far more often than it takes to fetch what there is. */
+  void drain() {
+    for (int poll = 0; poll < 300; poll++) {
+      Batch batch = subscription.poll(Duration.ZERO);
+      changes.addAll(batch.changes());
+      largestBatch = Math.max(largestBatch, batch.changes().size());
+      batch.cut().ifPresent(cuts::add);
+    }
+  }
+
+  /** Each change's value, and zero for a truncate. */
+  List<Long> values() {
+    return changes.stream()
+        .map(change -> change.after() == null ? 0L : (Long) change.after().get("n"))
+        .toList();
+  }
+
+  TablePosition position(String table) {
+    return cuts.getLast().tables().get(table);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static String json(String template, Object... values) {
+    return template.formatted(values).replace('\'', '"');
+  }
+}

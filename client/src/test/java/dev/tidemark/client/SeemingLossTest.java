@@ -1,0 +1,104 @@
+package dev.tidemark.client;
+
+import static dev.tidemark.client.Script.wanted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.client.Script.Table;
+import dev.tidemark.client.TablePosition.State;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What looks like a loss, and must not stop a consumer. */
+class SeemingLossTest {
+  private final Script script = new Script();
+
+  @Test
+  void aDeposedBrokersEndIsNoLoss() {
+    Table table = script.table("s.t");
+    table.insert(1);
+    script.report();
+    script.topics.staleEnds.put(table.partition, 0L);
+    script.topics.stalled.add(table.partition);
+    script.open(wanted().events());
+    script.drain();
+    assertThat(script.cuts).isEmpty();
+
+    script.topics.stalled.clear();
+    script.drain();
+    assertThat(script.values()).containsExactly(1L);
+  }
+
+  @Test
+  void aBookmarkTakesTheNewCopyInATopicThatWasMadeAgain() {
+    Table table = script.table("s.t");
+    LongStream.of(1, 2).forEach(table::insert);
+    script.report();
+    script.open(wanted());
+    script.drain();
+    script.topics.recreate(table.partition);
+    table.truncate(400_000);
+    LongStream.of(1, 2, 3).forEach(table::insert);
+    script.report();
+    script.resume(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(1L, 2L, 0L, 1L, 2L, 3L);
+    assertThat(script.cuts.getLast().isExact()).isTrue();
+  }
+
+  @Test
+  void aDroppedTablesTopicMayBeDeleted() {
+    Table table = script.table("s.t");
+    table.insert(1);
+    script.report();
+    script.open(wanted());
+    script.drain();
+    table.truncate(0);
+    table.state = "retired";
+    script.topics.gone.add(table.partition);
+    script.report();
+    script.resume(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(1L, 0L);
+    assertThat(script.position("s.t").state()).isEqualTo(State.RETIRED);
+  }
+
+  @Test
+  void aLaneWhoseReportsWereLostDoesNotBlockItsPartition() {
+    script.shared = true;
+    Table former = script.table("s.former");
+    former.insert(1);
+    former.loseReports();
+    script.table("s.t").insert(2);
+    script.report();
+    script.open(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(2L);
+  }
+
+  @Test
+  void aRetiredTablesRowsComeWholeOrNotAtAll() {
+    script.table("s.t").insert(1);
+    Table kept = script.table("s.kept");
+    script.pos = 500;
+    LongStream.of(2, 3).forEach(kept::insert);
+    kept.state = "retired";
+    script.epoch = 2;
+    script.pos = 20;
+    script.report();
+    script.open(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(1L, 2L, 3L);
+
+    script.changes.clear();
+    script.topics.trim(kept.partition, 1);
+    script.open(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(1L);
+    assertThat(script.position("s.kept").error()).isPresent();
+
+    script.open(wanted().tables(List.of("s.kept")));
+    assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
+  }
+}
