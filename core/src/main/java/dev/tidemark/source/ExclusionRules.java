@@ -60,14 +60,20 @@ public record ExclusionRules(
     return listed;
   }
 
-  /** Those that the table must have. Of a former name's, a column that was once found may go. */
+  /**
+   * Those that the table must have: its own list, or else what its former names list and it was
+   * never found with. A former name's list may since have been edited for another table.
+   */
   public Set<String> required(Withholding record, TableName name) {
+    Set<String> own = lists.apply(name);
+    if (!own.isEmpty()) {
+      return own;
+    }
     Set<String> required = listed(record, name);
     record.columns().stream()
         .map(Withheld::listedAs)
         .filter(Objects::nonNull)
         .forEach(required::remove);
-    required.addAll(lists.apply(name));
     return required;
   }
 

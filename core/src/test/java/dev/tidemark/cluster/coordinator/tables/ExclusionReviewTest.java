@@ -81,6 +81,17 @@ class ExclusionReviewTest {
   }
 
   @Test
+  void aTableWithAListOfItsOwnNeedNotHaveWhatItsFormerNameListsNow() {
+    String sections =
+        "'public.cards'.exclude_columns = ['cvv']\n'public.archive'.exclude_columns = ['pan']";
+    define("archive", "holder", "pan");
+    review(sections, true);
+
+    assertThat(config(sections).exclusionRules().required(world.withholdings().getFirst(), name))
+        .containsExactly("pan");
+  }
+
+  @Test
   void noTableStartsWithoutAColumnThatTheRecordLacks() {
     assertThat(review(CARDS, true, "pan_old")).isInstanceOf(Description.Dropped.class);
   }
@@ -99,14 +110,15 @@ class ExclusionReviewTest {
   }
 
   private Description review(String sections, boolean agreed, String... omitted) {
-    Config config =
-        Config.parse(
-            "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\n[tables]\n"
-                + sections);
     Shape shape = new Shape(name, RELATION, 1, List.of(), List.of(), List.of(), List.of(omitted));
     return new ExclusionReview(
-            world, config, world, agreed, List.of(new Listing(name, RELATION, 0, 0, 0)))
+            world, config(sections), world, agreed, List.of(new Listing(name, RELATION, 0, 0, 0)))
         .of(new Description.Usable(shape));
+  }
+
+  private static Config config(String sections) {
+    return Config.parse(
+        "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\n[tables]\n" + sections);
   }
 
   private List<String> withheld() {
