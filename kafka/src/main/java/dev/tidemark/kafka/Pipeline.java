@@ -21,6 +21,7 @@ import dev.tidemark.kafka.readback.KafkaOutputReader;
 import dev.tidemark.kafka.readback.KafkaProgress;
 import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.kafka.readback.SharedReads;
+import dev.tidemark.kafka.shard.Checkpoints;
 import dev.tidemark.kafka.shard.KafkaJournalWriter;
 import dev.tidemark.kafka.shard.KafkaShardLog;
 import dev.tidemark.kafka.shard.ShardMirror;
@@ -171,7 +172,9 @@ public final class Pipeline implements AutoCloseable {
    */
   public void restoreCatalog() {
     if (isCatalogLost()) {
-      new CatalogRecovery(topics).restore(catalog);
+      new CatalogRecovery(
+              topics, shard -> Checkpoints.routes(reads, names.partition(Topic.CHECKPOINTS, shard)))
+          .restore(catalog);
     }
   }
 

@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -139,6 +141,22 @@ class WentBackIT {
       assertThat(operator.tail("ledger")).isNotEmpty();
       operator.ok("verify");
     }
+  }
+
+  @Test
+  void theCatalogIsRebuiltFromTheCheckpointsIfProgressIsLostToo() throws Exception {
+    source.execute("INSERT INTO ledger VALUES (1)");
+    awaitConfirmation();
+    List<JsonNode> seen = operator.tail("ledger");
+    operator.cluster().nodes().forEach(JavaProcess::kill);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+      admin.deleteTopics(List.of("orders._catalog", "orders.progress")).all().get();
+    }
+    source.execute("INSERT INTO ledger VALUES (2)");
+    up();
+
+    assertThat(operator.tail("ledger")).hasSize(seen.size() + 1).containsAll(seen);
+    operator.ok("verify");
   }
 
   /** As the former life's coordinator would write it, for a table in the second shard. */

@@ -7,6 +7,7 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.shard.SavedRoutes;
 import dev.tidemark.merge.shard.ShardLog;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * journal topic, 16 bytes, and the caller's bytes: offsets mean nothing in a journal that has been
  * created anew.
  */
-final class Checkpoints {
+public final class Checkpoints {
   private static final int VERSION = 1;
 
   /**
@@ -51,6 +52,11 @@ final class Checkpoints {
 
   static void writeOffsets(BatchBuilder batch, Offsets offsets) {
     batch.add(OFFSETS, Slice.of(offsets.encode()));
+  }
+
+  /** Waits until any open transaction of the shard has ended, or has timed out. */
+  public static Optional<SavedRoutes> routes(CommittedReads reads, TopicPartition partition) {
+    return read(reads, partition).flatMap(found -> SavedRoutes.of(found.saved()));
   }
 
   /** Call only after fencing, as an open transaction would be waited for. */

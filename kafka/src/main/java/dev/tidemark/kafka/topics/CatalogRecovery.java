@@ -7,6 +7,7 @@ import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Topic;
+import dev.tidemark.merge.shard.SavedRoutes;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
@@ -15,25 +16,29 @@ import dev.tidemark.model.table.Tombstone;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds again where each table lives. A table that can have output was started by a mark, which
- * stays in the journal until the progress topic tells of it.
+ * stays in the journal until the progress topic and the shard's checkpoint tell of it.
  */
 public final class CatalogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
 
   private final Topics topics;
+  private final IntFunction<Optional<SavedRoutes>> checkpoints;
   private final Set<Route> routes = new LinkedHashSet<>();
   private final Set<Integer> fullyReported = new HashSet<>();
   private int epoch;
 
-  public CatalogRecovery(Topics topics) {
+  public CatalogRecovery(Topics topics, IntFunction<Optional<SavedRoutes>> checkpoints) {
+    this.checkpoints = checkpoints;
     this.topics = topics;
   }
 
@@ -45,13 +50,23 @@ public final class CatalogRecovery {
         DroppedTables.read(topics, _ -> true).values().stream()
             .map(dead -> dead.withRelations(List.of(0L)))
             .toList();
-    if (IntStream.range(0, topics.shards()).anyMatch(this::hasUnknownTables)) {
-      // A table that was placed anew could end up with two shards writing to its topic.
-      throw new PipelineException(
-          "Kafka has lost both the catalog and the progress topic's reports, so the output cannot be continued; use a new name");
-    }
+    IntStream.range(0, topics.shards())
+        .filter(this::hasUnknownTables)
+        .forEach(this::readCheckpoint);
     LOG.warn("The catalog has been lost; it is restored, and every table is repaired");
     catalog.restore(epoch, List.copyOf(routes), tombstones);
+  }
+
+  /** A table that was placed anew could end up with two shards writing to its topic. */
+  private void readCheckpoint(int shard) {
+    SavedRoutes saved =
+        checkpoints
+            .apply(shard)
+            .orElseThrow(() ->
+                new PipelineException(
+                    "Kafka has lost the catalog, the progress topic's reports and the checkpoints, so the output cannot be continued; use a new name"));
+    epoch = Math.max(epoch, saved.epoch());
+    routes.addAll(saved.routes());
   }
 
   private boolean hasUnknownTables(int shard) {
