@@ -25,6 +25,8 @@ import java.util.function.Predicate;
 
 /** Writes marks on the source's spare connection, and sees them through. */
 public final class Control implements AutoCloseable {
+  private static final int ATTEMPTS = 3;
+
   private final Config config;
   private final StatusReader reader;
   private final Source source;
@@ -45,14 +47,16 @@ public final class Control implements AutoCloseable {
   /** Pauses or resumes these tables, or all if there are no names. Returns which, in words. */
   public String setPaused(List<String> names, boolean paused, Duration timeout) {
     if (names.isEmpty()) {
-      apply(List.of(new Mark.PauseAll(paused)), timeout);
+      requireEffect(request(List.of(new Mark.PauseAll(paused)), timeout));
       return "all tables";
     }
     List<Placement> tables = tables(names);
-    apply(tables.stream().map(table -> new Mark.Pause(table, paused)).toList(), timeout);
-    if (!paused && tables.stream().anyMatch(table -> anyLane(table, LaneProgress::paused))) {
+    boolean done =
+        request(tables.stream().map(table -> new Mark.Pause(table, paused)).toList(), timeout);
+    if (!paused && !done) {
       throw new IllegalStateException("all copying is paused; run tidemark resume with no table");
     }
+    requireEffect(done);
     return Units.count(tables.size(), "table");
   }
 
@@ -63,11 +67,12 @@ public final class Control implements AutoCloseable {
     List<Placement> doubtful =
         tables.stream().filter(table -> !fresh && anyLane(table, needsFresh)).toList();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    apply(
-        tables.stream()
-            .map(table -> fresh ? new Mark.FreshCopy(table) : new Mark.Resnapshot(table))
-            .toList(),
-        timeout);
+    requireEffect(
+        request(
+            tables.stream()
+                .map(table -> fresh ? new Mark.FreshCopy(table) : new Mark.Resnapshot(table))
+                .toList(),
+            timeout));
     for (Placement table : doubtful) {
       while (anyLane(table, lane -> lane.state() != TableState.LIVE)
           && System.nanoTime() - deadlineNanos < 0) {
@@ -84,7 +89,34 @@ public final class Control implements AutoCloseable {
     return reader.pipeline().progress().lanes(table).stream().anyMatch(test);
   }
 
-  /** Writes the marks, and returns once every merger has committed their effect. */
+  /** Writes those marks again that were lost with the log. Returns whether all have had effect. */
+  private boolean request(List<? extends Mark> marks, Duration timeout) {
+    List<? extends Mark> left = marks;
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      RequestEffects before = effects();
+      apply(left, timeout);
+      RequestEffects after = effects();
+      left = left.stream().filter(mark -> after.lack(mark, before)).toList();
+      if (left.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private RequestEffects effects() {
+    binding(); // Without a pipeline there is no progress to wait for.
+    return new RequestEffects(pipeline().progress(), pipeline().shards());
+  }
+
+  private static void requireEffect(boolean done) {
+    if (!done) {
+      throw new IllegalStateException(
+          "the request has had no effect, as the source keeps losing its log or another command undoes it; see tidemark status");
+    }
+  }
+
+  /** Writes the marks, and returns once every merger is beyond them. */
   public void apply(List<? extends Mark> marks, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try (Session session = connect()) {
@@ -96,7 +128,7 @@ public final class Control implements AutoCloseable {
       throw new IllegalStateException(
           marks.isEmpty()
               ? "no node is running; start one"
-              : "no node is running; the request is in the source's log, and takes effect when one starts");
+              : "no node is running; the request is in the source's log, and takes effect when one starts, unless that reports a gap");
     }
     if (!catchUp(deadlineNanos)) {
       throw new IllegalStateException(
