@@ -43,7 +43,8 @@ final class RequestEffects {
   boolean lack(Mark mark, RequestEffects before) {
     return switch (mark) {
       case Mark.PauseAll all ->
-          lanes.values().stream().anyMatch(now -> now.lane().paused() != all.paused());
+          shards.stream().anyMatch(shard -> shard.paused() != all.paused())
+              || lanes.values().stream().anyMatch(now -> now.lane().paused() != all.paused());
       case Mark.Pause one ->
           anyLane(one.placement(), this, (_, now) -> now.lane().paused() != one.paused());
       case Mark.Resnapshot one -> anyLane(one.placement(), before, RequestEffects::staysFailed);

@@ -11,6 +11,7 @@ import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -55,9 +56,10 @@ class RequestsInAGapIT {
   private CommandResult runInAGap(String command, String... arguments) throws Exception {
     loseTheSlot();
     CompletableFuture<CommandResult> result;
-    try (Connection open = server.connect()) {
+    try (Connection open = server.connect();
+        Statement statement = open.createStatement()) {
       open.setAutoCommit(false);
-      open.createStatement().execute("SELECT txid_current()");
+      statement.execute("SELECT txid_current()");
       rig.startNodes();
       awaitStatement("pg_create_logical_replication_slot");
       result =
@@ -80,8 +82,9 @@ class RequestsInAGapIT {
   }
 
   private void awaitStatement(String part) {
-    String sql = "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ '%s'";
-    Programs.await("it waits in " + part, () -> server.query(sql.formatted(part)) != null);
+    String sql =
+        "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ '" + part + "'";
+    Programs.await("it waits in " + part, () -> server.query(sql) != null);
   }
 
   private LaneProgress lane() {

@@ -241,7 +241,15 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     }
     long commitMicros = shard.transaction.commitMicros();
     return new ShardProgress(
-        shard.index, shard.epoch, pos, commitMicros, changes, full, reported, rollCalls.latest());
+        shard.index,
+        shard.epoch,
+        pos,
+        commitMicros,
+        changes,
+        full,
+        reported,
+        shard.paused,
+        rollCalls.latest());
   }
 
   /** What has happened to tables since the last call, other than in a replay. */

@@ -42,7 +42,9 @@ public record MergerState(
         new Entry.Begin(last.pos(), 0, last.commitMicros()),
         last.changes(),
         0,
-        !last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused),
+        // Up to 0.4.0, only the lanes of a report told of it.
+        last.paused()
+            || (!last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused)),
         true,
         last.lanes().stream().map(lane -> salvaged(lane, soundPos)).toList());
   }

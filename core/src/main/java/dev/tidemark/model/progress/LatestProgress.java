@@ -52,7 +52,9 @@ public final class LatestProgress implements ProgressView {
             latest.commitMicros(),
             latest.changes(),
             true,
-            List.copyOf(known.lanes().values())));
+            List.copyOf(known.lanes().values()),
+            latest.paused(),
+            null));
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class ProgressJson {
             progress.commitMicros(),
             progress.changes(),
             progress.full(),
+            progress.paused(),
             rollCall == null
                 ? null
                 : new RollCallReport(rollCall.pos(), rollCall.commitMicros(), rollCall.absent()),
@@ -65,7 +66,9 @@ public final class ProgressJson {
           report.ts(),
           report.changes(),
           report.full(),
-          report.lanes().stream().map(LaneReport::toModel).toList());
+          report.lanes().stream().map(LaneReport::toModel).toList(),
+          report.paused(),
+          null);
     } catch (RuntimeException e) {
       throw new DamagedDataException("a progress record is not of version " + VERSION, e);
     }
@@ -86,6 +89,7 @@ public final class ProgressJson {
       long ts,
       long changes,
       boolean full,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @Nullable RollCallReport rollCall,
       List<LaneReport> lanes) {}
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitMicros the source's time at {@code pos}
  * @param changes a running count of the source changes that the shard has merged
  * @param full whether {@code lanes} has every lane, or only those that differ from the last report
+ * @param paused whether all copying is, that of future tables too
  * @param rollCall for consumers alone, so null in a report that a node has read back
  */
 public record ShardProgress(
@@ -20,6 +21,7 @@ public record ShardProgress(
     long changes,
     boolean full,
     List<LaneProgress> lanes,
+    boolean paused,
     @Nullable RollCall rollCall) {
 
   public ShardProgress(
@@ -30,7 +32,7 @@ public record ShardProgress(
       long changes,
       boolean full,
       List<LaneProgress> lanes) {
-    this(shard, epoch, pos, commitMicros, changes, full, lanes, null);
+    this(shard, epoch, pos, commitMicros, changes, full, lanes, false, null);
   }
 
   /** Says nothing of any lane. */
