@@ -50,7 +50,9 @@ final class Database {
       long txid,
       long confirmed,
       long confirmedByTail,
-      Timeline timeline) {}
+      Timeline timeline,
+      NavigableMap<Long, Integer> ancestry,
+      boolean hidesRestore) {}
 
   final World world;
   final World.Bell changed;
@@ -66,6 +68,12 @@ final class Database {
 
   /** The names that had a table before any table's start was reported. */
   private final Set<TableName> firstNames = new HashSet<>();
+
+  /** For the present history: which one made its commits above each position. */
+  private NavigableMap<Long, Integer> ancestry = new TreeMap<>(Map.of(0L, 0));
+
+  /** Whether its timeline has been gone over twice, and no tail has confirmed anything since. */
+  boolean hidesRestore;
 
   boolean anyStarted;
   String identity = "first";
@@ -132,6 +140,16 @@ final class Database {
         .computeIfAbsent(name, _ -> new TreeMap<>());
   }
 
+  /** As above, of all that the source has now. */
+  NavigableMap<Long, Write> presentWrites(TableName name) {
+    NavigableMap<Long, Write> all = new TreeMap<>();
+    ancestry.forEach((fromPos, history) -> {
+      all.tailMap(fromPos, false).clear();
+      all.putAll(writes(history, name).tailMap(fromPos, false));
+    });
+    return all;
+  }
+
   boolean isLate(TableName name) {
     return !firstNames.contains(name);
   }
@@ -166,7 +184,7 @@ final class Database {
   Backup backUp() {
     List<Relation> copies = relations.stream().map(Relation::copy).toList();
     return new Backup(
-        copies, List.copyOf(log.values()), pos, nextTxid, confirmed, confirmedByTail, timeline);
+        copies, List.copyOf(log.values()), pos, nextTxid, confirmed, confirmedByTail, timeline, new TreeMap<>(ancestry), hidesRestore);
   }
 
   /** About half of all backups stand for a standby that lagged, and is now promoted. */
@@ -181,12 +199,17 @@ final class Database {
     confirmed = backup.confirmed();
     confirmedByTail = backup.confirmedByTail();
     timeline = backup.timeline();
-    if (backup.txid() % 2 == 0) {
+    // With no slot, nothing tells the standby of such a server from one of the original.
+    boolean promoted = backup.txid() % 2 == 0 && !backup.hidesRestore();
+    hidesRestore = !promoted;
+    if (promoted) {
       world.count("promotion");
       Map<Integer, Long> forks = new HashMap<>(timeline.forks());
       forks.put(timeline.id(), pos);
       timeline = new Timeline(histories.size() + 1, forks);
     }
+    ancestry = new TreeMap<>(backup.ancestry());
+    ancestry.put(pos, histories.size());
     histories.add(new TreeMap<>());
     relations.forEach(relation -> recordTruth(relation.name));
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.follow.journal.Epochs;
+import java.util.Objects;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -28,6 +30,22 @@ final class EventOracle {
 
     /** Changes up to here are accounted for. Negative until the lane has started. */
     long settledPos = -1;
+
+    /** Where the lane's events began, and in which of its shard's epochs it was last reported. */
+    long firstPos;
+
+    int epoch;
+
+    Account copy() {
+      Account copy = new Account();
+      events.forEach((pos, halves) -> copy.events.put(pos, new ArrayList<>(halves)));
+      copy.gaps.addAll(gaps);
+      copy.progress = progress;
+      copy.settledPos = settledPos;
+      copy.firstPos = firstPos;
+      copy.epoch = epoch;
+      return copy;
+    }
   }
 
   private final World world;
@@ -62,13 +80,24 @@ final class EventOracle {
     }
   }
 
-  /** Positions say nothing once the source has been restored, so only the first history counts. */
+  /** Until a restore has been noticed, a report may be of either history. */
   void reported(ShardProgress report) {
     for (LaneProgress lane : report.lanes()) {
-      Account account = account(new Oracle.LaneId(lane.placement().table(), lane.lane()));
+      Oracle.LaneId id = new Oracle.LaneId(lane.placement().table(), lane.lane());
+      Account account = account(id);
+      boolean newGap = account.progress == null || !Objects.equals(account.progress.gap(), lane.gap());
+      if (account.progress != null && !Epochs.shareHistory(account.epoch, report.epoch())) {
+        // Positions begin anew. Events of the new epoch may have come ahead of this report.
+        NavigableMap<Long, Database.Write> writes = database.presentWrites(id.table());
+        account.events.replaceAll((at, told) -> without(told, without(told, own(writes.get(at), id, lane.placement().lanes()))));
+        account.gaps.clear();
+        account.firstPos = 0;
+        account.settledPos = Math.min(account.settledPos, 0);
+      }
+      account.epoch = report.epoch();
       account.progress = lane;
       database.anyStarted |= lane.generation() != 0;
-      if (lane.gap() != null && !account.gaps.contains(lane.gap())) {
+      if (lane.gap() != null && newGap) {
         account.gaps.add(lane.gap());
       }
       if (account.settledPos < 0 && lane.state() == TableState.FAILED && lane.settings() == null) {
@@ -78,6 +107,7 @@ final class EventOracle {
         boolean late = database.isLate(lane.placement().table());
         world.count(late ? "late start" : "start on time");
         account.settledPos = late ? 0 : lane.generation();
+        account.firstPos = account.settledPos;
       }
     }
     if (database.histories.size() == 1) {
@@ -90,6 +120,38 @@ final class EventOracle {
     }
   }
 
+  /**
+   * Once all is live again: outside the gaps of the last epoch, the events are just the changes
+   * that the source has now, whichever histories it has been through.
+   */
+  void healed(List<ShardProgress> reports) {
+    accounts.forEach((id, account) -> {
+      LaneProgress lane = account.progress;
+      if (lane != null && lane.state() == TableState.LIVE) {
+        long pos = reports.get(lane.placement().shards().get(id.lane())).pos();
+        account.settledPos = account.firstPos;
+        settle(id, account, pos);
+        NavigableMap<Long, Database.Write> writes = database.presentWrites(id.table());
+        account.events.forEach((at, told) -> {
+          List<Database.Half> happened = own(writes.get(at), id, lane.placement().lanes());
+          if (!without(told, happened).isEmpty() && !isInGap(account, at)) {
+            throw new AssertionError(
+                "the event of %s at %d was undone, and is in none of %s".formatted(id, at, account.gaps));
+          }
+        });
+      }
+    });
+  }
+
+  /** Returns what puts the accounts back to where they are now. */
+  Runnable backUp() {
+    return Backups.of(accounts, Account::copy);
+  }
+
+  private static boolean isInGap(Account account, long pos) {
+    return account.gaps.stream().anyMatch(gap -> gap.from() < pos && pos <= gap.to());
+  }
+
   private void settle(Oracle.LaneId id, Account account, long reportPos) {
     LaneProgress lane = account.progress;
     long pos = lane.eventsTo() == null ? reportPos : lane.eventsTo();
@@ -99,7 +161,7 @@ final class EventOracle {
     if (pos <= account.settledPos) {
       return;
     }
-    NavigableMap<Long, Database.Write> writes = database.writes(0, id.table());
+    NavigableMap<Long, Database.Write> writes = database.presentWrites(id.table());
     writes
         .subMap(account.settledPos, false, pos, true)
         .forEach((at, write) -> {
@@ -110,7 +172,7 @@ final class EventOracle {
           if (missing.isEmpty()) {
             return;
           }
-          if (account.gaps.stream().noneMatch(gap -> gap.from() < at && at <= gap.to())) {
+          if (!isInGap(account, at)) {
             throw new AssertionError(
                 "the change to %s at %d has no event, and is in none of %s: %s"
                     .formatted(id, at, account.gaps, lane));
@@ -125,6 +187,9 @@ final class EventOracle {
   }
 
   private static List<Database.Half> own(Database.Write write, Oracle.LaneId id, int lanes) {
+    if (write == null) {
+      return List.of();
+    }
     RowHasher hasher = new RowHasher(write.key());
     return write.halves().stream()
         .filter(half -> RowHasher.lane(hasher.hash(half.image()), lanes) == id.lane())

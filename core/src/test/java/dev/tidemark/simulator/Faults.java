@@ -43,7 +43,8 @@ final class Faults {
     RUN_OUT_OF_EPOCHS,
     EXPIRE_PRODUCER_ID,
     OUTPUT_GOES_BACK,
-    RENAME_OR_REFUSE
+    RENAME_OR_REFUSE,
+    RESTORE_KAFKA
   }
 
   private static final double SHARE_OF_KINDS = 0.25;
@@ -51,6 +52,7 @@ final class Faults {
   private static final Set<Kind> NEED_TRUNCATE =
       Set.of(
           Kind.RESTORE,
+          Kind.RESTORE_KAFKA,
           Kind.LOSE_JOURNAL,
           Kind.LOSE_STAGING,
           Kind.LOSE_OUTPUT,
@@ -64,6 +66,10 @@ final class Faults {
   private static final Set<Kind> LOSE_NOTE =
       Set.of(Kind.LOSE_CHECKPOINTS, Kind.LOSE_CHECKPOINTS_AND_JOURNAL);
 
+  /** Only the slot shows that Kafka has gone back, so these never meet that. */
+  private static final Set<Kind> LOSE_SLOT =
+      Set.of(Kind.RESTORE, Kind.LOG_EXPIRY, Kind.RENAME_OR_REFUSE);
+
   private final Simulation simulation;
   private final World world;
   private final Database database;
@@ -72,6 +78,8 @@ final class Faults {
   private final List<Kind> kinds = new ArrayList<>();
   private final int meanGapMillis;
   private Database.Backup backup;
+  private Runnable kafkaBackup;
+  private long kafkaBackupPos;
 
   Faults(Simulation simulation) {
     this.simulation = simulation;
@@ -124,6 +132,7 @@ final class Faults {
           withPlacement(placement -> mark(new Mark.Pause(placement, world.chance(0.5))));
       case STRAY_READ -> withPlacement(this::strayRead);
       case RESTORE -> restore();
+      case RESTORE_KAFKA -> restoreKafka();
       case LOSE_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
         broker.oracle.journalWasLost = true;
@@ -260,6 +269,28 @@ final class Faults {
     if (world.chance(0.3)) {
       database.expireLog();
     }
+  }
+
+  private void restoreKafka() {
+    if (kinds.stream().anyMatch(LOSE_SLOT::contains)) {
+      return;
+    }
+    if (kafkaBackup == null) {
+      // An earlier copy is as good as none, and the pipeline would start from nothing.
+      boolean begun = broker.shards.stream().allMatch(one -> one.report != null && one.report.epoch() > 0);
+      kafkaBackup = begun ? Backups.of(broker) : null;
+      kafkaBackupPos = database.pos;
+      return;
+    }
+    if (database.confirmedByTail <= kafkaBackupPos) {
+      // The slot shows nothing yet, and only an unbroken replay would make the same records again.
+      return;
+    }
+    world.count("Kafka restored");
+    inject(Kind.KILL_ALL);
+    kafkaBackup.run();
+    kafkaBackup = null;
+    broker.oracle.kafkaLostData = true;
   }
 
   private void strayRead(Placement placement) {

@@ -35,6 +35,17 @@ final class Oracle {
     boolean closed = true;
     LaneProgress progress;
 
+    /** How often a truncate has broken the order of positions. Each restore excuses one. */
+    int falls;
+
+    Mirror copy() {
+      Mirror copy = new Mirror();
+      records.forEach(copy::apply);
+      copy.progress = progress;
+      copy.falls = falls;
+      return copy;
+    }
+
     void apply(Sent sent) {
       OutputRow row = sent.row();
       records.add(sent);
@@ -99,15 +110,15 @@ final class Oracle {
     world.trace(sent);
     Mirror mirror = mirror(sent.id());
     boolean truncate = row.op() == Op.TRUNCATE;
-    boolean restored = database.histories.size() > 1;
+    boolean inOrder = mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos;
     boolean jump = truncate && row.seq() > mirror.seq + 1;
     require(row.seq() == mirror.seq + 1 || (truncate && row.seq() > mirror.seq), "seq: %s", sent);
     require(
-        (mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos)
-            || (truncate && restored)
+        inOrder
             // The rest of a transaction that was committed in part has been given up after a loss.
-            || (jump && row.pos() > mirror.pos && (restored || kafkaLostData))
-            || (jump && fallsWithinALostTail(sent, mirror)),
+            || (jump && row.pos() > mirror.pos && kafkaLostData)
+            || (jump && fallsWithinALostTail(sent, mirror))
+            || (truncate && ++mirror.falls < database.histories.size()),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
@@ -178,6 +189,25 @@ final class Oracle {
             id, mirror, lane.placement().lanes(), report.pos(), lane.state() == TableState.LIVE);
       }
     });
+  }
+
+  /** P2, once the faults are over and every table is live. */
+  void healed(List<ShardProgress> reports) {
+    events.healed(reports);
+  }
+
+  /**
+   * Returns what takes it back to the topics as they are now. It goes on knowing what each id has
+   * stood for, as a consumer would.
+   */
+  Runnable backUp() {
+    List<Runnable> steps =
+        List.of(
+            Backups.of(mirrors, Mirror::copy),
+            Backups.of(counted, Mirror::copy),
+            Backups.of(earlySeqs, seq -> seq),
+            events.backUp());
+    return () -> steps.forEach(Runnable::run);
   }
 
   /** The lane's first record that no report has counted, if there is one. */

@@ -82,6 +82,16 @@ final class OutputPartition {
     return new Lease.Replica(topicId, leader);
   }
 
+  /** Returns what puts it back to where it is now. */
+  Runnable backUp() {
+    Runnable records = log.backUp();
+    int savedId = topicId;
+    return () -> {
+      records.run();
+      topicId = savedId;
+    };
+  }
+
   /** As when producer ids expire. */
   void forgetEpochs(long afterMillis) {
     memories.values().removeIf(memory -> memory.learntAt() < world.now() - afterMillis);

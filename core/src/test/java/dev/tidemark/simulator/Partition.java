@@ -40,6 +40,17 @@ final class Partition<T> {
     return lost;
   }
 
+  /** Returns what puts it back to where it is now. */
+  Runnable backUp() {
+    List<T> saved = List.copyOf(records);
+    long savedStart = start;
+    return () -> {
+      records.clear();
+      records.addAll(saved);
+      start = savedStart;
+    };
+  }
+
   /** As when the topic is deleted and made again. */
   void recreate() {
     records.clear();

@@ -114,6 +114,7 @@ public final class Simulation {
                   database.pos,
                   broker.shards.stream().map(shard -> shard.report + " " + shard.lanes).toList()));
     }
+    broker.oracle.healed(broker.shards.stream().map(shard -> shard.report).toList());
   }
 
   private boolean isLive(long calmMicros) {

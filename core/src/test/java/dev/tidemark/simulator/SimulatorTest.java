@@ -28,6 +28,7 @@ class SimulatorTest {
           "early",
           "fenced",
           "gap",
+          "Kafka restored",
           "late start",
           "refused before its start",
           "lease waited out",

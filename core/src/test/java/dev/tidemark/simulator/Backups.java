@@ -1,0 +1,62 @@
+package dev.tidemark.simulator;
+
+import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.model.progress.ShardProgress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Copies of the simulated Kafka's disk. Each is what puts it back, and is good for one use. */
+final class Backups {
+  private Backups() {}
+
+  static Runnable of(Broker broker) {
+    Catalog.Binding binding = broker.binding;
+    List<Catalog.Route> routes = List.copyOf(broker.routes);
+    List<Runnable> steps = new ArrayList<>();
+    steps.add(broker.oracle.backUp());
+    steps.add(of(broker.tombstones, tombstone -> tombstone));
+    steps.add(of(broker.expiredRecords, count -> count));
+    broker.shards.forEach(shard -> steps.add(of(shard)));
+    return () -> {
+      broker.binding = binding;
+      broker.routes.clear();
+      broker.routes.addAll(routes);
+      steps.forEach(Runnable::run);
+    };
+  }
+
+  static <K, V> Runnable of(Map<K, V> map, UnaryOperator<V> copy) {
+    Map<K, V> saved = new LinkedHashMap<>();
+    map.forEach((key, value) -> saved.put(key, copy.apply(value)));
+    return () -> {
+      map.clear();
+      map.putAll(saved);
+    };
+  }
+
+  private static Runnable of(Broker.Topics shard) {
+    ShardProgress report = shard.report;
+    byte[] state = shard.state;
+    byte[] place = shard.place;
+    byte[] offsets = shard.offsets;
+    List<Runnable> steps = new ArrayList<>();
+    List.of(shard.journal, shard.staging, shard.runs, shard.windows)
+        .forEach(partition -> steps.add(partition.backUp()));
+    shard.output.values().forEach(partition -> steps.add(partition.backUp()));
+    steps.add(of(shard.output, partition -> partition));
+    steps.add(of(shard.lanes, lane -> lane));
+    steps.add(of(shard.lastRecords, last -> last));
+    return () -> {
+      shard.report = report;
+      shard.state = state;
+      shard.place = place;
+      shard.offsets = offsets;
+      shard.owner++;
+      shard.output.values().forEach(OutputPartition::emptyAndMove);
+      steps.forEach(Runnable::run);
+    };
+  }
+}
