@@ -184,7 +184,15 @@ final class Database {
   Backup backUp() {
     List<Relation> copies = relations.stream().map(Relation::copy).toList();
     return new Backup(
-        copies, List.copyOf(log.values()), pos, nextTxid, confirmed, confirmedByTail, timeline, new TreeMap<>(ancestry), hidesRestore);
+        copies,
+        List.copyOf(log.values()),
+        pos,
+        nextTxid,
+        confirmed,
+        confirmedByTail,
+        timeline,
+        new TreeMap<>(ancestry),
+        hidesRestore);
   }
 
   /** About half of all backups stand for a standby that lagged, and is now promoted. */

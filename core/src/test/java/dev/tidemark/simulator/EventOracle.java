@@ -1,7 +1,6 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.follow.journal.Epochs;
-import java.util.Objects;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 
 /**
  * Checks the events of P2: each is a change to the table that had that name at the time, and each
@@ -85,11 +85,13 @@ final class EventOracle {
     for (LaneProgress lane : report.lanes()) {
       Oracle.LaneId id = new Oracle.LaneId(lane.placement().table(), lane.lane());
       Account account = account(id);
-      boolean newGap = account.progress == null || !Objects.equals(account.progress.gap(), lane.gap());
+      boolean newGap =
+          account.progress == null || !Objects.equals(account.progress.gap(), lane.gap());
       if (account.progress != null && !Epochs.shareHistory(account.epoch, report.epoch())) {
         // Positions begin anew. Events of the new epoch may have come ahead of this report.
         NavigableMap<Long, Database.Write> writes = database.presentWrites(id.table());
-        account.events.replaceAll((at, told) -> without(told, without(told, own(writes.get(at), id, lane.placement().lanes()))));
+        account.events.replaceAll((at, told) ->
+            without(told, without(told, own(writes.get(at), id, lane.placement().lanes()))));
         account.gaps.clear();
         account.firstPos = 0;
         account.settledPos = Math.min(account.settledPos, 0);
@@ -136,7 +138,8 @@ final class EventOracle {
           List<Database.Half> happened = own(writes.get(at), id, lane.placement().lanes());
           if (!without(told, happened).isEmpty() && !isInGap(account, at)) {
             throw new AssertionError(
-                "the event of %s at %d was undone, and is in none of %s".formatted(id, at, account.gaps));
+                "the event of %s at %d was undone, and is in none of %s"
+                    .formatted(id, at, account.gaps));
           }
         });
       }

@@ -277,7 +277,8 @@ final class Faults {
     }
     if (kafkaBackup == null) {
       // An earlier copy is as good as none, and the pipeline would start from nothing.
-      boolean begun = broker.shards.stream().allMatch(one -> one.report != null && one.report.epoch() > 0);
+      boolean begun =
+          broker.shards.stream().allMatch(one -> one.report != null && one.report.epoch() > 0);
       kafkaBackup = begun ? Backups.of(broker) : null;
       kafkaBackupPos = database.pos;
       return;

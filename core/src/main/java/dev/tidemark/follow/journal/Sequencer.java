@@ -124,18 +124,18 @@ public final class Sequencer {
     boolean restarts = lineage.epoch() > epoch;
     boolean lost = Cursor.after(lineage.journaledPos()).compareTo(cursor) > 0;
     long resumePos = Math.max(batch.from().pos(), restarts || lost ? lineage.openedPos() : 0);
-    if (!restarts && Cursor.after(batch.floor()).compareTo(cursor) <= 0) {
-      return false;
-    }
-    if (lost && epoch != 0) {
+    boolean forgotten = Cursor.after(batch.floor()).compareTo(cursor) > 0;
+    if (lost && epoch != 0 && (restarts || forgotten)) {
       listener.journalLost(epoch);
     }
     if (restarts) {
       listener.restart(lineage.epoch(), resumePos);
-    } else {
+    } else if (forgotten) {
       long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
       long forkPos = lineage.forkPos();
       listener.gap(forkPos == 0 ? reached : Math.min(reached, forkPos), resumePos);
+    } else {
+      return false;
     }
     epoch = lineage.epoch();
     cursor = Cursor.after(resumePos);
