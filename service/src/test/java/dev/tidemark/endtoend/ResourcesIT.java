@@ -12,6 +12,7 @@ import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import dev.tidemark.testing.TopicAccess;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,25 @@ class ResourcesIT {
       rig.startNodes();
       rig.watch().awaitCaughtUp();
       assertThat(rig.watch().shards()).hasSize(2);
+    }
+  }
+
+  /** In JSON, each control character takes six bytes, so these rows stay just within the limit. */
+  @Test
+  @KnownIssue("a row that grows as it is encoded can exhaust a small heap")
+  void rowsWithinTheLimitEndNoNode() {
+    try (Rig rig = withRows(small(), "SELECT 0 AS id, ''::text AS note")) {
+      // The launcher's collector, which has less room for large arrays than the rig's.
+      String options = "-XX:+UseParallelGC -XX:NewRatio=7";
+      rig.nodes().getFirst().setEnvironment(Map.of("JAVA_TOOL_OPTIONS", options));
+      rig.startNodes();
+      rig.assertExact();
+
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      for (int id = 1; id <= 3; id++) {
+        server.execute("INSERT INTO t VALUES (%d, repeat(chr(1), 15 << 20))".formatted(id));
+        rig.watch().awaitCaughtUp();
+      }
     }
   }
 
