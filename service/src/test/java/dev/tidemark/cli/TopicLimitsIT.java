@@ -48,6 +48,10 @@ class TopicLimitsIT extends OnGuardedKafka {
         INSERT INTO denied VALUES (0);
         UPDATE many SET phone = md5(phone) WHERE id < 50000
         """);
+    // The whole shard shows the denial for as long as it waits for that to pass.
+    Programs.await(
+        "each has failed by itself",
+        () -> victims.stream().allMatch(table -> await(table, "failed").contains("resnapshot")));
     assertThat(await("large", "failed")).contains("max.message.bytes", "resnapshot");
     assertThat(await("keyless", "failed")).contains("cleanup.policy");
     assertThat(await("denied", "failed")).contains("denied to this Kafka user");
