@@ -8,6 +8,7 @@ class DefaultsTest {
   private static final String LEAST =
       """
       name = "p"
+      kafka.bootstrap = "localhost:9092"
       source.url = "postgresql://u@localhost/d"
       """;
 
