@@ -25,6 +25,9 @@ final class EventOracle {
     /** For each position, the halves that have come. */
     final Map<Long, List<Database.Half>> events = new HashMap<>();
 
+    /** Those from before the first report of this epoch, which may be of either history. */
+    final Map<Long, List<Database.Half>> unsure = new HashMap<>();
+
     final List<LaneProgress.Gap> gaps = new ArrayList<>();
     LaneProgress progress;
 
@@ -39,6 +42,7 @@ final class EventOracle {
     Account copy() {
       Account copy = new Account();
       events.forEach((pos, halves) -> copy.events.put(pos, new ArrayList<>(halves)));
+      copy.unsure.putAll(unsure);
       copy.gaps.addAll(gaps);
       copy.progress = progress;
       copy.settledPos = settledPos;
@@ -89,9 +93,10 @@ final class EventOracle {
           account.progress == null || !Objects.equals(account.progress.gap(), lane.gap());
       if (account.progress != null && !Epochs.shareHistory(account.epoch, report.epoch())) {
         // Positions begin anew. Events of the new epoch may have come ahead of this report.
-        NavigableMap<Long, Database.Write> writes = database.presentWrites(id.table());
-        account.events.replaceAll((at, told) ->
-            without(told, without(told, own(writes.get(at), id, lane.placement().lanes()))));
+        account.unsure.clear();
+        account.unsure.putAll(account.events);
+        account.events.clear();
+        newGap |= lane.gap() != null && lane.gap().from() == 0;
         account.gaps.clear();
         account.firstPos = 0;
         account.settledPos = Math.min(account.settledPos, 0);
@@ -172,7 +177,7 @@ final class EventOracle {
               without(
                   own(write, id, lane.placement().lanes()),
                   account.events.getOrDefault(at, List.of()));
-          if (missing.isEmpty()) {
+          if (without(missing, account.unsure.getOrDefault(at, List.of())).isEmpty()) {
             return;
           }
           if (!isInGap(account, at)) {

@@ -86,9 +86,12 @@ final class OutputPartition {
   Runnable backUp() {
     Runnable records = log.backUp();
     int savedId = topicId;
+    Set<Oracle.LaneId> savedHoles = Set.copyOf(holes);
     return () -> {
       records.run();
       topicId = savedId;
+      holes.clear();
+      holes.addAll(savedHoles);
     };
   }
 

@@ -202,7 +202,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.epoch = epoch;
     orphaned = true;
     replayable = false;
+    // A record that is held back may have been sent once with other flags, so it is dropped.
+    Output output = shard.output;
+    shard.output = output.muted();
     interrupt(Math.max(0, shard.pos() - 1), shard.pos(), LaneState.Damage.LOST);
+    shard.output = output;
   }
 
   /** Has the tables fail before they emit again what was refused. */

@@ -47,6 +47,16 @@ class OtherHistoryTest {
   }
 
   @Test
+  void aRecordThatMayOnceHaveHadASuccessorIsNotSentAsTheLast() {
+    table.goLive();
+    shard.insertWithoutCommit("held");
+    relayFrom(500, 1, 500);
+    passTheRelaysStart();
+
+    assertThat(table.values()).containsExactly("truncate");
+  }
+
+  @Test
   void aSlotThatWasMadeBeyondTheJournalIsOnlyAGap() {
     table.goLive();
     shard.insert("kept");
