@@ -62,6 +62,8 @@ sed -i /max_read_mb_s/d config.toml
 "$new" status --config config.toml --wait-live 600 | sed -n 1p
 "$new" verify --config config.toml
 
+# kcat finds no end in a topic that is being written to.
+"$new" down --dir run --keep-broker
 starts=$(kcat -C -q -e -b "$kafka" -t upgraded.progress |
   grep -oE '"table":"[^"]*"|"generation":[0-9]+' | paste - - | grep -v ':0$' | sort -u | cut -f 1)
 echo "$(uniq <<<"$starts" | wc -l) tables, $(wc -l <<<"$starts") starts"
