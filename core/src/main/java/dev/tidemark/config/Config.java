@@ -204,7 +204,7 @@ public record Config(
   /**
    * A table for which the file has no {@code on_drop} keeps what its {@code lanes} have. A
    * partition is often detached just before it is dropped, and its parent's section then no longer
-   * reaches it.
+   * reaches it. Lanes also keep the way in which they write keys, as consumers hold rows by those.
    */
   public Settings settings(TableName name, List<TableName> parents, List<LaneProgress> lanes) {
     Table table = table(name);
@@ -219,7 +219,8 @@ public record Config(
         debezium && table.compact(),
         keepOnDrop
             .of(name, parents)
-            .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop)));
+            .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop)),
+        debezium && lanes.stream().noneMatch(LaneProgress::hasFormerKeys) ? this.name : null);
   }
 
   public ExclusionRules exclusionRules() {

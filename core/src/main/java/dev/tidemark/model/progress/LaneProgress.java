@@ -63,6 +63,10 @@ public record LaneProgress(
         || (keepsOnDrop() && !requireNonNull(settings).format().hasTruncate() && seq > 0);
   }
 
+  public boolean hasFormerKeys() {
+    return settings != null && settings.hasFormerKeys();
+  }
+
   public boolean keepsOnDrop() {
     return settings != null && settings.keepOnDrop();
   }

@@ -138,6 +138,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean decimalStrings,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean compact,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepOnDrop,
+      @Nullable String pipeline,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<ParentReport> parents) {
 
     static LaneReport of(LaneProgress lane) {
@@ -184,6 +185,7 @@ public final class ProgressJson {
           settings != null && settings.decimalStrings(),
           settings != null && settings.compact(),
           settings != null && settings.keepOnDrop(),
+          settings == null ? null : settings.pipeline(),
           placement.parents().stream()
               .map(one -> new ParentReport(one.schema(), one.table()))
               .toList());
@@ -212,7 +214,8 @@ public final class ProgressJson {
                   tombstones,
                   decimalStrings,
                   compact,
-                  keepOnDrop),
+                  keepOnDrop,
+ pipeline),
           generation,
           seq,
           earlySeq,

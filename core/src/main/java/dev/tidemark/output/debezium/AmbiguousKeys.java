@@ -3,6 +3,7 @@ package dev.tidemark.output.debezium;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
 import dev.tidemark.output.json.JsonText;
@@ -15,6 +16,7 @@ import java.util.regex.Pattern;
  * the source's text as a further member of the key, so every other key stays as Debezium has it.
  */
 final class AmbiguousKeys {
+  private static final String BITS = "bit varying";
   private static final Pattern LEADING_ZERO = Pattern.compile("0");
   private static final Pattern INFINITE = Pattern.compile("-?Infinity");
 
@@ -25,13 +27,13 @@ final class AmbiguousKeys {
 
   private final List<Suspect> suspects = new ArrayList<>();
 
-  AmbiguousKeys(Shape shape, boolean decimalStrings) {
-    for (int index : shape.key()) {
+  AmbiguousKeys(Shape shape, Settings settings) {
+    for (int index : settings.hasFormerKeys() ? List.<Integer>of() : shape.key()) {
       Column column = shape.columns().get(index);
       Pattern beginning =
-          switch (column.type().replaceFirst("\\(\\d+\\)", "")) {
-            case "bit varying" -> LEADING_ZERO;
-            case "numeric" -> decimalStrings ? null : INFINITE;
+          switch (typeOf(column)) {
+            case BITS -> LEADING_ZERO;
+            case "numeric" -> settings.decimalStrings() ? null : INFINITE;
             case "timestamp without time zone" -> LAST_YEARS;
             default -> null;
           };
@@ -40,6 +42,19 @@ final class AmbiguousKeys {
         suspects.add(new Suspect(index, beginning, member));
       }
     }
+  }
+
+  /** Half of all strings of bits are among those values. Those of other types are extremes. */
+  static boolean areUsualIn(Shape shape) {
+    return shape.key().stream().anyMatch(index -> typeOf(shape.columns().get(index)).equals(BITS));
+  }
+
+  boolean isEmpty() {
+    return suspects.isEmpty();
+  }
+
+  private static String typeOf(Column column) {
+    return column.type().replaceFirst("\\(\\d+\\)", "");
   }
 
   /** {@code out} ends with the key's object. */

@@ -66,7 +66,7 @@ public final class DebeziumCodec implements Codec {
     values = encodings.stream().map(Encoding::value).toList();
     row = JsonObjects.ofAll(shape, values);
     key = new JsonObjects(shape, shape.key(), values);
-    ambiguousKeys = new AmbiguousKeys(shape, settings.decimalStrings());
+    ambiguousKeys = new AmbiguousKeys(shape, settings);
     compacted = capture.isCompacted();
     tombstones = compacted || (settings.tombstones() && !key.isEmpty());
     schemas = new ConnectSchemas(capture, encodings);
@@ -83,9 +83,9 @@ public final class DebeziumCodec implements Codec {
                     JsonText.quote(capture.name().table())));
   }
 
-  /** A pipeline's name has no dot, and begins each of its topics. */
+  /** Releases before 0.5.0 took the topic's first word for the name. */
   static String pipelineOf(Capture capture) {
-    return capture.placement().topic().replaceFirst("\\..*", "");
+    return Objects.requireNonNullElse(capture.settings().pipeline(), capture.placement().topic().replaceFirst("\\..*", ""));
   }
 
   @Override
@@ -114,6 +114,19 @@ public final class DebeziumCodec implements Codec {
   public static boolean haveSameKeys(Capture one, Capture other) {
     return one.settings().decimalStrings() == other.settings().decimalStrings()
         && new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
+  }
+
+  /** Whether only one writes as releases before 0.5.0 did, and that can show in a record. */
+  public static boolean differByRelease(Capture one, Capture other) {
+    return one.settings().hasFormerKeys() != other.settings().hasFormerKeys()
+        && !(pipelineOf(one).equals(pipelineOf(other))
+            && new AmbiguousKeys(one.shape(), one.settings()).isEmpty()
+            && new AmbiguousKeys(other.shape(), other.settings()).isEmpty());
+  }
+
+  /** Whether ordinary rows of this shape could share a Kafka key in releases before 0.5.0. */
+  public static boolean hadSharedKeys(Shape shape) {
+    return AmbiguousKeys.areUsualIn(shape);
   }
 
   /** Whether {@code decimal_strings} decides how any of its columns is written. */

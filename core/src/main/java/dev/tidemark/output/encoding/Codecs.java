@@ -22,6 +22,7 @@ public final class Codecs {
   /** Whether a row that was emitted under {@code old} would look otherwise under {@code next}. */
   public static boolean changesValues(Capture old, Capture next) {
     return old.settings().format() != next.settings().format()
+        || DebeziumCodec.differByRelease(old, next)
         || (old.settings().decimalStrings() != next.settings().decimalStrings()
             && DebeziumCodec.hasDecimals(old.shape()));
   }

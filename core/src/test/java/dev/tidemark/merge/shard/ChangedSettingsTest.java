@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
@@ -44,6 +45,20 @@ class ChangedSettingsTest {
 
     assertThat(shard.lane().retracting()).isFalse();
     assertThat(shard.lane().settings().decimalStrings()).isTrue();
+  }
+
+  @Test
+  void rowsAreDeletedUnderTheirFormerKeysBeforeTheyGetNewOnes() {
+    Settings former = new Settings(Format.DEBEZIUM, false, false, false, false);
+    List<Column> bits = List.of(Samples.column("c", "bit varying"));
+    table.capture = capture(PLACEMENT, former, bits, List.of(0));
+    table.goLive();
+    shard.insert("01");
+    table.start(capture(PLACEMENT, former.withPipeline("p"), bits, List.of(0)), true);
+    shard.settle();
+
+    assertThat(shard.lane().retracting()).isTrue();
+    assertThat(shard.lane().settings()).isEqualTo(former);
   }
 
   @Test

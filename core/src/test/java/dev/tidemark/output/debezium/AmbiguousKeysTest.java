@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AmbiguousKeysTest {
+  private static final Settings FORMER = new Settings(Format.DEBEZIUM, false, false, false, false);
+
   @ParameterizedTest
   @CsvSource({
     "bit varying, 1;01;001;0;00;",
@@ -30,11 +32,21 @@ class AmbiguousKeysTest {
     assertThat(key("bit varying", "01")).isEqualTo("{\"k\":\"AQ==\",\"__text_k\":\"01\"}");
   }
 
+  @Test
+  void aTableThatAnEarlierReleaseBeganKeepsItsKeys() {
+    assertThat(key(FORMER, "bit varying", "01")).isEqualTo("{\"k\":\"AQ==\"}");
+    assertThat(key(FORMER, "numeric", "Infinity")).isEqualTo("{\"k\":null}");
+  }
+
   private static String key(String type, String value) {
+    return key(FORMER.withPipeline("p"), type, value);
+  }
+
+  private static String key(Settings settings, String type, String value) {
     var capture =
         Samples.capture(
             Samples.placement("p", "t", 0),
-            new Settings(Format.DEBEZIUM, false, false, false, false),
+            settings,
             List.of(Samples.column("k", type)),
             List.of(0));
     return new DebeziumCodec(capture).keys().apply(Samples.image(value)).text();

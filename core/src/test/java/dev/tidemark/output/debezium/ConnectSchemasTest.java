@@ -2,7 +2,6 @@ package dev.tidemark.output.debezium;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -21,7 +20,7 @@ class ConnectSchemasTest {
   private static final Capture CAPTURE =
       Samples.capture(
           Samples.placement("p", "t", 0).withTopic("cdc.p.t"),
-          new Settings(Format.DEBEZIUM, false, true, false, false),
+          new Settings(Format.DEBEZIUM, false, true, false, false).withPipeline("p"),
           List.of(required("id"), required("paid")),
           List.of(0));
 
@@ -36,7 +35,6 @@ class ConnectSchemasTest {
   }
 
   @Test
-  @KnownIssue("source.name is the topic's first word, not the pipeline's name")
   void theSourceIsNamedAfterThePipelineWhateverTheTopic() {
     assertThat(update(Samples.image("1", "a")).at("/payload/source/name").asString())
         .isEqualTo("p");

@@ -6,8 +6,10 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.debezium.DebeziumCodec;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.TableException;
 import java.util.ArrayList;
@@ -82,7 +84,11 @@ final class MarkChooser {
   }
 
   private Decision accept(PendingTable table, Shape shape, int epoch) {
+    Settings settings = config.settings(table.name(), table.listing().parents(), table.lanes());
+    // The start has the rows deleted under their former keys, and then copied under new ones.
+    boolean rekeys = settings.hasFormerKeys() && DebeziumCodec.hadSharedKeys(shape);
     if (table.need() == RequiredAction.AUDIT
+        && !rekeys
         && table.lanes().stream().allMatch(lane -> lane.layout() == shape.layout())) {
       auditedLayouts.put(table.name(), shape.layout());
       suspicions.remove(table.name());
@@ -102,7 +108,7 @@ final class MarkChooser {
         new Capture(
             shape,
             table.placement(),
-            config.settings(table.name(), table.listing().parents(), table.lanes()),
+            rekeys ? settings.withPipeline(config.name()) : settings,
             chunkColumns);
     Mark start =
         new Mark.Start(

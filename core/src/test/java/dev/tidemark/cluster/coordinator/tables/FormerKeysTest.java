@@ -1,0 +1,59 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.Samples;
+import dev.tidemark.source.Description;
+import dev.tidemark.source.Session.Listing;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the coordinator does about a debezium table that 0.4.0 began. */
+class FormerKeysTest {
+  private static final Settings FORMER = new Settings(Format.DEBEZIUM, false, false, false, false);
+  private static final Config CONFIG =
+      Config.parse(
+          """
+          name = 'p'
+          kafka.bootstrap = 'k:1'
+          source.url = 'store://s:1'
+          output.format = 'debezium'
+          """);
+
+  @Test
+  void aTableKeyedByBitsIsStartedWithNewKeys() {
+    assertThat(markFor("bit varying(8)"))
+        .isInstanceOfSatisfying(
+            Mark.Start.class,
+            start -> assertThat(start.capture().settings()).isEqualTo(FORMER.withPipeline("p")));
+  }
+
+  @Test
+  void anyOtherGoesOnAsItIs() {
+    assertThat(markFor("numeric")).isNull();
+    assertThat(markFor("bigint")).isNull();
+  }
+
+  private static Mark markFor(String keyType) {
+    Capture capture =
+        Samples.capture(
+            Samples.placement("p", "t", 0), FORMER, List.of(Samples.column("k", keyType)), List.of(0));
+    Listing listing = new Listing(capture.name(), capture.shape().relation(), 1, 1, 0);
+    List<LaneProgress> lanes = List.of(Samples.live(capture, 1));
+    RequiredAction need =
+        RequiredAction.of(listing, lanes, CONFIG.settings(capture.name(), List.of(), lanes));
+    PendingTable table = new PendingTable(listing, capture.placement(), lanes, need);
+    MarkChooser chooser = new MarkChooser(CONFIG, _ -> true);
+    Description description = new Description.Usable(capture.shape());
+    ExclusionGuard exclusions = ExclusionGuard.among(CONFIG, List.of(listing));
+    // A difference counts at the second look.
+    chooser.choose(table, description, 1, exclusions);
+    return chooser.choose(table, description, 1, exclusions).mark();
+  }
+}
