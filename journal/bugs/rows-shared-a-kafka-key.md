@@ -10,6 +10,6 @@
 
 **Turned down.** Adding the types to that list. It would stop every compacted table with a `numeric` key at the upgrade, for a value that hardly any has.
 
-**Cost.** The keys of such rows change with the upgrade, so the changelog has a step for them. A sink that reads only the key's schema still sees equal values, as it does with Debezium.
+**Cost.** A sink that reads only the key's schema still sees equal values, as it does with Debezium. For tables that exist, see [the upgrade](upgrade-stranded-keys.md).
 
 **Test.** `AmbiguousKeysTest`.

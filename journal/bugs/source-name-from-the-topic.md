@@ -1,10 +1,11 @@
-# `source.name` is the topic's first word (open)
+# `source.name` was the topic's first word
 
 **Found by** an outside tester of the clients.
 
-**Cause.** A start mark does not carry the pipeline's name, so the codec takes it from the topic. That is wrong for a `topic` that does not begin with `{name}.`.
+**Cause.** A start mark did not carry the pipeline's name, so the codec took it from the topic. That is wrong for a `topic` that does not begin with `{name}.`.
 
-**Not tried yet.** The name is also part of the key's schema, and a repair checks it when it reads records back. So it cannot change for a table that has output, and the partitions in one topic must agree. It would have to be
-fixed for each new pipeline, in the catalog.
+**Fix.** The settings in the mark carry the name.
 
-**Test.** `ConnectSchemasTest.theSourceIsNamedAfterThePipelineWhateverTheTopic`, marked as a known issue.
+**Cost.** A table that 0.4.0 began keeps the old name, as that is part of its keys' schema, and a repair checks it when it reads records back.
+
+**Test.** `ConnectSchemasTest.theSourceIsNamedAfterThePipelineWhateverTheTopic`.

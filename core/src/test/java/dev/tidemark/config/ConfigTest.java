@@ -89,7 +89,8 @@ class ConfigTest {
                 exclude_columns = ["phone"]
                 """);
     assertThat(config.settings(SCANS))
-        .isEqualTo(new Settings(Format.DEBEZIUM, true, false, true, false).withPipeline(config.name()));
+        .isEqualTo(
+            new Settings(Format.DEBEZIUM, true, false, true, false).withPipeline(config.name()));
     assertThat(config.table(SCANS).partitions()).isEqualTo(4);
     assertThat(config.table(SCANS).chunkColumn()).contains("depot_id");
     assertThat(config.sourceOptions().excludedColumns().apply(SCANS)).containsExactly("phone");

@@ -215,7 +215,7 @@ public final class ProgressJson {
                   decimalStrings,
                   compact,
                   keepOnDrop,
- pipeline),
+                  pipeline),
           generation,
           seq,
           earlySeq,

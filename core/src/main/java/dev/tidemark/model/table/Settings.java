@@ -38,11 +38,27 @@ public record Settings(
       boolean decimalStrings,
       boolean compact,
       boolean keepOnDrop) {
-    this(format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, compact, keepOnDrop, null);
+    this(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        keepOnDrop,
+        null);
   }
 
   public Settings withPipeline(String name) {
-    return new Settings(format, stopOnSchemaChange, debeziumSchemas, tombstones, decimalStrings, compact, keepOnDrop, name);
+    return new Settings(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        keepOnDrop,
+        name);
   }
 
   /** Whether it writes debezium records as releases before 0.5.0 did. */

@@ -85,7 +85,8 @@ public final class DebeziumCodec implements Codec {
 
   /** Releases before 0.5.0 took the topic's first word for the name. */
   static String pipelineOf(Capture capture) {
-    return Objects.requireNonNullElse(capture.settings().pipeline(), capture.placement().topic().replaceFirst("\\..*", ""));
+    return Objects.requireNonNullElse(
+        capture.settings().pipeline(), capture.placement().topic().replaceFirst("\\..*", ""));
   }
 
   @Override

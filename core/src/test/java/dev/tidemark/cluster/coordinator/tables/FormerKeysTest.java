@@ -43,7 +43,10 @@ class FormerKeysTest {
   private static Mark markFor(String keyType) {
     Capture capture =
         Samples.capture(
-            Samples.placement("p", "t", 0), FORMER, List.of(Samples.column("k", keyType)), List.of(0));
+            Samples.placement("p", "t", 0),
+            FORMER,
+            List.of(Samples.column("k", keyType)),
+            List.of(0));
     Listing listing = new Listing(capture.name(), capture.shape().relation(), 1, 1, 0);
     List<LaneProgress> lanes = List.of(Samples.live(capture, 1));
     RequiredAction need =
