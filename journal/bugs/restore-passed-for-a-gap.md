@@ -8,11 +8,11 @@
 
 **Fix.** A restarted source continues the epoch only if it sends the journal's last transaction again, descends from its timeline, or still has the slot that a relay confirmed. In the last case the gap begins at that position. The verdict is kept in the binding, as the old slot is then replaced. A new epoch's gap begins at 0.
 
-**Turned down.** A record in the database of how far each run had come would tell those two apart, but needs a write with every heartbeat, and is still in doubt after the last one.
+**Turned down.** Taking the database's record of confirmations for proof. A recent backup has nearly the same.
 
 **Cost.** A slot that is dropped by hand, together with a restart of the server, now costs a `truncate`. A slot or log that is lost alone still costs a gap.
 
 **Test.** `RestoreDetectorTest` and `OtherHistoryTest`. The simulator now checks events across restores.
 
-**Still open.** The simulator found that a stand-alone backup which runs past the old position, and is then promoted before any relay has seen it, has the timelines of a failover that lost nothing.
-Without a slot only such a record would tell them apart. The repair makes the rows right, but the gap begins too late. `WentBackIT.aRestoreIsNoticedThroughALaterPromotion` shows it.
+**A second case,** which the simulator found: a stand-alone backup that runs past the old position and is then promoted has the timelines of a failover that lost nothing, so the gap began too late.
+It now begins at [the last confirmation that the database knows of](replaced-slot-was-forgotten.md). `WentBackIT.aRestoreIsNoticedThroughALaterPromotion` shows it.

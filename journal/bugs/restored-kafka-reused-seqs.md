@@ -12,10 +12,11 @@ Each batch carries that position. A merger whose cursor lies below it treats the
 **Turned down.** A truncate for every slot beyond the journal would punish a lost slot. Judging in the relay fails, as a shard's last batch can be a late one of a replaced relay.
 A first version sent a record that was held back inside a transaction as the last at its position. The simulator found that consumers could have had it with other flags, so it is now dropped.
 
-**Cost.** Journal batches have version 4. A `debezium` table needs `resnapshot --fresh` after such a restore. The slot is the only witness: if it is dropped too, or the source is restored as well, the loss goes unnoticed. The test store has no such mark on its cursors.
+**Cost.** Journal batches have version 4. A `debezium` table needs `resnapshot --fresh` after such a restore. The source is the only witness: if it is restored as well, the loss goes unnoticed. The test store has no such mark on its cursors.
 
 **Test.** `OtherHistoryTest`, `WentBackIT` and the simulator.
 
-**Still open.** With the slot gone, the nodes see just what a lost slot alone gives. A record of the journal's position in a table of the source could tell the two apart, and has not been tried.
-The simulator also found that a copy of Kafka which is younger than the last confirmation leaves no sign. The same records are then made again, unless the catalog or the journal is lost as well.
-`WentBackIT.norDoesOneWhoseSlotIsGone` shows the first.
+**With the slot gone too,** [its copy in the database](replaced-slot-was-forgotten.md) is the witness. `WentBackIT.norDoesOneWhoseSlotIsGone` shows that.
+
+**What leaves no sign.** The simulator found that a copy of Kafka which is younger than the last confirmation does not. The same records are then made again, unless the catalog, the journal or the slot is lost as well.
+If the slot is dropped by hand, the last confirmation that counts is the last that a heartbeat saw.

@@ -7,8 +7,8 @@
 **Cause.** Only two errors were known to last. But PostgreSQL cannot decode changes from before the move, nor by a slot whose catalog rows were vacuumed
 while its server was a standby.
 
-**Fix.** `LastingErrors` takes any error to last if it ends three tails in a row after the same commit. The slot is then replaced, which is a gap and a repair.
-Errors that come from the server's state never count: lost connections, cancels, deadlocks, locks, and a lack of memory or disk.
+**Fix.** `LastingErrors` takes an error about something that the catalog lacked to last, if it ends three tails in a row after the same commit. The slot is then replaced, which is a gap and a repair.
+A first version [took passing errors for lasting ones](passing-error-dropped-the-slot.md).
 
 **Cost.** The gap reaches to the present, although only part of that log may be unreadable. See [the largest changes](large-changes-have-no-event.md).
 

@@ -16,6 +16,14 @@ public interface LogTail extends AutoCloseable {
     return 0;
   }
 
+  /**
+   * An earlier tail confirmed this much of this copy's log, and perhaps more. A restored backup has
+   * such a position too, so unlike {@link #confirmedBefore} it does not vouch for the source.
+   */
+  default long confirmedAtLeast() {
+    return confirmedBefore();
+  }
+
   /** Where the log ended when the tail opened: at or above every position ever delivered. */
   long end();
 

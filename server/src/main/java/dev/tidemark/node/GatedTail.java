@@ -22,6 +22,11 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   }
 
   @Override
+  public long confirmedAtLeast() {
+    return tail.confirmedAtLeast();
+  }
+
+  @Override
   public String server() {
     return tail.server();
   }

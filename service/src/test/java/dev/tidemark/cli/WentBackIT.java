@@ -2,7 +2,6 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.local.JavaProcess;
@@ -57,7 +56,6 @@ class WentBackIT {
   }
 
   @Test
-  @KnownIssue("a restore of Kafka goes unnoticed if the slot is dropped too")
   void norDoesOneWhoseSlotIsGone() {
     restoreKafka(() ->
         source.execute(
@@ -66,8 +64,28 @@ class WentBackIT {
   }
 
   @Test
-  @KnownIssue(
-      "a restored backup that is promoted before any relay has seen it passes for a failover")
+  void norDoesOneWhoseLostSlotWasReplacedByARelayThatDied() {
+    restoreKafka(this::loseTheSlotAndARelay);
+  }
+
+  @Test
+  void aLostSlotVouchesForARestartedSourceThoughTheRelayThatReplacedItDied() {
+    source.execute("INSERT INTO ledger VALUES (1)");
+    awaitConfirmation();
+    operator.ok("down");
+    source.restart();
+    source.execute("INSERT INTO ledger VALUES (2)");
+    loseTheSlotAndARelay();
+    up();
+
+    assertThat(operator.tail("ledger"))
+        .extracting(record -> record.get("op").asString())
+        .hasSize(3)
+        .doesNotContain("truncate");
+    operator.ok("verify");
+  }
+
+  @Test
   void aRestoreIsNoticedThroughALaterPromotion() throws IOException {
     Path backup = directory.resolve("backup");
     source.stop();
@@ -91,6 +109,18 @@ class WentBackIT {
     up();
 
     assertThat(operator.status().at("/tables/0/gap/from").asLong()).isLessThan(undonePos);
+  }
+
+  private void loseTheSlotAndARelay() {
+    source.execute("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()");
+    Programs.await(
+        "the slot is lost",
+        () -> {
+          source.execute("SELECT txid_current(), pg_switch_wal()", "CHECKPOINT");
+          return "lost".equals(source.query("SELECT wal_status FROM pg_replication_slots"));
+        });
+    source.execute("ALTER SYSTEM RESET max_slot_wal_keep_size", "SELECT pg_reload_conf()");
+    Sources.open(Config.parse(toml(2))).tail("relay").close();
   }
 
   private void restoreKafka(Runnable meanwhile) {

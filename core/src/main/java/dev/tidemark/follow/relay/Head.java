@@ -2,6 +2,7 @@ package dev.tidemark.follow.relay;
 
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.source.LogTail;
+import java.util.stream.LongStream;
 
 /**
  * A shard's furthest transaction, and what its last batch says of the source's run. A batch that
@@ -53,8 +54,8 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
         pos,
         stamp,
         tail.timeline().id(),
-        doubtPos != 0 ? doubtPos : forkPos(tail),
+        LongStream.of(doubtPos, forkPos(tail)).filter(from -> from != 0).min().orElse(0),
         tail.end(),
-        tail.confirmedBefore());
+        tail.confirmedAtLeast());
   }
 }

@@ -31,9 +31,9 @@ import java.util.function.IntFunction;
  * newer batches cannot make the source look short.
  *
  * <p>If a restarted source cannot send those transactions again, only two things vouch for it: a
- * timeline that descends from the journal's, or its record of what a relay confirmed. The gap then
- * begins no later than that record. With neither, it looks just like a restored backup, and is
- * taken for one.
+ * timeline that descends from the journal's, or its slot. The gap then begins no later than the
+ * last confirmation that it knows of, since a backup can be promoted too. With neither, it looks
+ * just like a restored backup, and is taken for one.
  *
  * <p>A failover that lost commits is told apart by its timeline, which says where the two logs
  * part. Positions may not fall within an epoch, so the new log is passed over up to the journal's
@@ -104,7 +104,7 @@ final class RestoreDetector {
     if (binding.boot() == tail.boot()) {
       provedPos = binding.provedPos();
     } else if (!heads.stream().allMatch(head -> isProved(head, tail))) {
-      provedPos = tail.confirmedBefore();
+      provedPos = tail.confirmedAtLeast();
     }
     // An unknown binding means that the catalog was lost and rebuilt, so it may lack routes, and
     // a table's changes would be dropped without a trace. A new epoch has every table repaired.
@@ -131,6 +131,7 @@ final class RestoreDetector {
     }
     return binding.boot() == tail.boot()
         || isProved(head, tail)
+        || head.isAncestorOf(tail)
         || (!head.equals(Head.NONE) && tail.confirmedBefore() != 0);
   }
 
@@ -142,10 +143,9 @@ final class RestoreDetector {
     if (head.equals(Head.NONE)) {
       return boots.contains(tail.boot());
     }
-    return head.isAncestorOf(tail)
-        || heads.stream()
-            .filter(other -> other.pos() >= head.pos() && other.forkPos(tail) == 0)
-            .anyMatch(other -> other.boot() == tail.boot() || other.pos() > tail.start());
+    return heads.stream()
+        .filter(other -> other.pos() >= head.pos() && other.forkPos(tail) == 0)
+        .anyMatch(other -> other.boot() == tail.boot() || other.pos() > tail.start());
   }
 
   /** The epoch is above any in the journal, which a catalog that has gone back may not know of. */

@@ -14,11 +14,14 @@ import dev.tidemark.testing.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Logs that the server decodes wrongly or not at all, and marks that the tail cannot verify. */
 class UndecodableLogIT {
@@ -86,6 +89,34 @@ class UndecodableLogIT {
       }
       assertThat(database.query("SELECT count(*) FROM pg_replication_slots")).isEqualTo("1");
     }
+  }
+
+  /** The server reports zeros as an internal error, like those that lie in the log. */
+  @ParameterizedTest
+  @CsvSource({"false, already been removed", "true, invalid magic number"})
+  void aFileOfTheLogThatIsAwayForAWhileCostsNoGap(boolean zeros, String error) throws IOException {
+    database.execute("INSERT INTO t VALUES (1)");
+    String name = database.query("SELECT pg_walfile_name(pg_switch_wal())");
+    database.session().mark(List.of(MARK));
+    database.disconnect();
+    Path file = SERVER.dataDirectory().resolve("pg_wal").resolve(name);
+    Path aside = Files.move(file, SERVER.dataDirectory().resolveSibling(name));
+    try {
+      if (zeros) {
+        SERVER.giveToServer(Files.write(file, new byte[(int) Files.size(aside)]));
+      }
+      Source source = database.source();
+      for (int tries = 0; tries < 5; tries++) {
+        try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
+          assertThatThrownBy(() -> log.through(MARK)).hasMessageContaining(error);
+        }
+        assertThat(database.query("SELECT count(*) FROM pg_replication_slots")).isEqualTo("1");
+      }
+    } finally {
+      Files.move(aside, file, StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    assertThat(LogRecorder.readable(database.replay(shape), 1)).isEqualTo(Map.of(List.of("1"), 1L));
   }
 
   @Test

@@ -3,9 +3,15 @@ package dev.tidemark.source.postgres.connection;
 import dev.tidemark.source.SourceException;
 import java.sql.SQLException;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Tells apart the errors with which the server ends a statement. */
 public final class ServerErrors {
+  private static final Pattern MISSING_FROM_CATALOG =
+      Pattern.compile(
+          "could not map filen|could not open relation with OID|could not open toast relation"
+              + "|cache lookup failed|catalog is missing|missing chunk number");
+
   private ServerErrors() {}
 
   /** The server's SQLSTATE, or the empty string. */
@@ -16,11 +22,13 @@ public final class ServerErrors {
   }
 
   /**
-   * Whether the cause is the server's state and not what it was asked to read: a lost connection, a
-   * deadlock, a lack of memory or disk, a shutdown, a lock, or a file that it cannot use just now.
+   * Whether the catalog, as of a change in the log, lacks something that decoding it needs. Most of
+   * these have only the state of an internal error, and the server never translates those.
    */
-  public static boolean isCircumstantial(SourceException error) {
-    return state(error).matches("(08|40|53|57)...|55P03|55006|58000|58030|42501");
+  public static boolean isMissingFromCatalog(SourceException error) {
+    return state(error).equals("42704")
+        || (state(error).equals("XX000")
+            && MISSING_FROM_CATALOG.matcher(String.valueOf(error.getMessage())).find());
   }
 
   public static boolean isBadText(SourceException error) {

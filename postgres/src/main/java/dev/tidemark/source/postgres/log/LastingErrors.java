@@ -6,8 +6,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells an error that lies in the log itself, at which every tail would stop, from one that will
- * pass. It outlives a tail, since most such errors are known only by coming back.
+ * Knows the errors that lie in the log itself, at which every tail would stop. Passing over one
+ * loses events for good, so any other is taken to pass, however long it lasts. It outlives a tail,
+ * since a race with DDL can give some of the same errors once.
  */
 public final class LastingErrors {
   private static final int TRIES = 3;
@@ -27,7 +28,7 @@ public final class LastingErrors {
     if (ServerErrors.isTooLarge(error)) {
       return Optional.of("it is over 1 GB as text");
     }
-    if (ServerErrors.isCircumstantial(error)) {
+    if (!ServerErrors.isMissingFromCatalog(error)) {
       return Optional.empty();
     }
     Failure failure = new Failure(pos, String.valueOf(error.getMessage()));

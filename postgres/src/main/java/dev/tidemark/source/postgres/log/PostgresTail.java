@@ -44,7 +44,8 @@ public final class PostgresTail implements LogTail {
   private final Names names;
   private final String identity;
   private final long start;
-  private final long confirmedBefore;
+  private final ReplicationSlot slot;
+  private final ReplicationSlot.Relayed relayed;
   private final long end;
   private final long boot;
   private final Timeline timeline;
@@ -71,10 +72,10 @@ public final class PostgresTail implements LogTail {
     names = installation.names();
     identity = database.identity();
     String guard = installation.ensure(database);
-    ReplicationSlot slot = new ReplicationSlot(database, names);
+    slot = new ReplicationSlot(database, names);
     slot.evict();
-    confirmedBefore = slot.confirmedByRelay();
-    start = takeSlot(slot, guard);
+    relayed = slot.relayed();
+    start = takeSlot(guard);
     letStandbysCopySlot();
     confirmed = start;
     timeline = Timelines.read(database);
@@ -122,7 +123,12 @@ public final class PostgresTail implements LogTail {
 
   @Override
   public long confirmedBefore() {
-    return confirmedBefore;
+    return relayed.exactly();
+  }
+
+  @Override
+  public long confirmedAtLeast() {
+    return relayed.atLeast();
   }
 
   @Override
@@ -188,7 +194,7 @@ public final class PostgresTail implements LogTail {
   }
 
   /** Returns the position to start from. */
-  private long takeSlot(ReplicationSlot slot, String guard) {
+  private long takeSlot(String guard) {
     boolean guarded = database.test(names.sql("SELECT @name@.accepted_guard() = ?"), guard);
     OptionalLong position = slot.position();
     if (position.isPresent() && guarded) {
@@ -199,6 +205,7 @@ public final class PostgresTail implements LogTail {
           "Tidemark's event triggers or publication were tampered with, so the log may hide a"
               + " change; passing over it and repairing every table");
     }
+    database.execute(slot.keepPositionSql());
     // The old slot's log was written while the triggers could not be trusted. It is dropped before
     // the new guard is accepted, so that no crash can leave that log under the new guard.
     slot.drop();
@@ -246,6 +253,7 @@ public final class PostgresTail implements LogTail {
       return error;
     }
     wire.awaitReady();
+    wire.execute(slot.keepPositionSql());
     wire.execute(names.sql("DROP_REPLICATION_SLOT @name@"));
     return new SourceException(
         "PostgreSQL cannot send a change (%s), so the log is passed over and every table repaired"

@@ -23,6 +23,7 @@ final class InstallationScript {
   private static final List<String> PARTS =
       List.of(
           "state.sql",
+          "slot.sql",
           "latest.sql",
           "types.sql",
           "describe.sql",

@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres.setup;
 
+import dev.tidemark.source.LogTail;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
@@ -34,10 +35,20 @@ public record ReplicationSlot(Database database, Names names) {
     return pos - 1;
   }
 
-  /** The position, if a relay has confirmed it, even if its log is gone; else zero. */
-  public long confirmedByRelay() {
-    long reported = number("SELECT confirmed_flush_lsn - '0/0'" + ROW).orElse(0);
-    return reported % 2 == 0 ? 0 : reported + 1;
+  /** As {@link LogTail#confirmedBefore} and {@link LogTail#confirmedAtLeast}. */
+  public record Relayed(long exactly, long atLeast) {}
+
+  public Relayed relayed() {
+    return database
+        .query(
+            names.sql("SELECT exactly, at_least FROM @name@.relayed()"),
+            row -> new Relayed(row.getLong(1), row.getLong(2)))
+        .getFirst();
+  }
+
+  /** Must be run before a relay drops the slot, as that relay may die before it has told Kafka. */
+  public String keepPositionSql() {
+    return names.sql("SELECT @name@.note_slot(true)");
   }
 
   /** The last confirmed position; empty if there is no slot or its log is gone. */

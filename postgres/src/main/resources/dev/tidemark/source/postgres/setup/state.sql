@@ -152,5 +152,6 @@ BEGIN
   FOREACH one IN ARRAY marks LOOP
     reached := @name@.emit('M', one);
   END LOOP;
+  PERFORM @name@.note_slot(false);
   RETURN reached - '0/0';
 END $$;

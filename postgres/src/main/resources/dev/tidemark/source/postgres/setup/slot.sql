@@ -1,0 +1,57 @@
+-- How far relays have confirmed the log. The slot says so, but it can be dropped, and is in no base
+-- backup. These sequences repeat it inside the log, so each copy of the database knows how much of
+-- its own history had reached Kafka by then.
+CREATE SEQUENCE IF NOT EXISTS @name@.slot_seen MINVALUE 0;
+-- Where the slot was when a relay last replaced it.
+CREATE SEQUENCE IF NOT EXISTS @name@.slot_replaced MINVALUE 0;
+-- Whose log those two speak of. A dump or an upgrade carries them into another.
+CREATE SEQUENCE IF NOT EXISTS @name@.slot_home MINVALUE 0;
+
+CREATE OR REPLACE FUNCTION @name@.home() RETURNS bigint
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT hashtextextended(concat_ws(':', system_identifier, oid, '@name@.slot_home'::regclass::oid), 0)
+                 & x'7fffffffffffffff'::bigint
+          FROM pg_control_system(), pg_database WHERE datname = current_database());
+END $$;
+
+-- Null unless a relay put the slot where it is, which it shows by confirming an odd position.
+CREATE OR REPLACE FUNCTION @name@.slot_confirmed() RETURNS bigint
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT confirmed_flush_lsn - '0/0' + 1 FROM pg_replication_slots
+          WHERE slot_name = '@name@' AND database = current_database()
+            AND (confirmed_flush_lsn - '0/0') % 2 = 1);
+END $$;
+
+-- Two calls that race may leave the earlier position, which is still true.
+CREATE OR REPLACE FUNCTION @name@.note_slot(replacing boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  confirmed bigint := @name@.slot_confirmed();
+BEGIN
+  IF confirmed IS NULL OR (NOT replacing AND confirmed = (SELECT last_value FROM @name@.slot_seen)) THEN
+    RETURN;
+  END IF;
+  PERFORM setval('@name@.slot_seen', confirmed);
+  IF (SELECT last_value FROM @name@.slot_home) <> @name@.home() THEN
+    PERFORM setval('@name@.slot_replaced', 0);
+    PERFORM setval('@name@.slot_home', @name@.home());
+  END IF;
+  IF replacing THEN
+    PERFORM setval('@name@.slot_replaced', confirmed);
+  END IF;
+END $$;
+
+-- A slot that a relay has replaced counts until a later one is seen. One that is gone for another
+-- reason gives only a lower bound, as this may be a backup from any time since.
+CREATE OR REPLACE FUNCTION @name@.relayed(OUT exactly bigint, OUT at_least bigint)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  SELECT CASE WHEN replaced.last_value >= seen.last_value THEN replaced.last_value END, seen.last_value
+  INTO exactly, at_least
+  FROM @name@.slot_replaced replaced, @name@.slot_seen seen, @name@.slot_home home
+  WHERE home.last_value = @name@.home();
+  exactly := coalesce(@name@.slot_confirmed(), exactly, 0);
+  at_least := greatest(exactly, at_least);
+END $$;
