@@ -4,6 +4,7 @@
 
 **Cause.** Settings reach a merger in a start mark. A drop that is logged before that mark is merged under the old ones.
 
-**Not tried yet.** The truncate could wait for the coordinator's retire mark, which knows the config. Every drop's truncate would then come after the drop's own position, and a replay of 0.4.0's journal would differ.
+**Thought through, but not built.** The truncate could wait for the coordinator's retire mark. But a table that is dropped and made again in one transaction would then lose its first events, and a replay of 0.4.0's journal would differ.
+Nor would it be enough: the key is usually set on the parent, and nothing records the parents of a partition that is gone.
 
 **Test.** `OpenBugsOfLossesTest.aDropThatPrecedesTheStartMarkObeysTheNewSetting`, marked as a known issue.

@@ -11,7 +11,7 @@
 `on_drop = "keep"`, as the other history may lack its table. A refused record already put off its truncate in this way, and the two share the code.
 
 **Turned down.** Putting off every lane's truncate. After a lost journal, a running lane does not know where its topic ends, so its reports would go back.
-For that reason a table that is dropped under `"keep"` *within* the lost stretch is still emptied; the README lists it.
+A table that is dropped under `"keep"` *within* the lost stretch was [fixed later](lost-drop-emptied-kept-rows.md).
 
 **Cost.** A lane's saved state has one more field, which is absent unless it is true.
 

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.output.Change;
@@ -62,6 +63,16 @@ final class LaneEmitter {
 
   Saved save() {
     return new Saved(seq, earlySeq, firstSeq, digest);
+  }
+
+  /** Takes the counts of a report that is ahead of it. */
+  void catchUp(LaneProgress reported) {
+    earlySeq = Math.max(earlySeq, reported.earlySeq());
+    if (reported.seq() > seq) {
+      seq = reported.seq();
+      firstSeq = reported.firstSeq();
+      digest = reported.digest();
+    }
   }
 
   void change(

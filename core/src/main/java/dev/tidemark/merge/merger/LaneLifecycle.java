@@ -215,7 +215,7 @@ final class LaneLifecycle {
     }
     lane.agreeOnWritten(retire.written());
     lane.unfollow();
-    if (!retire.dropped() || empty(lane)) {
+    if (!retire.dropped() || LaneRestarter.isKeptThroughALoss(lane) || empty(lane)) {
       lane.move(Transition.RETIRE);
     }
   }

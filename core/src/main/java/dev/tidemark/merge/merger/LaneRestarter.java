@@ -1,7 +1,16 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Placement;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Stops a lane whose output cannot go on from where it is, and gets it going again. */
 final class LaneRestarter {
@@ -23,7 +32,7 @@ final class LaneRestarter {
   static void heal(LaneState lane) {
     boolean lost = lane.damage() == LaneState.Damage.LOST;
     if (lane.isKnown() && lane.refusedMillis == 0) {
-      if (keepsRows(lane, lost)) {
+      if (keepsRows(lane)) {
         lane.noteWritten();
         lane.owesTruncate = true;
         lane.refusedMillis = lost ? lane.shard.wallMillis.getAsLong() : 0;
@@ -59,14 +68,39 @@ final class LaneRestarter {
   }
 
   /**
-   * Another history may lack a table that keeps its rows when it is dropped. After a loss, though,
-   * a lane that was running does not know where its topic ends, and so could not report it.
+   * Call if a replay has not reached the last commit. A lane that may keep its rows has no truncate
+   * to count from, so it goes on from its last report.
    */
-  private static boolean keepsRows(LaneState lane, boolean lost) {
+  static void recall(Collection<LaneState> lanes, Supplier<Optional<ShardProgress>> lastReport) {
+    Map<Placement, LaneState> keeping =
+        lanes.stream()
+            .filter(LaneRestarter::keepsOnDrop)
+            .collect(Collectors.toMap(lane -> lane.placement, lane -> lane));
+    if (keeping.isEmpty()) {
+      return;
+    }
+    for (LaneProgress reported : lastReport.get().map(ShardProgress::lanes).orElse(List.of())) {
+      LaneState lane = keeping.get(reported.placement());
+      if (lane != null) {
+        lane.emitter.catchUp(reported);
+      }
+    }
+  }
+
+  /** Whether a table that is no longer there leaves its rows, though it may have been renamed. */
+  static boolean isKeptThroughALoss(LaneState lane) {
+    return lane.owesTruncate && keepsOnDrop(lane);
+  }
+
+  /** A table's drop may lie in what was lost, or in the part of another history that is unseen. */
+  private static boolean keepsRows(LaneState lane) {
     return lane.canTruncate()
         && lane.emitter.save().digest().rows() != 0
-        && (lane.state() == TableState.RETIRED
-            || (!lost && lane.capture().settings().keepOnDrop()));
+        && (lane.state() == TableState.RETIRED || keepsOnDrop(lane));
+  }
+
+  private static boolean keepsOnDrop(LaneState lane) {
+    return lane.isKnown() && lane.capture().settings().keepOnDrop();
   }
 
   static void resnapshot(LaneState lane, boolean fresh) {

@@ -19,10 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -207,6 +209,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.output = output.muted();
     interrupt(Math.max(0, shard.pos() - 1), shard.pos(), LaneState.Damage.LOST);
     shard.output = output;
+  }
+
+  /** As {@link LaneRestarter#recall}. */
+  public void recall(Supplier<Optional<ShardProgress>> lastReport) {
+    LaneRestarter.recall(lanes.all(), lastReport);
   }
 
   /** Has the tables fail before they emit again what was refused. */

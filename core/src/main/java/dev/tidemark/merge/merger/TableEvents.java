@@ -117,9 +117,11 @@ final class TableEvents {
   }
 
   private void add(boolean warning, String text) {
-    if (!muted) {
-      // A table's name must not be able to begin a line of its own.
-      events.add(new TableEvent(warning, text.replaceAll("\\p{Cc}", "?")));
+    // A table's name must not be able to begin a line of its own.
+    TableEvent event = new TableEvent(warning, text.replaceAll("\\p{Cc}", "?"));
+    // One loss of journal can show twice: when it is read, and again in the next batch.
+    if (!muted && (events.isEmpty() || !events.getLast().equals(event))) {
+      events.add(event);
     }
   }
 }

@@ -276,6 +276,7 @@ final class JournalReplayer implements AutoCloseable {
     Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));
     sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null);
     merger.journalLost(sequencer.epoch());
+    merger.recall(log::lastReport);
     merger.setOutput(log.output(), false);
     bookmarks.clear();
     bookmarks.add(here());

@@ -68,8 +68,54 @@ class KeptRowsTest {
     assertThat(table.values()).containsExactly("kept");
   }
 
+  /** The coordinator takes the table for renamed if another has its id in the new history. */
   @Test
-  void suchATableIsStillEmptiedBeforeItsNewCopy() {
+  void itDoesSoEvenIfItsIdNowMeansAnotherTable() {
+    goLiveKeepingRows();
+    table.restore();
+    table.heartbeat();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept");
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal", "replay", "checkpoints"})
+  void aDropThatKafkaLosesKeepsTheRows(String loss) {
+    goLiveKeepingRows();
+    table.heartbeat();
+    shard.hurry();
+    shard.insert("unsaved");
+    for (int round = 0; round < 3; round++) {
+      shard.hurry();
+    }
+    assertThat(shard.lane().seq()).isEqualTo(2);
+    shard.drop();
+    shard.loseJournal();
+    if (loss.equals("checkpoints")) {
+      shard.loseCheckpoints();
+    }
+    if (!loss.equals("journal")) {
+      shard.takeOver();
+    }
+    table.heartbeat();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept", "unsaved");
+    assertThat(shard.lane().seq()).isEqualTo(2);
+    assertThat(shard.lane().digest().rows()).isEqualTo(2);
+
+    table.goLive();
+
+    assertThat(table.values()).containsExactly("kept", "unsaved", "truncate");
+    assertThat(shard.committed.getLast().seq()).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void aRestoredTableIsStillEmptiedBeforeItsNewCopy() {
     goLiveKeepingRows();
     table.restore();
     table.goLive();

@@ -1,17 +1,13 @@
 package dev.tidemark.merge.shard;
 
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
-import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
-import dev.tidemark.model.table.Format;
-import dev.tidemark.model.table.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,21 +43,6 @@ class OpenBugsOfLossesTest {
     table.goLive();
     shard.insert("kept");
     shard.drop();
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("kept");
-  }
-
-  @Test
-  @KnownIssue("a table whose drop is lost with the journal is emptied, despite on_drop = \"keep\"")
-  void aDropThatIsLostKeepsTheRows() {
-    Settings keep = new Settings(Format.JSON, false, false, false, false, false, true);
-    table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
-    table.goLive();
-    shard.insert("kept");
-    shard.settle();
-    shard.drop();
-    shard.loseJournal();
     retireKeepingRows();
 
     assertThat(table.values()).containsExactly("kept");

@@ -1,0 +1,14 @@
+# A drop that was lost emptied a table under `on_drop = "keep"`
+
+**Found by** a review of the fix in [retired-tables-emptied.md](retired-tables-emptied.md).
+
+**Seen.** In two ways. Kafka lost the journal or the checkpoints just as the table was dropped, and the lane got a `truncate` that no copy followed. Or a restored source lacked the
+table and had given its id to another, so the coordinator took it for renamed.
+
+**Cause.** After a loss, a running lane was truncated at once, as it does not know where its topic ends and its reports would have gone back. And the coordinator compared a relation id of the former history.
+
+**Fix.** Such a lane takes its counts from its last report, and puts the `truncate` off until it is started again. A lane that owes that `truncate` keeps its rows when it is retired.
+
+**Cost.** A table that was renamed within the lost stretch keeps its rows under the old name too. The retired lane's report can lack the records of the last 200 ms before the loss.
+
+**Test.** `KeptRowsTest`.
