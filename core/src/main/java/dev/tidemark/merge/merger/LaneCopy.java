@@ -37,7 +37,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     RETRACT
   }
 
-  /** What is fixed when a generation starts. */
+  /** What a generation starts with. Only the estimates can change, and only after a truncate. */
   record Terms(
       long generation,
       Mode mode,
@@ -89,6 +89,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
   private boolean pastBarrier;
   private boolean paused;
   private int scanPercent;
+  private long estimatedBytes;
+  private long estimatedRows;
   private long copiedRows;
   private long copiedBytes;
   private @Nullable List<List<String>> regions;
@@ -99,6 +101,8 @@ final class LaneCopy implements CopyView, AutoCloseable {
     this.capture = capture;
     this.windows = windows;
     terms = saved.terms();
+    estimatedBytes = terms.estimatedBytes();
+    estimatedRows = terms.estimatedRows();
     axis = new ValueAxis(capture.shape(), capture.chunkColumns());
     coverage = new Coverage(axis, saved.covered());
     truncatedBy = saved.truncatedBy();
@@ -113,7 +117,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   Saved save() {
     return new Saved(
-        terms,
+        new Terms(terms.generation(), terms.mode(), terms.frozen(), estimatedBytes, estimatedRows),
         barrier,
         pastBarrier,
         regions,
@@ -126,6 +130,15 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   boolean covers(Slice image, long hash) {
     return coverage.contains(image, hash);
+  }
+
+  /** After a truncate no start mark tells the table's size, but its changes add up to it. */
+  void weigh(long count, Slice image) {
+    if (truncatedBy != 0) {
+      long rows = count * capture.placement().lanes();
+      estimatedRows = Math.max(0, estimatedRows + rows);
+      estimatedBytes = Math.max(0, estimatedBytes + rows * image.length());
+    }
   }
 
   boolean isComplete() {
@@ -232,12 +245,12 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   @Override
   public long estimatedBytes() {
-    return terms.estimatedBytes();
+    return estimatedBytes;
   }
 
   @Override
   public long estimatedRows() {
-    return terms.estimatedRows();
+    return estimatedRows;
   }
 
   @Override

@@ -35,9 +35,7 @@ final class LaneMerger {
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       throw RecordLimit.exceeded();
-    } else if (lane.checksCharacters
-        && (RawCharacters.occurIn(capture.shape(), row.before())
-            || RawCharacters.occurIn(capture.shape(), row.after()))) {
+    } else if (RawCharacters.occurIn(row.before()) || RawCharacters.occurIn(row.after())) {
       lane.unfollow();
       throw RawCharacters.found();
     } else if (next != null) {
@@ -134,6 +132,7 @@ final class LaneMerger {
     LaneCopy copy = lane.copy();
     if (copy != null) {
       copy.windows.add(half.hash(), count, half.image());
+      copy.weigh(count, half.image());
     }
     return true;
   }
@@ -174,9 +173,7 @@ final class LaneMerger {
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
           RecordLimit.check(lane.capture(), segment);
-          if (lane.checksCharacters) {
-            RawCharacters.check(lane.capture().shape(), segment);
-          }
+          RawCharacters.check(segment);
           if (corrections == null) {
             lane.emitter.rows(lane.lane(), segment, high.repair());
           } else {

@@ -112,9 +112,6 @@ final class LaneState {
   /** The latest that the emitted rows are known to agree with. */
   @Nullable Fingerprint fingerprint;
 
-  /** Whether any shape that it has had in this run needs the check for {@link RawCharacters}. */
-  boolean checksCharacters;
-
   RowHasher hasher = new RowHasher(List.of());
 
   /** Whether the current transaction, and whether any since the last report, has touched it. */
@@ -299,7 +296,6 @@ final class LaneState {
 
   void setNext(Shape shape) {
     Capture capture = new Capture(shape, placement, capture().settings(), List.of());
-    checksCharacters |= RawCharacters.mayOccurIn(shape);
     next = new Next(new Lane(capture, index), new RowHasher(shape.key()));
   }
 
@@ -389,7 +385,6 @@ final class LaneState {
   void setCapture(Capture capture) {
     lane = new Lane(capture, index, capture.settings().format().hasTruncate() ? 0 : freshSeq);
     hasher = new RowHasher(capture.shape().key());
-    checksCharacters |= RawCharacters.mayOccurIn(capture.shape());
     if (copy != null) {
       setCopy(copy.save(), copy.windows);
     }

@@ -5,6 +5,7 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.mark.Mark;
@@ -48,6 +49,7 @@ final class ScriptedShard implements ShardLog, Output {
   long commitMicros = 1;
   long clockErrorMillis;
   int earlyChanges;
+  long plannedBytes;
 
   private final Path spills;
   private final List<byte[]> journal = new ArrayList<>();
@@ -73,6 +75,10 @@ final class ScriptedShard implements ShardLog, Output {
 
   void insert(String value) {
     append(nextTransaction(), row(1, value));
+  }
+
+  void insert(Slice image) {
+    append(nextTransaction(), batch -> batch.row(1, 1, 1, null, image));
   }
 
   void truncate() {
@@ -140,6 +146,19 @@ final class ScriptedShard implements ShardLog, Output {
     new TreeMap<>(rows)
         .forEach((row, count) -> builder.add(hash, Image.of(List.of(row.split(","))), count));
     builder.flush();
+    return stage(segments, hash);
+  }
+
+  Staged stage(Slice image) {
+    long hash = new RowHasher(List.of(0)).hash(image);
+    List<Segment> segments = new ArrayList<>();
+    Segment.Builder builder = new Segment.Builder(segments::add);
+    builder.add(hash, image, 1);
+    builder.flush();
+    return stage(segments, hash);
+  }
+
+  private Staged stage(List<Segment> segments, long hash) {
     Staged staged = new Staged(chunks.size(), hash);
     chunks.put(staged, segments);
     return staged;
@@ -176,7 +195,13 @@ final class ScriptedShard implements ShardLog, Output {
     nowMillis += 1000;
     owner =
         new ShardRunner(
-            0, this, (_, _, _, _) -> {}, 1 << 20, spills, () -> nowMillis + clockErrorMillis);
+            0,
+            this,
+            (copies, _, _, _) ->
+                plannedBytes = copies.stream().mapToLong(CopyView::estimatedBytes).sum(),
+            1 << 20,
+            spills,
+            () -> nowMillis + clockErrorMillis);
   }
 
   /** Merges what waits. The commit comes with the next step. */

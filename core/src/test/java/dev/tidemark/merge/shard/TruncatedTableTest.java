@@ -74,6 +74,24 @@ class TruncatedTableTest {
     assertThat(shard.lane().digest().rows()).isZero();
   }
 
+  /** A table that is taken for empty is read in one go, by one reader, with no brake on its lag. */
+  @Test
+  void theCopyIsPlannedForWhatHasBeenLoadedSinceTheTruncate() {
+    table.capture = capture(PLACEMENT, Format.DEBEZIUM, "c");
+    table.goLive();
+    shard.insert("old");
+    shard.truncate();
+    shard.insert("a");
+    shard.insert("b");
+    shard.settle();
+    shard.takeOver();
+    shard.insert("c");
+    shard.settle();
+
+    assertThat(shard.lane().estimatedRows()).isEqualTo(3);
+    assertThat(shard.plannedBytes).isEqualTo(6);
+  }
+
   private void read(Token token, Staged rows, boolean repair) {
     table.generation = shard.lane().generation();
     table.token = token;

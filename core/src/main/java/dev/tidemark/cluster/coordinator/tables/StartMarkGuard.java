@@ -3,6 +3,7 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
@@ -27,15 +28,13 @@ import org.jspecify.annotations.Nullable;
  * the table before it was logged can still commit, so that start waits for all such to end.
  */
 final class StartMarkGuard {
-  /** Each look at a table that waits writes a mark. */
-  private static final long WAIT_MILLIS = 500;
-
   /** The table has been logged since {@code pos}, when every transaction was below {@code txid}. */
   private record Logged(long pos, long txid) {}
 
   private final Session session;
   private final Map<TableName, Logged> waiting = new HashMap<>();
   private @Nullable Set<TableName> onTime;
+  private Token latest = new Token(0, List.of());
 
   StartMarkGuard(Session session) {
     this.session = session;
@@ -55,6 +54,19 @@ final class StartMarkGuard {
                   ? Set.of()
                   : placed.stream().map(Placement::table).collect(Collectors.toSet());
     }
+  }
+
+  /** Asks the source which transactions have ended, if a start waits for any. */
+  void refresh() {
+    if (waiting.values().stream().anyMatch(since -> !latest.seesAllBelow(since.txid()))) {
+      latest = session.token();
+    }
+  }
+
+  /** Whether its start would only be held back again. Each try writes marks, so none is made. */
+  boolean holds(TableName table, List<LaneProgress> lanes) {
+    Logged since = waiting.get(table);
+    return since != null && !latest.seesAllBelow(since.txid()) && PendingTable.basis(lanes) == 0;
   }
 
   /** Returns the decisions, with each start confirmed or withdrawn. Their routes must exist. */
@@ -86,7 +98,7 @@ final class StartMarkGuard {
         Logged since = first ? waiting.computeIfAbsent(name, _ -> logged) : logged;
         Mark mark = confirm(start, now.get(name), since.pos());
         if (first && mark instanceof Mark.Start && !token.seesAllBelow(since.txid())) {
-          confirmed.add(new Decision(decision.placement(), null, WAIT_MILLIS));
+          confirmed.add(new Decision(decision.placement(), null, 0));
         } else {
           waiting.remove(name);
           confirmed.add(new Decision(decision.placement(), mark, decision.restMillis()));

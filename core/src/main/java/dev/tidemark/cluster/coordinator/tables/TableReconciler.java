@@ -103,6 +103,7 @@ public final class TableReconciler implements AutoCloseable {
     }
     nextLookMillis = nowMillis + Math.min(included.size() / TABLES_PER_MILLI, LIST_MILLIS);
     cooldowns.release(nowMillis);
+    starts.refresh();
     if (nowMillis < nextListMillis && pendingTables().isEmpty()) {
       return;
     }
@@ -151,6 +152,7 @@ public final class TableReconciler implements AutoCloseable {
           need = RequiredAction.RETRY;
         }
         if (need != RequiredAction.NOTHING
+            && !starts.holds(table.name(), lanes)
             && !(need == RequiredAction.AUDIT && markChooser.audited(table.name(), lanes))) {
           pendingTables.add(new PendingTable(table, placement, lanes, need));
         }

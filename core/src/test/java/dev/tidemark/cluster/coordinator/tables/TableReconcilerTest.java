@@ -63,6 +63,18 @@ class TableReconcilerTest {
   }
 
   @Test
+  void nothingIsWrittenWhileFirstStartsWait() {
+    world.create("first", 1);
+    world.openTransactions.add(1L);
+    settle();
+    long written = world.token().end();
+
+    settle();
+
+    assertThat(world.token().end()).isEqualTo(written);
+  }
+
+  @Test
   void onlyAStartOfManyTablesMayBeMadeToWait() {
     int[] waits = {0};
     world.create("first", 1);

@@ -1,11 +1,8 @@
 package dev.tidemark.source.postgres.connection;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import dev.tidemark.bytes.Utf8;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,15 +34,7 @@ public sealed interface LogText {
   record Unchecked() implements LogText {
     @Override
     public @Nullable Slice toUtf8(Slice stored) {
-      try {
-        var _ =
-            UTF_8
-                .newDecoder()
-                .decode(ByteBuffer.wrap(stored.array(), stored.offset(), stored.length()));
-        return stored;
-      } catch (CharacterCodingException e) {
-        return null;
-      }
+      return Utf8.isValid(stored) ? stored : null;
     }
   }
 
