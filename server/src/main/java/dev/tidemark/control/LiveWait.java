@@ -120,6 +120,8 @@ public final class LiveWait implements AutoCloseable {
       List<Session.Listing> tables, long pos, Optional<Map<Long, Integer>> layouts) {
     Map<String, Placement> placements = reader().placements();
     ProgressView progress = reader().pipeline().progress();
+    // First, as the end of a dropped table can take a sibling out of the live state.
+    Optional<Obstacle> dropped = dropped(tables, pos, placements.values(), progress);
     List<String> behind = new ArrayList<>();
     for (Session.Listing table : tables) {
       Placement placement = placements.get(table.name().toString());
@@ -145,7 +147,7 @@ public final class LiveWait implements AutoCloseable {
       }
     }
     if (behind.isEmpty()) {
-      return dropped(tables, pos, placements.values(), progress);
+      return dropped;
     }
     String more =
         behind.size() > 1 ? " and " + Units.count(behind.size() - 1) + " more are" : " is";
@@ -159,7 +161,8 @@ public final class LiveWait implements AutoCloseable {
     return placed.stream()
         .filter(table -> config.includes(table.table()) && !listed.contains(table.table()))
         .flatMap(table -> progress.lanes(table).stream())
-        .filter(lane -> lane.digest().rows() != 0 && lane.state() != TableState.RETIRED)
+        .filter(lane ->
+            lane.retracting() || (lane.digest().rows() != 0 && lane.state() != TableState.RETIRED))
         .filter(lane -> !isNewerThan(lane, pos))
         .findFirst()
         .map(lane -> {

@@ -132,7 +132,11 @@ public final class Verifier {
         LockSupport.parkNanos(NAP.toNanos());
         lanes = access.progress().lanes(table.placement);
       }
-      if (!isLive(table, lanes)) {
+      if (lanes.stream()
+          .anyMatch(lane -> lane.state() == TableState.RETIRED && !lane.leavesRows())) {
+        // It was dropped, and would not have been chosen a moment later.
+        open.remove(table.placement.table());
+      } else if (!isLive(table, lanes)) {
         conclude(new Finding.Unverified(table.placement.table(), whyNotLive(lanes)));
       }
     }

@@ -105,7 +105,8 @@ class CompactionIT extends OnGuardedKafka {
     sql("DELETE FROM few WHERE id = 8");
     operator.ok("resnapshot", "--fresh", "few");
     operator.ok("status", "--wait-live=60");
-    assertThat(operator.ok("verify", "few")).contains("still has 1 key from before", "fresh_seq");
+    assertThat(operator.ok("verify", "few")).doesNotContain("from before");
+    assertThat(late("few")).isEqualTo(rows("few"));
     var records = kafka.read(topic("few"));
     long freshSeq = Long.parseLong(header(records.getLast(), "fresh_seq"));
     records.removeIf(one -> Long.parseLong(header(one, "seq")) < freshSeq);

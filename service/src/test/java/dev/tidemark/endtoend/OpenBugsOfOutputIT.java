@@ -41,21 +41,6 @@ class OpenBugsOfOutputIT {
   }
 
   @Test
-  @KnownIssue("a fresh debezium copy leaves deleted rows downstream")
-  void aFreshCopyDeletesTheRowsThatWentMeanwhile() {
-    server.execute(
-        "CREATE TABLE cards (id int PRIMARY KEY); ALTER TABLE cards REPLICA IDENTITY FULL",
-        "INSERT INTO cards VALUES (1), (2)");
-    awaitLive();
-    server.execute("ALTER TABLE cards REPLICA IDENTITY DEFAULT", "DELETE FROM cards WHERE id = 1");
-    run("resnapshot", "--fresh", "public.cards");
-    server.execute("ALTER TABLE cards REPLICA IDENTITY FULL");
-    awaitLive();
-
-    assertThat(run("tail", "public.cards")).anyMatch(line -> line.contains("\"op\":\"d\""));
-  }
-
-  @Test
   @KnownIssue("a new table has no events until it has full identity")
   void aNewTableHasEventsFromItsFirstRow() {
     server.execute(
@@ -66,29 +51,6 @@ class OpenBugsOfOutputIT {
     awaitLive();
 
     assertThat(topic("rig.early")).anyMatch(value -> value.contains("\"id\":4711"));
-  }
-
-  @Test
-  @KnownIssue("a dropped partition's deletes remove the keys that another has taken")
-  void aKeyThatAnotherPartitionHasTakenSurvivesTheDropOfTheFirst() {
-    server.execute(
-        """
-        CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY LIST (id);
-        CREATE TABLE scans_old PARTITION OF scans DEFAULT;
-        ALTER TABLE scans_old REPLICA IDENTITY FULL; INSERT INTO scans VALUES (1)
-        """);
-    awaitLive();
-    server.execute(
-        """
-        ALTER TABLE scans DETACH PARTITION scans_old;
-        CREATE TABLE scans_new PARTITION OF scans DEFAULT;
-        ALTER TABLE scans_new REPLICA IDENTITY FULL; INSERT INTO scans VALUES (1)
-        """);
-    awaitLive();
-    server.execute("DROP TABLE scans_old");
-    awaitLive();
-
-    assertThat(topic("rig.public.scans").getLast()).doesNotContain("\"op\":\"d\"");
   }
 
   private static void awaitLive() {

@@ -34,9 +34,9 @@ class CompactedTopicIT extends OnOneBroker {
 
   @Test
   void keysThatChangeJustAsCompactionBeginsAreDeletedFirst() {
-    assertThat(Codecs.changesCompactedKeys(capture(false, false), capture(true, true))).isTrue();
-    assertThat(Codecs.changesCompactedKeys(capture(false, false), capture(false, true))).isFalse();
-    assertThat(Codecs.changesCompactedKeys(capture(false, false), capture(true, false))).isFalse();
+    assertThat(Codecs.changesKeys(capture(false, false), capture(true, true))).isTrue();
+    assertThat(Codecs.changesKeys(capture(false, false), capture(false, true))).isFalse();
+    assertThat(Codecs.changesKeys(capture(false, false), capture(true, false))).isFalse();
   }
 
   private Capture capture(boolean schemas, boolean compact) {

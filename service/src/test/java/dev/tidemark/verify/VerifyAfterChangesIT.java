@@ -2,7 +2,6 @@ package dev.tidemark.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
@@ -65,7 +64,6 @@ class VerifyAfterChangesIT {
   }
 
   @Test
-  @KnownIssue("a table whose Kafka keys have changed cannot be compacted later")
   void aTableIsCompactedAfterAnEnumInItsKeyHasGrown() {
     try (Rig rig = rig()) {
       PostgresServer server = ((TestPostgres) rig.source()).server();

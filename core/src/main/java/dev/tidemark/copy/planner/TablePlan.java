@@ -172,6 +172,7 @@ final class TablePlan {
     return unordered
         && table.readable()
         && !table.retracting()
+        && !table.uncovered().isEmpty()
         && !ranges.hasHugeRows(table)
         && (table.estimatedBytes() >= SCAN_FROM_CHUNKS * chunkBytes || !table.scans().isEmpty())
         && table.uncovered().stream().allMatch(chunk -> chunk.range().equals(Range.ALL));
@@ -196,6 +197,9 @@ final class TablePlan {
     }
     int allowed =
         issuedTasks.backingOff() ? 0 : Math.min(room, limit - issuedTasks.inFlight(mergedPos));
+    if (table.uncovered().isEmpty()) {
+      return allowed > 0 ? checkKeys() : 0;
+    }
     boolean byScan = needsScan();
     if (byScan && !table.scans().isEmpty()) {
       scans.reset();
@@ -220,6 +224,15 @@ final class TablePlan {
     return ranges.issue(table, table.uncovered(), repair.orElse(null), kind, allowed);
   }
 
+  /** A generation that has all its chunks and still goes on waits for this. */
+  private int checkKeys() {
+    if (issuedTasks.standing(Kind.CHECK_KEYS).findAny().isPresent()) {
+      return 0;
+    }
+    issuedTasks.issue(table, Urgency.EARLY, new Work.CheckKeys(table.uncheckedSeq()));
+    return 1;
+  }
+
   private boolean fitsBatch(Optional<Repair> repair) {
     long records =
         repair.stream()
@@ -238,7 +251,11 @@ final class TablePlan {
   private Optional<Repair> frozen() {
     Placement placement = table.capture().placement();
     return new Generation(table.epoch(), generation, table.retracting())
-        .repair(table.retracting() ? placement.only(dispatcher.shard()) : placement, progress);
+        .repair(table.retracting() ? placement.only(dispatcher.shard()) : placement, progress)
+        .map(repair ->
+            table.retracting() && table.abandonedSeq() != 0
+                ? repair.abandonedFrom(table.abandonedSeq())
+                : repair);
   }
 
   private boolean overtaken(IssuedTask issued) {
@@ -246,7 +263,7 @@ final class TablePlan {
     return switch (issued.status().kind()) {
       case SURVEY -> table.regions().isPresent();
       case GIVE_UP -> !table.windows().containsKey(issued.status().read());
-      case SCAN -> false;
+      case SCAN, CHECK_KEYS -> false;
       case READ, FOLD -> {
         ValueAxis axis = new ValueAxis(table.capture().shape(), table.capture().chunkColumns());
         yield table.uncovered().stream()

@@ -6,6 +6,7 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputRow;
+import dev.tidemark.output.debezium.KeyedView;
 import dev.tidemark.output.encoding.CompactedReplay;
 import dev.tidemark.output.encoding.LatestByKey;
 import java.util.ArrayDeque;
@@ -22,12 +23,20 @@ final class OutputSubtractor {
   private final JobContext context;
   private final RowMultiset multiset;
   private final Deque<Repair.Records> left;
+  private final boolean abandoned;
   private Digest digest = Digest.EMPTY;
   private long records;
   private OptionalLong retryMillis = OptionalLong.empty();
   private boolean missing;
 
   OutputSubtractor(JobContext context, RowMultiset multiset, List<Repair.Records> records) {
+    this(context, multiset, records, false);
+  }
+
+  /** See {@link Repair#abandoned}. */
+  OutputSubtractor(
+      JobContext context, RowMultiset multiset, List<Repair.Records> records, boolean abandoned) {
+    this.abandoned = abandoned;
     this.context = context;
     this.multiset = multiset;
     left = new ArrayDeque<>(records);
@@ -43,7 +52,7 @@ final class OutputSubtractor {
     }
     Repair.Records next = left.removeFirst();
     Lane lane = new Lane(context.capture(), next.lane());
-    if (lane.capture().isCompacted()) {
+    if (abandoned || lane.capture().isCompacted()) {
       subtractLatest(lane, next);
       return TaskRunner.Step.BUSY;
     }
@@ -83,7 +92,10 @@ final class OutputSubtractor {
               lane.capture(),
               wanted.firstSeq(),
               (record, key, row) ->
-                  rows.put(key, record.offset(), row == null ? null : row.after()));
+                  rows.put(
+                      abandoned ? KeyedView.bareKey(key) : key,
+                      record.offset(),
+                      row == null ? null : row.after()));
       context
           .ports()
           .emitted()

@@ -58,7 +58,11 @@ final class ReadJob implements Job {
     }
     multiset = context.limits().newTally(context.capture());
     subtractor =
-        new OutputSubtractor(context, multiset, repair == null ? List.of() : repair.lanes());
+        new OutputSubtractor(
+            context,
+            multiset,
+            repair == null ? List.of() : repair.lanes(),
+            repair != null && repair.abandoned());
     stage = repair == null ? Stage.OPEN_WINDOW : Stage.SUBTRACT;
   }
 
@@ -103,7 +107,7 @@ final class ReadJob implements Job {
     if (step != TaskRunner.Step.IDLE) {
       return step;
     }
-    return requireNonNull(repair).digest().equals(subtractor.digest())
+    return requireNonNull(repair).abandoned() || repair.digest().equals(subtractor.digest())
         ? next(Stage.OPEN_WINDOW)
         : context.finish(new Mark.OutputLost(context.placement(), context.generation()));
   }

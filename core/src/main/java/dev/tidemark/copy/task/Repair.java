@@ -1,5 +1,6 @@
 package dev.tidemark.copy.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.row.Digest;
 import java.util.List;
 
@@ -8,8 +9,25 @@ import java.util.List;
  *
  * @param digest what all of {@code lanes} add up to
  * @param retracting whether to take the source table as empty
+ * @param abandoned whether to take each key's last record, however many are missing, in which case
+ *     the digest means nothing
  */
-public record Repair(List<Records> lanes, Digest digest, boolean retracting) {
+public record Repair(
+    List<Records> lanes,
+    Digest digest,
+    boolean retracting,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean abandoned) {
+  public Repair(List<Records> lanes, Digest digest, boolean retracting) {
+    this(lanes, digest, retracting, false);
+  }
+
+  /** For one lane's retraction. */
+  public Repair abandonedFrom(long seq) {
+    List<Records> all =
+        lanes.stream().map(own -> new Records(own.lane(), seq, own.lastSeq(), own.last())).toList();
+    return new Repair(all, digest, retracting, true);
+  }
+
   /**
    * A lane's records, with both ends included. No others may follow those that are {@code last}.
    */

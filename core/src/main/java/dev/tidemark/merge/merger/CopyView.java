@@ -23,7 +23,9 @@ public interface CopyView {
   /** Whether a read must subtract the rows emitted before this generation. */
   boolean repair();
 
-  /** Whether the output is being emptied, so a read must take the source table as empty. */
+  /**
+   * Whether the output is being emptied or restated, so a read must take the source table as empty.
+   */
   boolean retracting();
 
   long estimatedBytes();
@@ -40,6 +42,16 @@ public interface CopyView {
 
   /** The chunks that are left, in order, cut at the regions' bounds. */
   List<Chunk> uncovered();
+
+  /** The lane's deletes up to this seq await a key check; zero if none does. */
+  default long uncheckedSeq() {
+    return 0;
+  }
+
+  /** If not zero, a retraction is of what the topic still has from this seq on, holes or not. */
+  default long abandonedSeq() {
+    return 0;
+  }
 
   /** The open windows: each read's id, and its range. */
   Map<Long, Range> windows();

@@ -19,7 +19,11 @@ final class KeyedRepairEmitter {
 
   KeyedRepairEmitter(LaneState lane) {
     this.lane = lane;
-    unpaired = new Segment.Builder(rows -> lane.emitter.rows(lane.lane(), rows, true));
+    unpaired =
+        new Segment.Builder(rows -> {
+          lane.emitter.rows(lane.lane(), rows, true);
+          SharedKeys.repaired(lane, rows);
+        });
   }
 
   /** Formats with counts keep to reads and deletes, which their consumers add up. */

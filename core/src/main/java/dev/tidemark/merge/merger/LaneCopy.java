@@ -34,7 +34,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
     /** The rows read, less those emitted. */
     REPAIR,
     /** Minus the rows emitted, to empty a table whose format has no truncate. */
-    RETRACT
+    RETRACT,
+    /** Minus the rows emitted, which are to be {@linkplain SharedKeys restated}. */
+    RESTATE
   }
 
   /** What a generation starts with. Only the estimates can change, and only after a truncate. */
@@ -60,7 +62,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long truncatedBy) {
 
     static Saved start(Terms terms) {
-      boolean readsNothing = terms.mode() == Mode.RETRACT;
+      boolean readsNothing = terms.mode() == Mode.RETRACT || terms.mode() == Mode.RESTATE;
       long barrier = readsNothing ? 0 : UNKNOWN;
       return new Saved(terms, barrier, readsNothing, null, List.of(), 0, 0, Windows.Saved.NONE, 0);
     }
@@ -78,6 +80,9 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   final Terms terms;
   final Windows windows;
+
+  /** The lane's, for the planner. */
+  Debts debts = Debts.NONE;
 
   private final ShardContext shard;
   private final Capture capture;
@@ -240,7 +245,25 @@ final class LaneCopy implements CopyView, AutoCloseable {
 
   @Override
   public boolean retracting() {
+    return empties() || restating();
+  }
+
+  boolean empties() {
     return terms.mode() == Mode.RETRACT;
+  }
+
+  boolean restating() {
+    return terms.mode() == Mode.RESTATE;
+  }
+
+  @Override
+  public long uncheckedSeq() {
+    return debts.uncheckedSeq();
+  }
+
+  @Override
+  public long abandonedSeq() {
+    return debts.abandonedSeq();
   }
 
   @Override
@@ -280,6 +303,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
   public Map<Long, Range> windows() {
     Map<Long, Range> ranges = new LinkedHashMap<>();
     windows.all().forEach(window -> ranges.put(window.read(), window.range()));
+    ranges.remove(SharedKeys.WINDOW);
     return ranges;
   }
 

@@ -48,6 +48,8 @@ final class LaneLifecycle {
           copy.cut(regions.bounds());
         }
       }
+      case Mark.Restate _ -> SharedKeys.restate(lane);
+      case Mark.KeysChecked checked -> SharedKeys.checked(lane, checked);
       case Mark.Created created -> created(lane, created);
       case Mark.Forget forget -> Tombstones.forget(lane, forget.tombstone());
       case Mark.Revive revive -> Tombstones.revive(lane, revive.tombstone());
@@ -98,7 +100,7 @@ final class LaneLifecycle {
     }
     if (confirmed && lane.canTruncate()) {
       lane.move(Transition.EMPTY);
-    } else if (copy == null ? lane.state() == TableState.LIVE : !copy.retracting()) {
+    } else if (copy == null ? lane.state() == TableState.LIVE : !copy.empties()) {
       lane.copyAfterTruncate();
     } else {
       lane.freeze();
@@ -142,7 +144,7 @@ final class LaneLifecycle {
     Fingerprint before = lane.fingerprint;
     lane.fingerprint = now;
     LaneCopy copy = lane.copy();
-    boolean current = copy == null ? lane.state() == TableState.LIVE : !copy.retracting();
+    boolean current = copy == null ? lane.state() == TableState.LIVE : !copy.empties();
     if (current && before != null && !now.continues(before)) {
       invalidate(lane);
     } else if (current && now.fields().size() > lane.capture().shape().columns().size()) {
@@ -179,6 +181,12 @@ final class LaneLifecycle {
     boolean hadRows = lane.isWritten();
     lane.agreeOnWritten(start.written());
     if (lane.isWritten()) {
+      boolean abandoned = lane.debts.abandonedSeq() != 0;
+      if (abandoned && lane.capture().shape().columns().isEmpty()) {
+        // The lane was salvaged. Its records most likely have the table's present columns.
+        lane.setCapture(
+            new Capture(next.shape(), lane.placement, lane.capture().settings(), List.of()));
+      }
       Capture old = lane.capture();
       boolean sameRows = next.shape().continues(old.shape());
       if (!sameRows && next.settings().stopOnSchemaChange() && !lane.isApproved()) {
@@ -186,7 +194,10 @@ final class LaneLifecycle {
         return;
       }
       boolean outdated =
-          !sameRows || Codecs.changesValues(old, next) || Codecs.changesCompactedKeys(old, next);
+          abandoned
+              || !sameRows
+              || Codecs.changesValues(old, next)
+              || Codecs.changesKeys(old, next);
       if (outdated && sameRows && lane.follows(start.relation()) && lane.next() == null) {
         // While the old records are deleted one by one, changes go on as early events.
         lane.setNext(next.shape());
@@ -235,7 +246,7 @@ final class LaneLifecycle {
         !imagesChanged
             && lane.next() == null
             && shape.continues(old.shape())
-            && !Codecs.changesCompactedKeys(
+            && !Codecs.changesKeys(
                 old, new Capture(shape, lane.placement, old.settings(), List.of()));
     if (!sameRows) {
       invalidate(lane);

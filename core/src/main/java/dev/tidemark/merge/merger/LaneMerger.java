@@ -11,6 +11,7 @@ import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.output.Change;
+import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +42,7 @@ final class LaneMerger {
     } else if (next != null) {
       early(lane, next, row);
     } else if (lane.state() == TableState.LIVE && lane.placement.lanes() == 1) {
-      lane.emitter.change(lane.lane(), row.before(), row.after(), null);
+      change(lane, row.before(), row.after(), null);
     } else {
       halves(lane, row);
     }
@@ -50,14 +51,14 @@ final class LaneMerger {
   /** Puts back into the windows a change that was merged before the lane's state was saved. */
   static void restore(LaneState lane, Entry.Row row) {
     LaneCopy copy = lane.copy();
-    if (copy != null && !copy.retracting() && lane.shard.pos() >= copy.generation()) {
+    if (copy != null && !copy.empties() && lane.shard.pos() >= copy.generation()) {
       Half before = half(lane, row.before());
       Half after = half(lane, row.after());
       if (before != null && !before.covered()) {
-        copy.windows.restore(before.hash(), -1, before.image());
+        copy.windows.restore(before.hash(), -sign(copy), before.image());
       }
       if (after != null && !after.covered()) {
-        copy.windows.restore(after.hash(), 1, after.image());
+        copy.windows.restore(after.hash(), sign(copy), after.image());
       }
     }
   }
@@ -68,11 +69,21 @@ final class LaneMerger {
       return;
     }
     if (copy.counts(high) && (high.repair() || !copy.retracting())) {
-      emit(lane, copy, high);
+      emit(lane, copy, copy.restating() ? SharedKeys.sinceTheBeginning(high) : high);
     }
     if (high.closes()) {
       copy.windows.close(high.read());
     }
+  }
+
+  /** For the lane's last record at the present position. */
+  static RecordFlags ending(LaneState lane) {
+    // A late consumer of a compacted topic lacks the rows that later records have replaced.
+    boolean exact =
+        lane.state() == TableState.LIVE
+            && lane.lane().freshSeq() == 0
+            && !lane.capture().isCompacted();
+    return exact ? RecordFlags.EXACT : RecordFlags.LAST;
   }
 
   private record Half(Slice image, long hash, boolean covered) {}
@@ -102,13 +113,32 @@ final class LaneMerger {
     }
     boolean early = keepIfUncovered(lane, before, -1);
     early |= keepIfUncovered(lane, after, 1);
+    LaneCopy copy = lane.copy();
+    boolean restating = copy != null && copy.restating();
+    early &= !restating;
     if (early) {
       lane.emitter.early(lane.lane(), image(before, true), image(after, true));
     }
-    if (image(before, false) != null || image(after, false) != null) {
+    if (image(before, restating) != null || image(after, restating) != null) {
       Change.Origin origin = early ? Change.Origin.BOUNDARY : null;
-      lane.emitter.change(lane.lane(), image(before, false), image(after, false), origin);
+      change(lane, image(before, restating), image(after, restating), origin);
     }
+  }
+
+  private static void change(
+      LaneState lane,
+      @Nullable Slice before,
+      @Nullable Slice after,
+      Change.@Nullable Origin origin) {
+    lane.emitter.change(lane.lane(), before, after, origin);
+    SharedKeys.changed(lane, before, after);
+  }
+
+  /**
+   * Rows that are to be restated are staged with negative counts, and so are their changes kept.
+   */
+  private static long sign(LaneCopy copy) {
+    return copy.restating() ? -1 : 1;
   }
 
   /** Null if there is no such half, or it belongs to another lane. */
@@ -131,7 +161,7 @@ final class LaneMerger {
     }
     LaneCopy copy = lane.copy();
     if (copy != null) {
-      copy.windows.add(half.hash(), count, half.image());
+      copy.windows.add(half.hash(), sign(copy) * count, half.image());
       copy.weigh(count, half.image());
     }
     return true;
@@ -173,8 +203,13 @@ final class LaneMerger {
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
           RecordLimit.check(lane.capture(), segment);
-          RawCharacters.check(segment);
-          if (corrections == null) {
+          if (lane.debts.abandonedSeq() == 0) {
+            // Else these rows are in the topic already, and the table could never start afresh.
+            RawCharacters.check(segment);
+          }
+          if (copy.restating()) {
+            segment.forEach((row, _) -> lane.emitter.correct(lane.lane(), row, row));
+          } else if (corrections == null) {
             lane.emitter.rows(lane.lane(), segment, high.repair());
           } else {
             corrections.add(segment);
@@ -183,11 +218,8 @@ final class LaneMerger {
     if (corrections != null) {
       corrections.finish();
     }
-    if (copy.isComplete() && copy.retracting()) {
-      lane.noteEmpty();
-      lane.move(Transition.FREEZE);
-    } else if (copy.isComplete()) {
-      lane.move(Transition.COMPLETE);
+    if (copy.isComplete()) {
+      SharedKeys.covered(lane, copy);
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -113,8 +114,36 @@ final class LaneRestarter {
     if (fresh && lane.isKnown() && lane.canTruncate()) {
       truncate(lane);
     } else if (fresh && lane.isWritten()) {
-      lane.abandonOutput();
+      abandon(lane);
     }
+  }
+
+  /**
+   * A consumer that goes by key would keep the rows that the fresh copy does not bring again. So
+   * the lane counts as written until it has deleted whichever keys its topic still shows.
+   */
+  private static void abandon(LaneState lane) {
+    long owedSeq = lane.debts.abandonedSeq();
+    long fromSeq = owedSeq != 0 ? owedSeq : lane.emitter.save().firstSeq();
+    lane.abandonOutput();
+    Shape shape = lane.capture().shape();
+    // A salvaged lane does not know its columns.
+    if (lane.shard.tendsKeys && (!shape.key().isEmpty() || shape.columns().isEmpty())) {
+      lane.debts = lane.debts.withAbandonedSeq(fromSeq);
+      lane.noteWritten();
+    }
+  }
+
+  /**
+   * The deletes of abandoned rows do not add up to nothing, so the lane counts afresh once more.
+   */
+  static void retracted(LaneState lane) {
+    if (lane.debts.abandonedSeq() != 0) {
+      lane.abandonOutput();
+    } else {
+      lane.noteEmpty();
+    }
+    lane.move(Transition.FREEZE);
   }
 
   static void outputLost(LaneState lane) {

@@ -1,6 +1,7 @@
 package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -60,7 +61,8 @@ final class LaneState {
       @Nullable Watch watch,
       long refusedMillis,
       long freshSeq,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts) {
 
     static Saved of(Placement placement) {
       return new Saved(
@@ -85,7 +87,8 @@ final class LaneState {
           null,
           0,
           0,
-          false);
+          false,
+          null);
     }
   }
 
@@ -108,6 +111,8 @@ final class LaneState {
 
   /** Whether its rows were kept through a restore or a loss, so that no record can follow them. */
   boolean owesTruncate;
+
+  Debts debts;
 
   /** The latest that the emitted rows are known to agree with. */
   @Nullable Fingerprint fingerprint;
@@ -145,6 +150,7 @@ final class LaneState {
     refusedMillis = saved.refusedMillis();
     freshSeq = saved.freshSeq();
     owesTruncate = saved.owesTruncate();
+    debts = requireNonNullElse(saved.debts(), Debts.NONE);
     written = saved.written();
     approved = saved.approved();
     paused = saved.paused();
@@ -323,7 +329,8 @@ final class LaneState {
         watch,
         refusedMillis,
         freshSeq,
-        owesTruncate);
+        owesTruncate,
+        debts.equals(Debts.NONE) ? null : debts);
   }
 
   LaneProgress report() {
@@ -424,7 +431,7 @@ final class LaneState {
     boolean consistent =
         switch (state) {
           case PENDING, FAILED -> copy == null;
-          case COPYING, REPAIRING -> copy != null && (isFollowing() || copy.retracting());
+          case COPYING, REPAIRING -> copy != null && (isFollowing() || copy.empties());
           case LIVE -> copy == null && isFollowing() && !following.isJoining() && next == null;
           case RETIRED -> copy == null && !isFollowing();
         };
@@ -513,6 +520,7 @@ final class LaneState {
     emitter.emptied();
     written = false;
     freshSeq = emitter.save().firstSeq();
+    debts = debts.withAbandonedSeq(0);
     if (hasCapture()) {
       setCapture(capture());
     }

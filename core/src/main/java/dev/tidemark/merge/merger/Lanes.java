@@ -52,7 +52,8 @@ final class Lanes {
     List<CopyView> copies = new ArrayList<>();
     for (LaneState lane : all()) {
       LaneCopy copy = lane.copy();
-      if (copy != null && (lane.index == 0 || copy.retracting())) {
+      if (copy != null && (lane.index == 0 || copy.retracting() || copy.isComplete())) {
+        copy.debts = lane.debts;
         copies.add(copy);
       }
     }

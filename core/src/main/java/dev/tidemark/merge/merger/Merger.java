@@ -91,6 +91,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.replaysUnpairedRepairs = !pairedRepairs;
   }
 
+  public void tendKeys(boolean tends) {
+    shard.tendsKeys = tends;
+  }
+
   /** An earlier owner has committed the events up to this position, whatever is lost since. */
   public void committedThrough(long pos) {
     shard.committedPos = pos;
@@ -469,13 +473,9 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   }
 
   private void release() {
+    shard.handovers.commit(LaneMerger::ending);
     for (LaneState lane : touched) {
-      // A late consumer of a compacted topic lacks the rows that later records have replaced.
-      boolean exact =
-          lane.state() == TableState.LIVE
-              && lane.lane().freshSeq() == 0
-              && !lane.capture().isCompacted();
-      lane.emitter.release(exact ? RecordFlags.EXACT : RecordFlags.LAST);
+      lane.emitter.release(LaneMerger.ending(lane));
       lane.touched = false;
     }
     touched.clear();
@@ -484,6 +484,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   /** Entries above {@code from} may be missing, and the log goes on after {@code pos}. */
   private void interrupt(long from, long pos, LaneState.Damage damage) {
+    shard.handovers.interrupt();
     shard.transaction = new Entry.Begin(pos, 0, shard.transaction.commitMicros());
     for (LaneState lane : lanes.all()) {
       touch(lane);

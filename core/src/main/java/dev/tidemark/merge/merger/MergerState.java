@@ -92,6 +92,7 @@ public record MergerState(
         null,
         0,
         0,
-        false);
+        false,
+        null);
   }
 }

@@ -23,6 +23,8 @@ final class ShardContext {
   /** Tables whose lanes {@link Lanes} is to let go of. */
   final Set<TableName> forgotten = new HashSet<>();
 
+  final Handovers handovers = new Handovers();
+
   Output output;
   Entry.Begin transaction = new Entry.Begin(0, 0, 0);
   int epoch;
@@ -48,6 +50,9 @@ final class ShardContext {
 
   /** Whether it replays a run of 0.3.0 or earlier, whose repairs had no updates. */
   boolean replaysUnpairedRepairs;
+
+  /** False for journal from before 0.5.0, which must give the records that it gave then. */
+  boolean tendsKeys;
 
   ShardContext(
       int index,

@@ -52,9 +52,11 @@ final class TableEvents {
                   : "will be read again" + truncated + ", as " + cause(entry);
           case COPYING -> "is being copied" + truncated + start(lane, entry);
           case REPAIRING ->
-              Objects.requireNonNull(lane.copy()).retracting()
-                  ? "has its emitted rows deleted one by one"
-                  : "is being repaired" + start(lane, entry);
+              Objects.requireNonNull(lane.copy()).restating()
+                  ? "has its rows restated, as another table in its topic has deleted some of its keys"
+                  : Objects.requireNonNull(lane.copy()).retracting()
+                      ? "has its emitted rows deleted one by one"
+                      : "is being repaired" + start(lane, entry);
           case LIVE ->
               "is live after its %s, with %d rows"
                   .formatted(

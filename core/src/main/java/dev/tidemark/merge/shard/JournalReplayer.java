@@ -1,6 +1,7 @@
 package dev.tidemark.merge.shard;
 
 import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Cursor;
@@ -32,6 +33,9 @@ final class JournalReplayer implements AutoCloseable {
   /** Far more than an owner writes on one lease. A longer catching up could never be committed. */
   private static final long MAX_TAIL_SEQS = 200_000_000;
 
+  /** The version of the batches of 0.5.0. */
+  private static final int FIRST_TENDING_KEYS = 4;
+
   private enum Phase {
     REFILL,
     REPLAY,
@@ -39,7 +43,7 @@ final class JournalReplayer implements AutoCloseable {
     EMIT
   }
 
-  private record Parsed(long offset, Batch batch, boolean hasChunks) {}
+  private record Parsed(long offset, int version, Batch batch, boolean hasChunks) {}
 
   private final Merger merger;
   private final Deque<Parsed> waiting = new ArrayDeque<>();
@@ -134,6 +138,7 @@ final class JournalReplayer implements AutoCloseable {
     while (!waiting.isEmpty() && !slow && !awaitsSave()) {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
+      merger.tendKeys(next.version() >= FIRST_TENDING_KEYS);
       sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
       if (!sequencer.cursor().betweenTransactions()) {
         merger.parkHeldChanges();
@@ -182,7 +187,9 @@ final class JournalReplayer implements AutoCloseable {
       try {
         Batch batch = BatchParser.parse(stored.batch());
         archiving.read(stored.batch().length());
-        waiting.add(new Parsed(stored.offset(), batch, announceChunks(batch)));
+        waiting.add(
+            new Parsed(
+                stored.offset(), Envelope.version(stored.batch()), batch, announceChunks(batch)));
       } catch (DamagedDataException e) {
         if (waiting.isEmpty()) {
           lost(e, stored.offset() + 1);

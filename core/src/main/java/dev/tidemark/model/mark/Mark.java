@@ -160,6 +160,12 @@ public sealed interface Mark {
   /** A reader found that the retained output is not what was emitted, so it cannot be repaired. */
   record OutputLost(Placement placement, long generation) implements ForTable {}
 
+  /** A reader found that a sibling's delete is the last record of a key that this table holds. */
+  record Restate(Placement placement) implements ForTable {}
+
+  /** A reader has written a {@link Restate} for each sibling that this lane's deletes have hit. */
+  record KeysChecked(Placement placement, long generation) implements ForTable {}
+
   /** Bounds that cut the table into regions, which can be read side by side. */
   record Regions(Placement placement, long generation, List<List<String>> bounds)
       implements ForTable {}

@@ -19,6 +19,13 @@ public record Capture(
     return placement.table();
   }
 
+  /** Whether a consumer that goes by key may take a sibling's records for this table's. */
+  public boolean mayShareKeys() {
+    return settings.format() == Format.DEBEZIUM
+        && !shape.key().isEmpty()
+        && placement.mayHaveSiblings();
+  }
+
   /**
    * Whether Kafka may remove a record once its key has a later one. That takes a key that no other
    * row of the topic shares: tables can have equal keys, and some types lose detail in one.

@@ -28,6 +28,29 @@ public record Placement(
     return new Placement(table, other, shared, shards, parents);
   }
 
+  /**
+   * Whether a row can pass between it and this other table, within their topic. A table that was
+   * filled first and attached later has no parents, and is in the topic because the config says so.
+   */
+  public boolean isSiblingOf(Placement other) {
+    if (table.equals(other.table) || !topic.equals(other.topic)) {
+      return false;
+    }
+    return (parents.isEmpty() || other.parents.isEmpty())
+        ? parents.isEmpty() != other.parents.isEmpty() && !isInTopicForAll()
+        : parents.getLast().equals(other.parents.getLast());
+  }
+
+  /** Whether some table could be its {@linkplain #isSiblingOf sibling}. */
+  public boolean mayHaveSiblings() {
+    return shared && !(parents.isEmpty() && isInTopicForAll());
+  }
+
+  /** A pipeline's name has no dot. */
+  private boolean isInTopicForAll() {
+    return topic.endsWith(".tables") && topic.indexOf('.') == topic.lastIndexOf('.');
+  }
+
   public int lanes() {
     return shards.size();
   }

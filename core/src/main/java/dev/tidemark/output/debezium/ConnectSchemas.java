@@ -26,11 +26,16 @@ final class ConnectSchemas {
 
   private final Shape shape;
   private final List<Encoding> encodings;
+  private final List<Encoding> keyEncodings;
   private final String prefix;
 
   ConnectSchemas(Capture capture, List<Encoding> encodings) {
     shape = capture.shape();
     this.encodings = encodings;
+    keyEncodings =
+        capture.settings().hasFormerKeys()
+            ? encodings
+            : encodings.stream().map(Encoding::inKey).toList();
     prefix =
         DebeziumCodec.pipelineOf(capture)
             + "."
@@ -40,14 +45,17 @@ final class ConnectSchemas {
   }
 
   String key() {
-    return struct(prefix + ".Key", false, columns(shape.key().stream(), Set.of())) + "}";
+    return struct(prefix + ".Key", false, columns(keyEncodings, shape.key().stream(), Set.of()))
+        + "}";
   }
 
   /** The {@code absent} columns are optional, whatever the table says now. */
   String envelope(Set<Integer> absent) {
     String row =
         struct(
-            prefix + ".Value", true, columns(IntStream.range(0, encodings.size()).boxed(), absent));
+            prefix + ".Value",
+            true,
+            columns(encodings, IntStream.range(0, encodings.size()).boxed(), absent));
     Stream<String> transaction =
         Stream.of(
             field("id", "string", false),
@@ -80,10 +88,11 @@ final class ConnectSchemas {
         .flatMap(Function.identity());
   }
 
-  private Stream<String> columns(Stream<Integer> indexes, Set<Integer> absent) {
+  private Stream<String> columns(
+      List<Encoding> types, Stream<Integer> indexes, Set<Integer> absent) {
     return indexes.map(index -> {
       Column column = shape.columns().get(index);
-      return encodings.get(index).field(column.name(), column.nullable() || absent.contains(index));
+      return types.get(index).field(column.name(), column.nullable() || absent.contains(index));
     });
   }
 

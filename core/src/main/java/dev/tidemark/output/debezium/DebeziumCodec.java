@@ -114,7 +114,11 @@ public final class DebeziumCodec implements Codec {
   /** Whether a row has the same Kafka key under both captures, given the same key columns. */
   public static boolean haveSameKeys(Capture one, Capture other) {
     return one.settings().decimalStrings() == other.settings().decimalStrings()
-        && new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
+        && haveSameKeySchemas(one, other);
+  }
+
+  public static boolean haveSameKeySchemas(Capture one, Capture other) {
+    return new DebeziumCodec(one).keyOpening.equals(new DebeziumCodec(other).keyOpening);
   }
 
   /** Whether only one writes as releases before 0.5.0 did, and that can show in a record. */

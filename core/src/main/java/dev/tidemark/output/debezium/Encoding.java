@@ -9,11 +9,13 @@ import java.util.stream.IntStream;
  * How Debezium shows one type.
  *
  * @param type the Kafka Connect type, as the first members of a JSON object
+ * @param keyType the same, less what can change while rows stay as they are
  * @param mayBeNull whether some value that is not NULL has no encoding
  */
-record Encoding(String type, boolean mayBeNull, JsonValue value) {
+record Encoding(String type, String keyType, boolean mayBeNull, JsonValue value) {
   static Encoding plain(String type, JsonValue value) {
-    return new Encoding("\"type\":\"" + type + "\"", false, value);
+    String member = "\"type\":\"" + type + "\"";
+    return new Encoding(member, member, false, value);
   }
 
   static Encoding named(String type, String name, JsonValue value) {
@@ -21,7 +23,7 @@ record Encoding(String type, boolean mayBeNull, JsonValue value) {
   }
 
   Encoding with(String members) {
-    return new Encoding(type + members, mayBeNull, value);
+    return new Encoding(type + members, keyType + members, mayBeNull, value);
   }
 
   /** {@code pairs} are names and values in turn. */
@@ -33,8 +35,17 @@ record Encoding(String type, boolean mayBeNull, JsonValue value) {
             .collect(Collectors.joining(",", ",\"parameters\":{", "}")));
   }
 
+  Encoding inKeysAs(Encoding plainer) {
+    return new Encoding(type, plainer.type, mayBeNull, value);
+  }
+
+  /** A Kafka key's bytes include its schema, so a row would otherwise get a new key. */
+  Encoding inKey() {
+    return new Encoding(keyType, keyType, mayBeNull, value);
+  }
+
   Encoding orNull() {
-    return new Encoding(type, true, value);
+    return new Encoding(type, keyType, true, value);
   }
 
   /** Its Kafka Connect schema as a struct's field. */

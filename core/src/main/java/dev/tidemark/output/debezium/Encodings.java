@@ -18,8 +18,8 @@ final class Encodings {
 
   static Encoding of(Column column, boolean decimalStrings) {
     if (!column.labels().isEmpty()) {
-      return Encoding.named("string", "io.debezium.data.Enum", TEXT)
-          .withParameters("allowed", String.join(",", column.labels()));
+      Encoding bare = Encoding.named("string", "io.debezium.data.Enum", TEXT);
+      return bare.withParameters("allowed", String.join(",", column.labels())).inKeysAs(bare);
     }
     String type = column.type();
     if (type.endsWith("[]")) {

@@ -33,14 +33,16 @@ final class Numbers {
   }
 
   static Encoding decimal(int precision, int scale) {
-    return Encoding.named(
+    Encoding bare =
+        Encoding.named(
             "bytes",
             DECIMAL,
             new Converted(
                 text -> unscaled(new BigDecimal(text).setScale(scale)),
-                json -> scaled(json, scale)))
-        .withParameters(
+                json -> scaled(json, scale)));
+    return bare.withParameters(
             "scale", String.valueOf(scale), "connect.decimal.precision", String.valueOf(precision))
+        .inKeysAs(bare.withParameters("scale", String.valueOf(scale)))
         .orNull();
   }
 

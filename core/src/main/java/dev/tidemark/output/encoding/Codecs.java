@@ -1,6 +1,7 @@
 package dev.tidemark.output.encoding;
 
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.arrow.ArrowCodec;
@@ -28,11 +29,18 @@ public final class Codecs {
   }
 
   /**
-   * Whether records under {@code next} would fail to replace those under {@code old} in a compacted
-   * topic, although the rows are the same. A key's bytes can include its schema.
+   * Whether records under {@code next} would fail to replace those under {@code old} by their keys,
+   * although the rows are the same. A key's bytes can include its schema. Releases before 0.5.0
+   * minded that only in a compacted topic.
    */
-  public static boolean changesCompactedKeys(Capture old, Capture next) {
-    return (old.isCompacted() || next.isCompacted()) && !DebeziumCodec.haveSameKeys(old, next);
+  public static boolean changesKeys(Capture old, Capture next) {
+    if (old.isCompacted() || next.isCompacted()) {
+      return !DebeziumCodec.haveSameKeys(old, next);
+    }
+    return old.settings().format() == Format.DEBEZIUM
+        && !old.settings().hasFormerKeys()
+        && !old.shape().key().isEmpty()
+        && !DebeziumCodec.haveSameKeySchemas(old, next);
   }
 
   /** The codec of the early topic, whatever the table's format. */

@@ -62,6 +62,20 @@ class ChangedSettingsTest {
   }
 
   @Test
+  void soTheyAreBeforeTheirKeysGetASchema() {
+    List<Column> columns = table.capture.shape().columns();
+    Settings bare = new Settings(Format.DEBEZIUM, false, false, false, false).withPipeline("p");
+    Settings wrapped = new Settings(Format.DEBEZIUM, false, true, false, false).withPipeline("p");
+    table.capture = capture(PLACEMENT, bare, columns, List.of(0));
+    table.goLive();
+    shard.insert("a");
+    table.start(capture(PLACEMENT, wrapped, columns, List.of(0)), true);
+    shard.settle();
+
+    assertThat(shard.lane().retracting()).isTrue();
+  }
+
+  @Test
   void rowsThatAFreshCopyLeftStandingAreTruncatedOnceTheFormatCan() {
     table.capture = debezium("text", false);
     table.goLive();

@@ -2,6 +2,7 @@ package dev.tidemark.output.debezium;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Samples;
@@ -36,6 +37,21 @@ class AmbiguousKeysTest {
   void aTableThatAnEarlierReleaseBeganKeepsItsKeys() {
     assertThat(key(FORMER, "bit varying", "01")).isEqualTo("{\"k\":\"AQ==\"}");
     assertThat(key(FORMER, "numeric", "Infinity")).isEqualTo("{\"k\":null}");
+  }
+
+  @Test
+  @KnownIssue("a table that an earlier release began keeps keys that can collide, or change")
+  void suchATableHasDistinctKeysToo() {
+    assertThat(key(FORMER, "numeric", "Infinity"))
+        .isNotEqualTo(key(FORMER, "numeric", "-Infinity"));
+  }
+
+  @Test
+  void aKeyStaysWhenItsTypeIsWidened() {
+    Settings schemas = new Settings(Format.DEBEZIUM, false, true, false, false).withPipeline("p");
+
+    assertThat(key(schemas, "numeric(6,2)", "1.50"))
+        .isEqualTo(key(schemas, "numeric(9,2)", "1.50"));
   }
 
   private static String key(String type, String value) {

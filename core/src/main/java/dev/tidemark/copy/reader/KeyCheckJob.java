@@ -1,0 +1,161 @@
+package dev.tidemark.copy.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.bytes.ByteReader;
+import dev.tidemark.bytes.ByteWriter;
+import dev.tidemark.bytes.DamagedDataException;
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.output.Lane;
+import dev.tidemark.output.debezium.KeyedView;
+import dev.tidemark.output.encoding.LatestByKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Finds the siblings that have lost a row to a lane's deletes, in the eyes of a consumer that goes
+ * by key. Those are the tables whose own last record of a key is a row, where the partition's last
+ * is a delete. Any record that comes after this reading comes after the deletes too.
+ */
+final class KeyCheckJob implements Job {
+  /** Of the filter that keeps most keys that the lane never had out of the sort. */
+  private static final int FILTER_BITS = 1 << 25;
+
+  private record KeyRecord(Slice table, Slice key, long offset, boolean removes) {}
+
+  private final JobContext context;
+  private final long seq;
+  private final Placement own;
+  private long steps;
+
+  /** {@code seq} is that of the last delete, or a later one. */
+  KeyCheckJob(JobContext context, long seq) {
+    this.context = context;
+    this.seq = seq;
+    own = context.capture().placement();
+  }
+
+  @Override
+  public TaskRunner.Step step(long nowMillis) {
+    int shard = context.localTask().shard();
+    List<LaneProgress> lanes =
+        context.ports().progress().shard(shard).map(ShardProgress::lanes).orElse(List.of());
+    if (lanes.stream()
+        .noneMatch(lane -> lane.placement().table().equals(own.table()) && lane.seq() >= seq)) {
+      return TaskRunner.Step.WAITING;
+    }
+    Map<Slice, Placement> siblings = new LinkedHashMap<>();
+    lanes.stream()
+        .map(LaneProgress::placement)
+        .filter(own::isSiblingOf)
+        .forEach(sibling -> siblings.put(nameOf(sibling), sibling));
+    List<Mark> marks = new ArrayList<>();
+    if (!siblings.isEmpty()) {
+      siblings.put(nameOf(own), own);
+      losers(siblings.keySet())
+          .forEach(name -> marks.add(new Mark.Restate(requireNonNull(siblings.get(name)))));
+    }
+    marks.add(new Mark.KeysChecked(own.only(shard), context.generation()));
+    context.localTask().checkCancelled();
+    // In one transaction, so that no gap can take the finding and leave the end of the check.
+    context.localTask().marked(context.session().mark(marks.stream().map(Mark::encode).toList()));
+    return TaskRunner.Step.IDLE;
+  }
+
+  private Set<Slice> losers(Set<Slice> tables) {
+    BitSet ownKeys = new BitSet();
+    scan(Set.of(nameOf(own)), record -> ownKeys.set(bit(record.key())));
+    Set<Slice> losers = new LinkedHashSet<>();
+    try (LatestByKey byTable = newSort();
+        LatestByKey byKey = newSort()) {
+      scan(
+          tables,
+          record -> {
+            if (ownKeys.get(bit(record.key()))) {
+              Slice pair = pair(record.table(), record.key());
+              // The rank's lowest bit says what the record does.
+              byTable.put(pair, 2 * record.offset() + (record.removes() ? 1 : 0), pair);
+            }
+          });
+      byTable.forEach(last -> {
+        ByteReader pair = new ByteReader(requireNonNull(last.row()));
+        Slice table = requireNonNull(pair.readSized());
+        Slice key = requireNonNull(pair.readSized());
+        boolean removes = last.rank() % 2 == 1;
+        byKey.put(key, last.rank(), removes ? null : table);
+        if (!removes) {
+          byKey.expect(key, table);
+        }
+        beat();
+      });
+      byKey.forEach(key -> {
+        if (key.row() == null) {
+          losers.addAll(key.expected());
+        }
+        beat();
+      });
+    }
+    return losers;
+  }
+
+  private void scan(Set<Slice> tables, Consumer<KeyRecord> sink) {
+    Lane lane = new Lane(context.capture(), own.shards().indexOf(context.localTask().shard()));
+    context
+        .ports()
+        .emitted()
+        .scan(
+            lane,
+            stored -> {
+              beat();
+              Slice table = stored.table();
+              Slice key = stored.key();
+              if (table == null || key == null || key.length() == 0 || !tables.contains(table)) {
+                return;
+              }
+              KeyRecord record;
+              try {
+                boolean removes = KeyedView.removes(stored.value());
+                record = new KeyRecord(table, KeyedView.bareKey(key), stored.offset(), removes);
+              } catch (DamagedDataException e) {
+                return; // The table had another format then.
+              }
+              sink.accept(record);
+            });
+  }
+
+  private LatestByKey newSort() {
+    return new LatestByKey(context.limits().budgetBytes() / 4, context.limits().spillDirectory());
+  }
+
+  private void beat() {
+    if (++steps % 1024 == 0) {
+      context.localTask().checkCancelled();
+      context.localTask().beat();
+    }
+  }
+
+  private static int bit(Slice key) {
+    return Math.floorMod(key.hashCode(), FILTER_BITS);
+  }
+
+  private static Slice pair(Slice table, Slice key) {
+    ByteWriter out = new ByteWriter(table.length() + key.length() + 8);
+    out.writeSized(table);
+    out.writeSized(key);
+    return out.slice();
+  }
+
+  private static Slice nameOf(Placement placement) {
+    return Slice.utf8(placement.table().toString());
+  }
+}

@@ -1,0 +1,150 @@
+package dev.tidemark.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.kafka.Observe;
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A key passes between partitions that share a debezium topic, and a sink goes by that key. */
+class SharedKeysIT {
+  private static Rig rig;
+  private static PostgresServer server;
+
+  @BeforeAll
+  static void start() {
+    rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .set("output.format", "debezium")
+            .set("output.topic", "rig.{root}")
+            .set("output.debezium_schemas", true)
+            .set("output.tombstones", true)
+            .set("tables.\"public.merged_*\".partitions", 2)
+            .set("tables.\"public.scans_*\".topic", "rig.public.scans")
+            .build();
+    server = ((TestPostgres) rig.source()).server();
+    for (String root : List.of("moved", "merged", "emptied", "renamed")) {
+      server.execute(
+          "CREATE TABLE %s (id int, depot text) PARTITION BY LIST (depot)".formatted(root));
+      for (String depot : List.of("a", "b")) {
+        server.execute(
+            """
+            CREATE TABLE %1$s_%2$s PARTITION OF %1$s (PRIMARY KEY (id)) FOR VALUES IN ('%2$s');
+            ALTER TABLE %1$s_%2$s REPLICA IDENTITY FULL
+            """
+                .formatted(root, depot));
+      }
+      server.execute("INSERT INTO " + root + " VALUES (1, 'a'), (2, 'a'), (3, 'a'), (4, 'b')");
+    }
+    rig.startNodes();
+    awaitLive();
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  @Test
+  void aRowThatMovesSurvivesWhateverElseItsTransactionWrites() {
+    server.execute(
+        "INSERT INTO moved VALUES (5, 'b'); UPDATE moved SET depot = 'b' WHERE id = 1",
+        "UPDATE moved SET depot = 'b' WHERE id = 2; INSERT INTO moved VALUES (6, 'b')");
+
+    assertSinkHas("moved", "1b", "2b", "3a", "4b", "5b", "6b");
+  }
+
+  @Test
+  void rowsThatWerePutIntoAnotherPartitionSurviveTheDropOfTheFirst() {
+    server.execute("INSERT INTO merged SELECT id, 'b' FROM merged_a WHERE id < 3");
+    server.execute("ALTER TABLE merged DETACH PARTITION merged_a", "DROP TABLE merged_a");
+
+    assertSinkHas("merged", "1b", "2b", "4b");
+  }
+
+  @Test
+  void soTheyDoItsTruncation() {
+    server.execute("INSERT INTO emptied SELECT id, 'b' FROM emptied_a; TRUNCATE emptied_a");
+
+    assertSinkHas("emptied", "1b", "2b", "3b", "4b");
+  }
+
+  @Test
+  void aPartitionsRowsSurviveItsRenaming() {
+    // The rows of the old name are then deleted after those of the new one have been copied.
+    rig.run("pause", "public.renamed_a").succeeded();
+    server.execute("ALTER TABLE renamed_a RENAME TO renamed_c");
+    rig.watch().await("it is copied", () -> records("renamed").size() == 7);
+    rig.run("resume").succeeded();
+
+    assertSinkHas("renamed", "1a", "2a", "3a", "4b");
+  }
+
+  @Test
+  void aKeyThatANewPartitionHasTakenSurvivesTheDropOfTheDetachedOne() {
+    server.execute(
+        """
+        CREATE TABLE scans (id int, depot text, PRIMARY KEY (id)) PARTITION BY LIST (id);
+        CREATE TABLE scans_old PARTITION OF scans DEFAULT;
+        ALTER TABLE scans_old REPLICA IDENTITY FULL; INSERT INTO scans VALUES (1, 'a'), (2, 'a')
+        """);
+    awaitLive();
+    server.execute(
+        """
+        ALTER TABLE scans DETACH PARTITION scans_old;
+        CREATE TABLE scans_new PARTITION OF scans DEFAULT; ALTER TABLE scans_new REPLICA IDENTITY FULL;
+        INSERT INTO scans_new VALUES (1, 'b')
+        """);
+    awaitLive();
+    server.execute("DROP TABLE scans_old");
+
+    assertSinkHas("scans", "1b");
+  }
+
+  private static void awaitLive() {
+    rig.run("status", "--wait-live=120").succeeded();
+  }
+
+  private static void assertSinkHas(String root, String... rows) {
+    awaitLive();
+    Map<Integer, String> sink = new HashMap<>();
+    for (JsonNode record : records(root)) {
+      JsonNode after = record.get("after");
+      if (after.isNull()) {
+        sink.remove(record.at("/before/id").asInt());
+      } else {
+        sink.put(after.get("id").asInt(), after.get("id") + after.get("depot").asString());
+      }
+    }
+    assertThat(sink.values()).containsExactlyInAnyOrder(rows);
+    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
+  }
+
+  /** Without the tombstones. */
+  private static List<JsonNode> records(String root) {
+    List<JsonNode> records = new ArrayList<>();
+    try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      for (int partition = 0; partition < rig.config().shards(); partition++) {
+        Observe.committed(pipeline, "rig.public." + root, partition).stream()
+            .filter(record -> record.value() != null)
+            .map(record -> JsonMapper.shared().readTree(new String(record.value(), UTF_8)))
+            .forEach(value -> records.add(value.get("payload")));
+      }
+    }
+    return records;
+  }
+}
