@@ -1,11 +1,13 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Tables that are left alone for now. Progress trails the log, so after a mark a table looks
@@ -33,6 +35,25 @@ final class Cooldowns {
         .removeIf(hold ->
             nowMillis >= hold.untilMillis()
                 && hold.shards().stream().allMatch(shard -> progress.pos(shard) >= hold.pos()));
+  }
+
+  /**
+   * The table's lanes, unless it is held, or one of its shards has yet to reach what another has
+   * acted on. That may be the mark of an earlier coordinator, whose holds have gone with it.
+   */
+  Optional<List<LaneProgress>> lanesIfDue(Placement placement) {
+    if (held(placement.table())) {
+      return Optional.empty();
+    }
+    long reached = placement.shards().stream().mapToLong(progress::pos).min().orElseThrow();
+    List<LaneProgress> lanes = progress.lanes(placement);
+    for (LaneProgress lane : lanes) {
+      long ownPos = progress.pos(placement.shards().get(lane.lane()));
+      if (reached < lane.generation() && lane.generation() <= ownPos) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(lanes);
   }
 
   boolean held(TableName table) {

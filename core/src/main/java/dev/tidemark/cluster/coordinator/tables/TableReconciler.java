@@ -144,8 +144,10 @@ public final class TableReconciler implements AutoCloseable {
     List<PendingTable> pendingTables = new ArrayList<>();
     for (Listing table : included.values()) {
       Placement placement = placements.of(table.name());
-      if (placement != null && !cooldowns.held(table.name())) {
-        List<LaneProgress> lanes = progress.lanes(placement);
+      Optional<List<LaneProgress>> due =
+          placement == null ? Optional.empty() : cooldowns.lanesIfDue(placement);
+      if (placement != null && due.isPresent()) {
+        List<LaneProgress> lanes = due.get();
         RequiredAction need =
             RequiredAction.of(table, lanes, config.settings(table.name(), table.parents(), lanes));
         if (need == RequiredAction.AUDIT && topics.refusal(placement).isPresent()) {

@@ -1,0 +1,72 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** One of a table's two shards has not reached its start when another coordinator takes over. */
+class LaggingLaneTest implements ProgressView {
+  private static final Config CONFIG =
+      Config.parse(
+          """
+          name = 'n'
+          kafka.bootstrap = 'k:1'
+          source.url = 'store://s:1'
+          tables.'public.t'.partitions = 2
+          """);
+
+  private final FakeWorld world = new FakeWorld();
+  private int stalledShard = -1;
+  private long nowMillis;
+
+  @Test
+  void theTableStartsAgainOnlyIfThatShardPassesTheMarkAndStillWaits() {
+    TableName name = world.create("t", 1);
+    Capture capture = ((Mark.Start) marksOfANewCoordinator().getFirst()).capture();
+    LaneProgress started = world.lanes.get(name).getFirst();
+    world.lanes.put(name, List.of(started, FakeWorld.lane(capture, 1, TableState.PENDING, 0)));
+
+    stalledShard = capture.placement().shards().get(1);
+    assertThat(marksOfANewCoordinator()).isEmpty();
+
+    stalledShard = -1;
+    assertThat(marksOfANewCoordinator()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  private List<Mark.ForTable> marksOfANewCoordinator() {
+    TableReconciler reconciler = new TableReconciler(world, CONFIG, 2, world, this, world);
+    List<Mark.ForTable> marks = new ArrayList<>();
+    for (int second = 0; second < 10; second++) {
+      reconciler.step(nowMillis += 1000);
+      marks.addAll(world.merge());
+    }
+    return marks;
+  }
+
+  @Override
+  public Optional<ShardProgress> shard(int shard) {
+    return world.shard(shard);
+  }
+
+  @Override
+  public long pos(int shard) {
+    return shard == stalledShard ? 1 : world.pos(shard);
+  }
+
+  @Override
+  public List<LaneProgress> lanes(Placement placement) {
+    return world.lanes(placement);
+  }
+}
