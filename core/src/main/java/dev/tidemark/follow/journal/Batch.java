@@ -57,6 +57,9 @@ public record Batch(
       long forkPos,
       long openedPos,
       long journaledPos) {
+    /** The stamp of no head, if the epoch has had no other run of the source. */
+    public static final long FIRST_RUN = 1;
+
     /** As in batches of versions 2 and 3. */
     public Lineage(
         int epoch,

@@ -61,18 +61,20 @@ public final class Sequencer {
     }
     boolean restarted = boot != UNKNOWN_BOOT && lineage.boot() != boot;
     // A relay that found the journal empty has compared nothing, and the next will trust its
-    // batches.
-    boolean blind = restarted && lineage.headPos() == 0;
+    // batches. But one of the epoch's first run is only late.
+    boolean blind =
+        restarted && lineage.headPos() == 0 && lineage.headStamp() != Batch.Lineage.FIRST_RUN;
     if (lineage.epoch() < epoch
         || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0 && !blind)) {
       return;
     }
+    boolean unseenFork = lineage.epoch() == epoch && mayHaveMissedAFork(lineage, restarted);
     if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
-      if (!skipTo(batch, listener)) {
+      if (!skipTo(batch, unseenFork, listener)) {
         return;
       }
-    } else if (restarted && !agreesWith(batch)) {
-      listener.gap(lineage.comparedPos(), cursor.pos());
+    } else if (unseenFork || (restarted && !agreesWith(batch))) {
+      listener.gap(unseenFork ? 0 : lineage.comparedPos(), cursor.pos());
       last = null;
       cursor = Cursor.after(cursor.pos());
     }
@@ -90,6 +92,18 @@ public final class Sequencer {
     if (batch.to().compareTo(cursor) > 0) {
       cursor = batch.to();
     }
+  }
+
+  /**
+   * Only the first relay after a failover says where the two logs part. If Kafka has lost its
+   * batches, that can be anywhere.
+   */
+  private boolean mayHaveMissedAFork(Batch.Lineage lineage, boolean restarted) {
+    return boot == UNKNOWN_BOOT ? lineage.timeline() > 1 : restarted && lacksBatches(lineage);
+  }
+
+  private boolean lacksBatches(Batch.Lineage lineage) {
+    return Cursor.after(lineage.journaledPos()).compareTo(cursor) > 0;
   }
 
   /**
@@ -119,10 +133,10 @@ public final class Sequencer {
    * know what was made of the log before also passes over all that is older than the relay, as that
    * may have been emitted, or hold marks that go by a catalog which is gone.
    */
-  private boolean skipTo(Batch batch, Listener listener) {
+  private boolean skipTo(Batch batch, boolean unseenFork, Listener listener) {
     Batch.Lineage lineage = batch.lineage();
     boolean restarts = lineage.epoch() > epoch;
-    boolean lost = Cursor.after(lineage.journaledPos()).compareTo(cursor) > 0;
+    boolean lost = lacksBatches(lineage);
     long resumePos = Math.max(batch.from().pos(), restarts || lost ? lineage.openedPos() : 0);
     boolean forgotten = Cursor.after(batch.floor()).compareTo(cursor) > 0;
     if (lost && epoch != 0 && (restarts || forgotten)) {
@@ -133,7 +147,8 @@ public final class Sequencer {
     } else if (forgotten) {
       long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
       long forkPos = lineage.forkPos();
-      listener.gap(forkPos == 0 ? reached : Math.min(reached, forkPos), resumePos);
+      long soundPos = forkPos == 0 ? reached : Math.min(reached, forkPos);
+      listener.gap(unseenFork ? 0 : soundPos, resumePos);
     } else {
       return false;
     }

@@ -42,8 +42,9 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
    * Only a head that the tail sends again can have been compared.
    *
    * @param provedPos as {@code Catalog.Binding#provedPos}
+   * @param firstRun whether the epoch has had no other run, so that there was nothing to compare
    */
-  Batch.Lineage lineage(int epoch, LogTail tail, boolean forked, long provedPos) {
+  Batch.Lineage lineage(int epoch, LogTail tail, boolean forked, long provedPos, boolean firstRun) {
     boolean sameRun = boot == tail.boot();
     long comparedNow = pos > tail.start() && !forked ? pos : 0;
     long doubtPos = !sameRun && provedPos < pos ? provedPos : 0;
@@ -52,7 +53,7 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
         tail.boot(),
         sameRun ? comparedPos : comparedNow,
         pos,
-        stamp,
+        firstRun && pos == 0 ? Batch.Lineage.FIRST_RUN : stamp,
         tail.timeline().id(),
         LongStream.of(doubtPos, forkPos(tail)).filter(from -> from != 0).min().orElse(0),
         tail.end(),

@@ -79,10 +79,11 @@ final class RestoreDetector {
 
   /** What each shard's batches are to say about their history. */
   List<Batch.Lineage> lineages(Catalog.Binding binding, LogTail tail) {
+    boolean firstRun = binding.revision() == 0 && binding.boot() == tail.boot();
     return heads.stream()
         .map(head ->
             (Epochs.shareHistory(binding.epoch(), epoch()) ? head : Head.NONE)
-                .lineage(binding.epoch(), tail, !undone.isEmpty(), provedPos))
+                .lineage(binding.epoch(), tail, !undone.isEmpty(), provedPos, firstRun))
         .toList();
   }
 

@@ -48,14 +48,26 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
     return new Checkpoint(at, at, MergerState.salvaged(last, soundPos(last, log)));
   }
 
-  /** The journal that is passed over may tell of a failover that undid reported commits. */
+  /**
+   * The journal that is passed over may tell of a failover that undid reported commits. So may what
+   * is lost of it, unless the source has never had one.
+   */
   private static long soundPos(ShardProgress last, ShardLog log) {
     long[] pos = {last.pos()};
+    boolean[] reachesBack = {false};
     log.scanJournal(bytes ->
         BatchParser.parseIfIntact(bytes)
-            .map(Batch::lineage)
-            .filter(lineage -> lineage.forkPos() != 0 && lineage.headPos() >= last.pos())
-            .ifPresent(lineage -> pos[0] = Math.min(pos[0], lineage.forkPos())));
+            .ifPresent(batch -> {
+              Batch.Lineage lineage = batch.lineage();
+              reachesBack[0] |=
+                  batch.from().pos() <= last.pos()
+                      || (lineage.headPos() != 0 && lineage.headPos() <= last.pos());
+              if (!reachesBack[0] && lineage.timeline() > 1) {
+                pos[0] = 0;
+              } else if (lineage.forkPos() != 0 && lineage.headPos() >= last.pos()) {
+                pos[0] = Math.min(pos[0], lineage.forkPos());
+              }
+            }));
     return pos[0];
   }
 

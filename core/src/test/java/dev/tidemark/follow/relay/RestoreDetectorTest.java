@@ -11,12 +11,14 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.Timeline;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -201,6 +203,42 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     Tail upgraded = new Tail(100, HEAD_TXID, "another", 300, 3, 0, Timeline.NONE);
 
     assertThat(new RestoreDetector(this, this).open("moved", upgraded).epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void aLateRepeatOfTheFirstRelayIsNoGapAfterARestart() {
+    last = null;
+    binding = new Binding("address", "identity", 1, 0, 0, "", 1, 0);
+    Batch.Lineage first = relay(Tail.withNewSlot(1, 0, Timeline.NONE));
+    assertThat(gapsAtARepeat(first)).isEmpty();
+
+    binding = new Binding("address", "identity", 1, 1, 0, "", 3, 0);
+    Batch.Lineage blind = relay(Tail.withNewSlot(3, 0, Timeline.NONE));
+    assertThat(gapsAtARepeat(blind)).containsExactly(0L);
+  }
+
+  /** Where they begin, for a merger that has gone on in the source's second run. */
+  private static List<Long> gapsAtARepeat(Batch.Lineage lineage) {
+    List<Long> gaps = new ArrayList<>();
+    new Sequencer(1, 2, Cursor.after(400), null)
+        .accept(
+            new Batch(lineage, 250, Cursor.after(260), Cursor.after(270), 0, null, List.of()),
+            new Sequencer.Listener() {
+              @Override
+              public void accept(Entry entry) {}
+
+              @Override
+              public void gap(long from, long to) {
+                gaps.add(from);
+              }
+
+              @Override
+              public void restart(int epoch, long pos) {}
+
+              @Override
+              public void renew(int epoch, long pos) {}
+            });
+    return gaps;
   }
 
   private long comparedPos(Tail tail) {

@@ -1,0 +1,66 @@
+package dev.tidemark.merge.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.Cursor;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A failover undoes a reported commit, and Kafka loses the batches that say so before a merger has
+ * read them. The next relay finds nothing wrong.
+ */
+class LostFailoverTest {
+  private ScriptedShard shard;
+  private ScriptedTable table;
+  private long forkPos;
+
+  @BeforeEach
+  void failOver(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    table = new ScriptedTable(shard);
+    table.goLive();
+    forkPos = shard.cursor.pos();
+    shard.insert("undone");
+    shard.settle();
+    shard.lineage = new Batch.Lineage(1, 2, 0, shard.cursor.pos(), 0, 2, forkPos);
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    shard.loseJournal();
+    shard.lineage = new Batch.Lineage(1, 2, 0, 501, 0, 2, 0, 501, 501);
+  }
+
+  @Test
+  void theGapReachesBackToTheFork() {
+    shard.takeOver();
+
+    assertGapCoversTheFork();
+  }
+
+  @Test
+  void alsoIfTheCheckpointsAreLost() {
+    shard.loseCheckpoints();
+    shard.takeOver();
+    shard.settle();
+
+    assertGapCoversTheFork();
+  }
+
+  @Test
+  void alsoIfTheNextRelayHasWrittenByThen() {
+    table.heartbeat();
+    shard.loseCheckpoints();
+    shard.takeOver();
+
+    assertGapCoversTheFork();
+  }
+
+  private void assertGapCoversTheFork() {
+    table.heartbeat();
+    table.goLive();
+    assertThat(shard.gaps).anyMatch(gap -> gap.from() <= forkPos && gap.to() >= 500);
+  }
+}
