@@ -58,6 +58,7 @@ final class Application {
     relation.visible.putAll(relation.logged);
     database.relations.add(relation);
     commit(List.of(), name);
+    database.alteredAt.computeIfPresent(name, (_, _) -> database.pos);
   }
 
   /** Makes one change of definition, unless a writer holds the table. */
@@ -76,27 +77,27 @@ final class Application {
       case 9, 10 -> relation.file = database.newId();
       case 0 -> {
         relation.columns++;
-        commit(List.of(altered(relation, false)), name);
+        commitDdl(List.of(altered(relation, false)), name);
       }
       case 1 -> {
         relation.renames++;
-        commit(List.of(altered(relation, false)), name);
+        commitDdl(List.of(altered(relation, false)), name);
       }
       case 2 -> {
         relation.logged.replaceAll((id, _) -> randomRow(relation, id));
         relation.visible.putAll(relation.logged);
-        commit(List.of(altered(relation, true)), name);
+        commitDdl(List.of(altered(relation, true)), name);
       }
       case 3 -> {
         database.relations.remove(relation);
-        commit(List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), name);
+        commitDdl(List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), name);
       }
       case 4 -> swap(relation, spare);
       case 5 -> refuse(relation);
       case 6 -> {
         // The same rows now hash to other lanes.
         relation.keyed = false;
-        commit(List.of(altered(relation, false)), name);
+        commitDdl(List.of(altered(relation, false)), name);
       }
       default -> truncate(relation);
     }
@@ -119,7 +120,7 @@ final class Application {
   private void refuse(Relation relation) {
     relation.usable = false;
     relation.published = false;
-    commit(List.of(altered(relation, false)), relation.name);
+    commitDdl(List.of(altered(relation, false)), relation.name);
     world.after(world.random.nextInt(1000), this::repairAll);
   }
 
@@ -127,6 +128,7 @@ final class Application {
     if (lock(relation)) {
       relation.logged.clear();
       relation.visible.clear();
+      database.truncated.add(relation.name);
       commit(
           relation.published ? List.of(log -> log.truncate(relation.id)) : List.of(),
           relation.name);
@@ -148,7 +150,7 @@ final class Application {
         other.get().name = from;
         entries.add(altered(other.get(), false));
       }
-      commit(entries, from, to);
+      commitDdl(entries, from, to);
     }
   }
 
@@ -165,6 +167,11 @@ final class Application {
   private static Consumer<LogListener> altered(Relation relation, boolean imagesChanged) {
     Description now = relation.describe();
     return log -> log.altered(relation.id, now, imagesChanged);
+  }
+
+  private void commitDdl(List<Consumer<LogListener>> entries, TableName... changed) {
+    commit(entries, changed);
+    Arrays.stream(changed).forEach(name -> database.alteredAt.merge(name, database.pos, Math::max));
   }
 
   private void commit(List<Consumer<LogListener>> entries, TableName... changed) {

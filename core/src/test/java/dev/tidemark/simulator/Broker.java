@@ -109,7 +109,7 @@ final class Broker {
   }
 
   private void store(Topics topics, Oracle.Sent sent) {
-    oracle.committed(sent);
+    oracle.committed(shards.indexOf(topics), sent);
     String table = sent.id().table().toString();
     topics.lastRecords.put(
         sent.early() ? "early" : table,

@@ -69,12 +69,18 @@ final class Database {
   /** The names that had a table before any table's start was reported. */
   private final Set<TableName> firstNames = new HashSet<>();
 
-  /** For the present history: which one made its commits above each position. */
-  private NavigableMap<Long, Integer> ancestry = new TreeMap<>(Map.of(0L, 0));
+  /** For each history: which one made its commits above each position. */
+  private final List<NavigableMap<Long, Integer>> ancestries =
+      new ArrayList<>(List.of(new TreeMap<>(Map.of(-1L, 0))));
 
   /** Whether its timeline has been gone over twice, and no tail has confirmed anything since. */
   boolean hidesRestore;
 
+  /** The highest position at which the log was cut or undone, and at which each name had DDL. */
+  long brokenAt = -1;
+
+  final Map<TableName, Long> alteredAt = new HashMap<>();
+  final Set<TableName> truncated = new HashSet<>();
   boolean anyStarted;
   String identity = "first";
   long pos = 100;
@@ -112,8 +118,18 @@ final class Database {
     return pos;
   }
 
+  /** The last three digits are the present history, so the oracle knows that of every commit. */
   long micros() {
-    return world.wallMillis() * 1000;
+    return world.wallMillis() * 1000 + histories.size() - 1;
+  }
+
+  static int historyOf(long commitMicros) {
+    return (int) (commitMicros % 1000);
+  }
+
+  /** The history that made what this one has at that position. */
+  int makerOf(int history, long at) {
+    return ancestries.get(history).lowerEntry(at).getValue();
   }
 
   Token token() {
@@ -140,13 +156,15 @@ final class Database {
         .computeIfAbsent(name, _ -> new TreeMap<>());
   }
 
-  /** As above, of all that the source has now. */
-  NavigableMap<Long, Write> presentWrites(TableName name) {
+  /** As above, with those that the history has taken over from earlier ones. */
+  NavigableMap<Long, Write> allWrites(int history, TableName name) {
     NavigableMap<Long, Write> all = new TreeMap<>();
-    ancestry.forEach((fromPos, history) -> {
-      all.tailMap(fromPos, false).clear();
-      all.putAll(writes(history, name).tailMap(fromPos, false));
-    });
+    ancestries
+        .get(history)
+        .forEach((fromPos, maker) -> {
+          all.tailMap(fromPos, false).clear();
+          all.putAll(writes(maker, name).tailMap(fromPos, false));
+        });
     return all;
   }
 
@@ -154,14 +172,11 @@ final class Database {
     return !firstNames.contains(name);
   }
 
-  /** What the table held at this position, in each history. */
-  List<Truth> truths(TableName name, long at) {
-    List<Truth> truths = new ArrayList<>();
-    for (Map<TableName, TreeMap<Long, Truth>> history : histories) {
-      Map.Entry<Long, Truth> entry = history.getOrDefault(name, new TreeMap<>()).floorEntry(at);
-      truths.add(entry == null ? Truth.ABSENT : entry.getValue());
-    }
-    return truths;
+  /** What the table held at this position of that history. */
+  Truth truth(int history, TableName name, long at) {
+    Map.Entry<Long, Truth> entry =
+        histories.get(makerOf(history, at)).getOrDefault(name, new TreeMap<>()).floorEntry(at);
+    return entry == null ? Truth.ABSENT : entry.getValue();
   }
 
   /** Ends all connections and open transactions. What was logged becomes visible. */
@@ -177,6 +192,7 @@ final class Database {
   void expireLog() {
     List.copyOf(connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
     log.clear();
+    brokenAt = Math.max(brokenAt, pos);
     confirmed = -1;
     confirmedByTail = pos % 2 == 0 ? confirmedByTail : 0;
   }
@@ -191,13 +207,14 @@ final class Database {
         confirmed,
         confirmedByTail,
         timeline,
-        new TreeMap<>(ancestry),
+        ancestries.getLast(),
         hidesRestore);
   }
 
   /** About half of all backups stand for a standby that lagged, and is now promoted. */
   void restore(Backup backup) {
     crash();
+    brokenAt = Math.max(brokenAt, pos);
     relations.clear();
     backup.relations().forEach(relation -> relations.add(relation.copy()));
     log.clear();
@@ -216,8 +233,8 @@ final class Database {
       forks.put(timeline.id(), pos);
       timeline = new Timeline(histories.size() + 1, forks);
     }
-    ancestry = new TreeMap<>(backup.ancestry());
-    ancestry.put(pos, histories.size());
+    ancestries.add(new TreeMap<>(backup.ancestry()));
+    ancestries.getLast().put(pos, histories.size());
     histories.add(new TreeMap<>());
     relations.forEach(relation -> recordTruth(relation.name));
   }

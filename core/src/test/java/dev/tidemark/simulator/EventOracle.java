@@ -20,13 +20,12 @@ import java.util.Objects;
  * change is an event or lies in a gap that has been announced.
  */
 final class EventOracle {
+  private record Commit(int history, long pos) {}
+
   /** What a consumer of one lane's events and reports knows. */
   private static final class Account {
-    /** For each position, the halves that have come. */
-    final Map<Long, List<Database.Half>> events = new HashMap<>();
-
-    /** Those from before the first report of this epoch, which may be of either history. */
-    final Map<Long, List<Database.Half>> unsure = new HashMap<>();
+    /** For each commit, the halves that have come. */
+    final Map<Commit, List<Database.Half>> events = new HashMap<>();
 
     final List<LaneProgress.Gap> gaps = new ArrayList<>();
     LaneProgress progress;
@@ -39,15 +38,18 @@ final class EventOracle {
 
     int epoch;
 
+    /** That of its shard's last report. */
+    int history;
+
     Account copy() {
       Account copy = new Account();
       events.forEach((pos, halves) -> copy.events.put(pos, new ArrayList<>(halves)));
-      copy.unsure.putAll(unsure);
       copy.gaps.addAll(gaps);
       copy.progress = progress;
       copy.settledPos = settledPos;
       copy.firstPos = firstPos;
       copy.epoch = epoch;
+      copy.history = history;
       return copy;
     }
   }
@@ -66,36 +68,28 @@ final class EventOracle {
     if (row.origin() != null || row.op() == Op.READ || row.op() == Op.TRUNCATE) {
       return;
     }
-    List<Database.Half> happened = new ArrayList<>();
-    for (int history = 0; history < database.histories.size(); history++) {
-      Database.Write write = database.writes(history, sent.id().table()).get(row.pos());
-      if (write != null && write.txid() == row.txid()) {
-        happened.addAll(own(write, sent.id(), sent.lanes()));
-      }
-    }
+    Commit commit = new Commit(Database.historyOf(row.commitMicros()), row.pos());
+    Database.Write write = database.writes(commit.history, sent.id().table()).get(row.pos());
     List<Database.Half> told =
-        account(sent.id()).events.computeIfAbsent(row.pos(), _ -> new ArrayList<>());
+        account(sent.id()).events.computeIfAbsent(commit, _ -> new ArrayList<>());
     told.addAll(Database.Half.of(row.before(), row.after()));
-    // After a restore, two histories can hold the same change at the same position.
-    if (database.histories.size() == 1
-        ? !without(told, happened).isEmpty()
-        : !happened.containsAll(Database.Half.of(row.before(), row.after()))) {
+    if (write == null
+        || write.txid() != row.txid()
+        || !without(told, own(write, sent.id(), sent.lanes())).isEmpty()) {
       throw new AssertionError("an event that is no change of its table: " + sent);
     }
   }
 
-  /** Until a restore has been noticed, a report may be of either history. */
   void reported(ShardProgress report) {
+    int history = Database.historyOf(report.commitMicros());
     for (LaneProgress lane : report.lanes()) {
       Oracle.LaneId id = new Oracle.LaneId(lane.placement().table(), lane.lane());
       Account account = account(id);
       boolean newGap =
           account.progress == null || !Objects.equals(account.progress.gap(), lane.gap());
       if (account.progress != null && !Epochs.shareHistory(account.epoch, report.epoch())) {
-        // Positions begin anew. Events of the new epoch may have come ahead of this report.
-        account.unsure.clear();
-        account.unsure.putAll(account.events);
-        account.events.clear();
+        // Positions begin anew, and that says that the events of other histories are undone.
+        account.events.keySet().removeIf(commit -> isUndone(commit, history));
         newGap |= lane.gap() != null && lane.gap().from() == 0;
         account.gaps.clear();
         account.firstPos = 0;
@@ -117,38 +111,33 @@ final class EventOracle {
         account.firstPos = account.settledPos;
       }
     }
-    if (database.histories.size() == 1) {
-      accounts.forEach((id, account) -> {
-        if (account.settledPos >= 0
-            && account.progress.placement().shards().get(id.lane()) == report.shard()) {
-          settle(id, account, report.pos());
-        }
-      });
-    }
-  }
-
-  /**
-   * Once all is live again: outside the gaps of the last epoch, the events are just the changes
-   * that the source has now, whichever histories it has been through.
-   */
-  void healed(List<ShardProgress> reports) {
     accounts.forEach((id, account) -> {
-      LaneProgress lane = account.progress;
-      if (lane != null && lane.state() == TableState.LIVE) {
-        long pos = reports.get(lane.placement().shards().get(id.lane())).pos();
-        account.settledPos = account.firstPos;
-        settle(id, account, pos);
-        NavigableMap<Long, Database.Write> writes = database.presentWrites(id.table());
-        account.events.forEach((at, told) -> {
-          List<Database.Half> happened = own(writes.get(at), id, lane.placement().lanes());
-          if (!without(told, happened).isEmpty() && !isInGap(account, at)) {
-            throw new AssertionError(
-                "the event of %s at %d was undone, and is in none of %s"
-                    .formatted(id, at, account.gaps));
-          }
-        });
+      if (account.settledPos >= 0
+          && account.progress.placement().shards().get(id.lane()) == report.shard()) {
+        if (account.history != history) {
+          account.history = history;
+          account.settledPos = account.firstPos;
+        }
+        settle(id, account, report.pos());
       }
     });
+  }
+
+  /** Once all is live again: each event of this epoch that a restore has undone lies in a gap. */
+  void healed() {
+    accounts.forEach((id, account) -> {
+      for (Commit commit : account.events.keySet()) {
+        if (isUndone(commit, database.histories.size() - 1) && !isInGap(account, commit.pos)) {
+          throw new AssertionError(
+              "the event of %s at %d was undone, and is in none of %s"
+                  .formatted(id, commit.pos, account.gaps));
+        }
+      }
+    });
+  }
+
+  private boolean isUndone(Commit commit, int history) {
+    return commit.history < history && database.makerOf(history, commit.pos) != commit.history;
   }
 
   /** Returns what puts the accounts back to where they are now. */
@@ -169,15 +158,16 @@ final class EventOracle {
     if (pos <= account.settledPos) {
       return;
     }
-    NavigableMap<Long, Database.Write> writes = database.presentWrites(id.table());
+    NavigableMap<Long, Database.Write> writes = database.allWrites(account.history, id.table());
     writes
         .subMap(account.settledPos, false, pos, true)
         .forEach((at, write) -> {
           List<Database.Half> missing =
               without(
                   own(write, id, lane.placement().lanes()),
-                  account.events.getOrDefault(at, List.of()));
-          if (without(missing, account.unsure.getOrDefault(at, List.of())).isEmpty()) {
+                  account.events.getOrDefault(
+                      new Commit(database.makerOf(account.history, at), at), List.of()));
+          if (missing.isEmpty()) {
             return;
           }
           if (!isInGap(account, at)) {
@@ -195,9 +185,6 @@ final class EventOracle {
   }
 
   private static List<Database.Half> own(Database.Write write, Oracle.LaneId id, int lanes) {
-    if (write == null) {
-      return List.of();
-    }
     RowHasher hasher = new RowHasher(write.key());
     return write.halves().stream()
         .filter(half -> RowHasher.lane(hasher.hash(half.image()), lanes) == id.lane())

@@ -6,6 +6,7 @@ import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.simulator.Excuses.Lost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +75,7 @@ final class Faults {
   private final World world;
   private final Database database;
   private final Broker broker;
+  private final Excuses excuses;
   private final Host operator = new Host("operator");
   private final List<Kind> kinds = new ArrayList<>();
   private final int meanGapMillis;
@@ -86,6 +88,7 @@ final class Faults {
     world = simulation.world;
     database = simulation.database;
     broker = simulation.broker;
+    excuses = broker.oracle.excuses;
     meanGapMillis = world.pick(List.of(150, 500, 1500));
     for (Kind kind : Kind.values()) {
       if (world.chance(SHARE_OF_KINDS)
@@ -127,7 +130,11 @@ final class Faults {
           database
               .find(world.pick(simulation.setup.names()))
               .ifPresent(simulation.application::truncate);
-      case RESNAPSHOT -> withPlacement(placement -> mark(new Mark.Resnapshot(placement)));
+      case RESNAPSHOT ->
+          withPlacement(placement -> {
+            excuses.askForRepair(placement.table());
+            mark(new Mark.Resnapshot(placement));
+          });
       case PAUSE_COPYING ->
           withPlacement(placement -> mark(new Mark.Pause(placement, world.chance(0.5))));
       case STRAY_READ -> withPlacement(this::strayRead);
@@ -135,19 +142,18 @@ final class Faults {
       case RESTORE_KAFKA -> restoreKafka();
       case LOSE_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
-        broker.oracle.journalWasLost = true;
-        broker.oracle.kafkaLostData = true;
+        lose(shard, Lost.JOURNAL);
       }
       case LOSE_CHECKPOINTS -> {
         shard.state = null;
         shard.owner += world.chance(0.5) ? 1 : 0;
-        broker.oracle.kafkaLostData = true;
+        lose(shard, Lost.CHECKPOINTS);
       }
       case LOSE_CHECKPOINTS_AND_JOURNAL -> {
         shard.journal.trim(Long.MAX_VALUE);
-        broker.oracle.journalWasLost = true;
+        lose(shard, Lost.JOURNAL);
         shard.state = null;
-        broker.oracle.kafkaLostData = true;
+        lose(shard, Lost.CHECKPOINTS);
         inject(Kind.KILL_ALL);
       }
       case PAUSE_BEFORE_A_BATCH -> ambush(host, Broker.LEASE_MILLIS * 7 / 8, _ -> {});
@@ -170,7 +176,7 @@ final class Faults {
       case OUTPUT_GOES_BACK -> {
         // A plain batch is seen before its answer can show the hole.
         if (!broker.plain) {
-          broker.oracle.kafkaLostData = true;
+          lose(shard, Lost.OUTPUT);
           shard.output.values().forEach(one -> one.goBack(world.random.nextInt(6)));
         }
       }
@@ -187,7 +193,7 @@ final class Faults {
         }
       }
       case LOSE_STAGING -> {
-        broker.oracle.kafkaLostData = true;
+        lose(shard, Lost.STAGING);
         shard.staging.recreate();
         shard.runs.recreate();
         shard.windows.recreate();
@@ -211,6 +217,7 @@ final class Faults {
   private void loseBinding() {
     if (broker.binding != null) {
       broker.binding = Catalog.Binding.unknown(Epochs.renewed(broker.binding.epoch()));
+      excuses.loseBinding();
       restartRelayUntilBound();
     }
   }
@@ -246,8 +253,9 @@ final class Faults {
   }
 
   private void deleteTail(OutputPartition partition) {
-    broker.oracle.outputWasDeleted = true;
-    broker.oracle.kafkaLostData = true;
+    broker.shards.stream()
+        .filter(shard -> shard.output.containsValue(partition))
+        .forEach(shard -> lose(shard, Lost.OUTPUT));
     if (world.chance(0.3)) {
       partition.recreate();
     } else if (world.chance(0.3)) {
@@ -291,7 +299,11 @@ final class Faults {
     inject(Kind.KILL_ALL);
     kafkaBackup.run();
     kafkaBackup = null;
-    broker.oracle.kafkaLostData = true;
+    broker.shards.forEach(shard -> lose(shard, Lost.JOURNAL));
+  }
+
+  private void lose(Broker.Topics shard, Lost what) {
+    excuses.lose(broker.shards.indexOf(shard), what);
   }
 
   private void strayRead(Placement placement) {

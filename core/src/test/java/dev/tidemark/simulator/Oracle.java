@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Checks P1 to P3 on everything that any merger sends or commits. */
 final class Oracle {
@@ -38,11 +39,15 @@ final class Oracle {
     /** How often a truncate has broken the order of positions. Each restore excuses one. */
     int falls;
 
+    /** Early's seq jumps along with the table's, but that shows only at its next record. */
+    boolean earlyMayJump;
+
     Mirror copy() {
       Mirror copy = new Mirror();
       records.forEach(copy::apply);
       copy.progress = progress;
       copy.falls = falls;
+      copy.earlyMayJump = earlyMayJump;
       return copy;
     }
 
@@ -62,6 +67,11 @@ final class Oracle {
 
   private record RecordId(LaneId lane, boolean early, long seq) {}
 
+  /** The seqs that a fresh copy leaves out, and the fewest that a loss does. */
+  private static final long FRESH_COPY_SKIP = 400_000;
+
+  private static final long LOSS_SKIP = 1_000_000;
+
   private final World world;
   private final Database database;
   private final Map<RecordId, Sent> everSent = new HashMap<>();
@@ -73,14 +83,16 @@ final class Oracle {
   private final Map<LaneId, Long> earlySeqs = new HashMap<>();
   private final EventOracle events;
 
-  boolean kafkaLostData;
-  boolean outputWasDeleted;
-  boolean journalWasLost;
+  /** For each shard, the history of its last report. */
+  private final Map<Integer, Integer> histories = new HashMap<>();
+
+  final Excuses excuses;
 
   Oracle(World world, Database database) {
     this.world = world;
     this.database = database;
     events = new EventOracle(world, database);
+    excuses = new Excuses(database);
   }
 
   Mirror mirror(LaneId id) {
@@ -97,14 +109,15 @@ final class Oracle {
     }
   }
 
-  void committed(Sent sent) {
+  void committed(int shard, Sent sent) {
     OutputRow row = sent.row();
     events.committed(sent);
     if (sent.early()) {
       world.count("early");
       long last = earlySeqs.getOrDefault(sent.id(), 0L);
-      require(row.seq() == last + 1 || (kafkaLostData && row.seq() > last), "early seq: %s", sent);
+      require(row.seq() == last + 1 || isExcusedJump(shard, sent, last), "early seq: %s", sent);
       earlySeqs.put(sent.id(), row.seq());
+      mirror(sent.id()).earlyMayJump &= row.seq() == last + 1;
       return;
     }
     world.trace(sent);
@@ -113,12 +126,20 @@ final class Oracle {
     boolean inOrder = mirror.closed ? row.pos() > mirror.pos : row.pos() == mirror.pos;
     boolean jump = truncate && row.seq() > mirror.seq + 1;
     require(row.seq() == mirror.seq + 1 || (truncate && row.seq() > mirror.seq), "seq: %s", sent);
+    boolean lost = jump && row.seq() != mirror.seq + 1 + FRESH_COPY_SKIP;
+    require(
+        !lost || isExcusedJump(shard, sent, mirror.seq),
+        "a jump that no loss explains after seq %d: %s",
+        mirror.seq,
+        sent);
+    int history = histories.getOrDefault(shard, 0);
+    int present = database.histories.size() - 1;
     require(
         inOrder
             // The rest of a transaction that was committed in part has been given up after a loss.
-            || (jump && row.pos() > mirror.pos && kafkaLostData)
-            || (jump && fallsWithinALostTail(sent, mirror))
-            || (truncate && ++mirror.falls < database.histories.size()),
+            || (lost && row.pos() > mirror.pos)
+            || (lost && fallsWithinALostTail(shard, sent, mirror))
+            || (truncate && history < present && ++mirror.falls <= present),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
@@ -126,23 +147,43 @@ final class Oracle {
     if (row.origin() == Change.Origin.REPAIR && row.before() != null && sent.id().lane() > 0) {
       world.count("retraction in a later lane");
     }
+    require(
+        row.origin() != Change.Origin.REPAIR || excuses.allowsRepair(sent.id().table()),
+        "a repair that no fault explains: %s",
+        sent);
+    mirror.earlyMayJump |= lost;
     if (jump) {
       world.count("seq jump");
     }
     mirror.apply(sent);
     if (sent.ending() == RecordFlags.EXACT) {
-      compare(sent.id(), mirror, sent.lanes(), row.pos(), true);
+      // Only a change names its commit. A row of a copy may be of any history since the last
+      // report.
+      int named = Database.historyOf(row.commitMicros());
+      IntStream possible =
+          row.commitMicros() == 0 ? IntStream.rangeClosed(history, present) : IntStream.of(named);
+      compare(sent.id(), mirror, sent.lanes(), row.pos(), true, possible);
     }
+  }
+
+  private boolean isExcusedJump(int shard, Sent sent, long lastSeq) {
+    // A shard that has lost its past cannot know that a table is new to it.
+    boolean first = lastSeq == 0 && excuses.hasEverLost(shard);
+    return sent.row().seq() > lastSeq + LOSS_SKIP
+        && (first
+            || (sent.early()
+                ? mirror(sent.id()).earlyMayJump || excuses.hasLost(shard)
+                : excuses.takeJump(shard, sent.id())));
   }
 
   /**
    * Only the topic and the journal show how far the records since the last report went. If both are
    * gone, the truncate may fall among those records, but never among the reported ones.
    */
-  private boolean fallsWithinALostTail(Sent truncate, Mirror mirror) {
+  private boolean fallsWithinALostTail(int shard, Sent truncate, Mirror mirror) {
     Mirror reported = counted.getOrDefault(truncate.id(), new Mirror());
-    return outputWasDeleted
-        && journalWasLost
+    return excuses.hasLost(shard, Excuses.Lost.OUTPUT)
+        && excuses.hasLost(shard, Excuses.Lost.JOURNAL)
         && mirror.seq > reported.seq
         && truncate.row().pos() > reported.pos;
   }
@@ -151,19 +192,45 @@ final class Oracle {
   void reported(ShardProgress report) {
     world.trace(report);
     events.reported(report);
+    int history = Database.historyOf(report.commitMicros());
+    histories.put(report.shard(), history);
     for (LaneProgress lane : report.lanes()) {
       LaneId id = new LaneId(lane.placement().table(), lane.lane());
       Mirror mirror = counted.computeIfAbsent(id, _ -> new Mirror());
+      LaneProgress earlier = mirror.progress;
       mirror.progress = lane;
+      // The gap of a late start grows until the transactions that were open then have ended.
+      if (earlier != null && earlier.settings() != null) {
+        require(
+            lane.gap() == null
+                || lane.gap().equals(earlier.gap())
+                || (lane.gap().from() == 0
+                    && earlier.state() != TableState.LIVE
+                    && (earlier.gap() == null
+                        ? earlier.eventsTo() != null
+                        : earlier.gap().from() == 0))
+                || excuses.allowsGap(lane.placement(), lane.gap().from()),
+            "a gap that no fault explains: %s",
+            lane);
+        require(
+            earlier.state() != TableState.LIVE
+                || lane.state() == TableState.LIVE
+                || excuses.allowsRepair(id.table()),
+            "a second copy that no fault explains: %s",
+            lane);
+      }
       while (next(id) != null && next(id).row().seq() <= lane.seq()) {
         mirror.apply(next(id));
       }
+      long earlySeq = earlySeqs.getOrDefault(id, 0L);
       require(
-          kafkaLostData || lane.earlySeq() <= earlySeqs.getOrDefault(id, 0L),
+          lane.earlySeq() <= earlySeq
+              || (lane.earlySeq() >= earlySeq + LOSS_SKIP && excuses.hasEverLost(report.shard())),
           "progress is ahead of early: %s",
           lane);
       // A lane that has only ever been emptied can be forgotten when Kafka loses data.
-      boolean forgotten = kafkaLostData && lane.settings() == null && mirror.counts.isEmpty();
+      boolean forgotten =
+          excuses.hasLost(report.shard()) && lane.settings() == null && mirror.counts.isEmpty();
       require(
           (lane.seq() >= mirror.seq && countsAll(id, report)) || forgotten,
           "progress has gone back: %s",
@@ -186,14 +253,19 @@ final class Oracle {
             lane);
         require(lane.digest().equals(digest(mirror)), "the digest is off: %s", lane);
         compare(
-            id, mirror, lane.placement().lanes(), report.pos(), lane.state() == TableState.LIVE);
+            id,
+            mirror,
+            lane.placement().lanes(),
+            report.pos(),
+            lane.state() == TableState.LIVE,
+            IntStream.of(history));
       }
     });
   }
 
   /** P2, once the faults are over and every table is live. */
-  void healed(List<ShardProgress> reports) {
-    events.healed(reports);
+  void healed() {
+    events.healed();
   }
 
   /**
@@ -206,6 +278,7 @@ final class Oracle {
             Backups.of(mirrors, Mirror::copy),
             Backups.of(counted, Mirror::copy),
             Backups.of(earlySeqs, seq -> seq),
+            Backups.of(histories, history -> history),
             events.backUp());
     return () -> steps.forEach(Runnable::run);
   }
@@ -222,10 +295,12 @@ final class Oracle {
     return next(id) == null || next(id).row().pos() > report.pos();
   }
 
-  private void compare(LaneId id, Mirror mirror, int lanes, long pos, boolean whole) {
+  private void compare(
+      LaneId id, Mirror mirror, int lanes, long pos, boolean whole, IntStream possible) {
     Map<Slice, Long> output = mirror.counts;
     Map<Slice, Long> expected = Map.of();
-    for (Database.Truth truth : database.truths(id.table(), pos)) {
+    for (int history : possible.toArray()) {
+      Database.Truth truth = database.truth(history, id.table(), pos);
       RowHasher hasher = new RowHasher(truth.key());
       expected = new TreeMap<>(truth.counts());
       expected

@@ -50,6 +50,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
   final Host host;
 
   private final World world;
+  private final int clockErrorMillis;
   private final Setup setup;
   private final Broker broker;
   private final Network network;
@@ -68,6 +69,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
     this.spills = spills;
     world = broker.world;
     host = new Host(id);
+    clockErrorMillis = world.pick(List.of(0, 0, -7_200_000, 7_200_000));
     source = new SimulatedSource(database, host);
     pipeline = new SimulatedPipeline(broker, host);
     membership =
@@ -218,7 +220,7 @@ final class SimulatedNode implements Mailbox, TableTopics {
             reading.planning(shard),
             setup.mergerBudgetBytes(),
             spills,
-            world::wallMillis);
+            () -> world.wallMillis() + clockErrorMillis);
     return new Run(
         runner::step,
         () -> {

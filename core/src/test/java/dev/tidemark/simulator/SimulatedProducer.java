@@ -100,10 +100,10 @@ final class SimulatedProducer implements Takeover.Partitions {
             });
       }
       world.sleep(reachable ? Math.min(latency, 300) + 1 : 300);
-      if (world.stormy && broker.oracle.kafkaLostData && world.chance(0.01)) {
+      if (world.stormy && broker.oracle.excuses.anyLoss() && world.chance(0.01)) {
         // A deletion at a random time would hardly ever meet a lost acknowledgement.
         partition.emptyAndMove();
-        broker.oracle.outputWasDeleted = true;
+        broker.oracle.excuses.lose(shard, Excuses.Lost.OUTPUT);
       } else if (answer[0] != null && !(world.stormy && world.chance(10 * world.failureRate))) {
         return answer[0];
       }

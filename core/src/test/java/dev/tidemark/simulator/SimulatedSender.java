@@ -6,6 +6,7 @@ import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -255,7 +256,14 @@ final class SimulatedSender {
           throw new Broker.Unreachable("the partition has gone back under the transaction");
         }
       }
-      included.forEach(producer::commit);
+      included.forEach((to, more) -> {
+        producer.commit(to, more);
+        OutputPartition partition = broker.partition(to);
+        if (offsets.next().get(to).topicId() != partition.topicId) {
+          // They were written before the topic was made again, and have gone with the old one.
+          partition.log.trim(partition.log.end());
+        }
+      });
       topics.committedAt = world.now();
       topics.place = commit.place();
       topics.offsets = offsets.encode();
@@ -265,6 +273,11 @@ final class SimulatedSender {
         topics.report = progress;
         progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().table(), lane));
         broker.oracle.reported(progress);
+        if (commit.state() != null) {
+          boolean allLive =
+              topics.lanes.values().stream().allMatch(lane -> lane.state() == TableState.LIVE);
+          broker.oracle.excuses.saved(progress.shard(), progress.commitMicros(), allLive);
+        }
       }
       return null;
     }

@@ -114,7 +114,7 @@ public final class Simulation {
                   database.pos,
                   broker.shards.stream().map(shard -> shard.report + " " + shard.lanes).toList()));
     }
-    broker.oracle.healed(broker.shards.stream().map(shard -> shard.report).toList());
+    broker.oracle.healed();
   }
 
   private boolean isLive(long calmMicros) {
