@@ -52,6 +52,9 @@ final class FakePipeline {
     boolean unreported;
   }
 
+  /** The records of 0.4.0 do not. */
+  boolean namesEpochs = true;
+
   FakePipeline(Random random) {
     this.random = random;
     topics = new FakeTopics(SHARDS, random);
@@ -209,20 +212,13 @@ final class FakePipeline {
             step.op.equals("insert") ? row : null,
             step.restore ? "'repair'" : null);
     for (int sends = random.nextInt(10) == 0 ? 2 : 1; sends > 0; sends--) {
-      topics.append(
-          lane.partition,
-          value,
-          Map.of(
-              "table",
-              lane.table,
-              "lane",
-              lane.index,
-              "seq",
-              lane.seq,
-              "pos",
-              pos,
-              "epoch",
-              at.epoch()));
+      Map<String, Object> headers =
+          new HashMap<>(
+              Map.of("table", lane.table, "lane", lane.index, "seq", lane.seq, "pos", pos));
+      if (namesEpochs) {
+        headers.put("epoch", at.epoch());
+      }
+      topics.append(lane.partition, value, headers);
     }
   }
 

@@ -37,6 +37,17 @@ class SubscriptionTest {
   }
 
   @Test
+  void bothHoldForRecordsThatNameNoEpoch() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      for (boolean wantsEvents : List.of(false, true)) {
+        Run run = new Run(seed, wantsEvents);
+        run.pipeline.namesEpochs = false;
+        run.play(false);
+      }
+    }
+  }
+
+  @Test
   void deletedRecordsGiveAnErrorOrNoHarm() {
     int refused = 0;
     for (int seed = 0; seed < 4 * SEEDS; seed++) {

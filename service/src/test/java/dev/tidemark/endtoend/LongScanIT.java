@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 /** A table is scanned slowly, its shard takes many changes meanwhile, and then its merger dies. */
 class LongScanIT {
   private static final int BATCH_ROWS = 2000;
+  private static final String FILL_HOT =
+      "INSERT INTO hot SELECT generate_series(1, " + BATCH_ROWS * 9 / 20 + ")";
   private static final String SCANNING =
       "SELECT 1 FROM pg_stat_activity WHERE query ~ 'COPY.*scanned' AND application_name ~ '^tidemark'";
 
@@ -88,6 +90,9 @@ class LongScanIT {
                 .execute(
                     "CREATE TABLE scanned AS SELECT n, repeat('x', 1000) FROM generate_series(1, 60000) n",
                     "CREATE TABLE busy (n int, filler text)",
+                    "CREATE TABLE hot (n int PRIMARY KEY, filler text) WITH (fillfactor = 30)",
+                    FILL_HOT,
+                    "ALTER TABLE hot REPLICA IDENTITY FULL",
                     "ALTER TABLE scanned REPLICA IDENTITY FULL",
                     "ALTER TABLE busy REPLICA IDENTITY FULL",
                     "ANALYZE"));
@@ -97,17 +102,23 @@ class LongScanIT {
     return rig;
   }
 
-  /** A tenth of the changes go to the table that is being scanned. */
+  /** Of the inserts, a tenth go to the table that is being scanned. Updates come on top. */
   private static void write(Rig rig, int changes, int width) {
-    String insert =
-        "INSERT INTO %s SELECT n, rpad(md5(random()::text), %d, 'x') FROM generate_series(1, %d) n";
+    String filler = "rpad(md5(random()::text), %d, 'x')".formatted(width);
+    String insert = "INSERT INTO %s SELECT n, %s FROM generate_series(1, %d) n";
     for (int done = 0; done < changes; done += BATCH_ROWS) {
       server(rig)
           .execute(
-              insert.formatted("busy", width, BATCH_ROWS * 9 / 10),
-              insert.formatted("scanned", width, BATCH_ROWS / 10));
+              "UPDATE hot SET filler = " + filler,
+              "UPDATE hot SET filler = " + filler,
+              insert.formatted("busy", filler, BATCH_ROWS * 9 / 10),
+              insert.formatted("scanned", filler, BATCH_ROWS / 10));
       if (done % (100 * BATCH_ROWS) == 0) {
         server(rig).execute("TRUNCATE busy");
+        if (done > 0) {
+          // The scan's snapshot keeps every old version, which each update would have to pass.
+          server(rig).execute("TRUNCATE hot", FILL_HOT);
+        }
         rig.watch().awaitCaughtUp();
       }
     }

@@ -50,7 +50,6 @@ final class Drill implements AutoCloseable {
             .storeOptions("--visibility-delay-millis", "5")
             .set("tables.\"public.laned\".partitions", 3)
             .set("source.max_connections", 8)
-            .set("source.max_slowdown_percent", 0)
             .set("source.max_read_mb_s", 0.3)
             .set("copy.chunk_mb", 0.03);
     changes.accept(plan);

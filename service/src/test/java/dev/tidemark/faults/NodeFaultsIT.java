@@ -1,7 +1,10 @@
 package dev.tidemark.faults;
 
+import dev.tidemark.testing.RigBuilder;
 import dev.tidemark.testing.TestSource;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -10,7 +13,16 @@ class NodeFaultsIT {
   @ParameterizedTest
   @EnumSource
   void survivesEachKindOfFault(TestSource.Kind kind) {
-    try (Drill drill = new Drill(kind, _ -> {})) {
+    eachKindOfFault(kind, _ -> {});
+  }
+
+  @Test
+  void alsoWithTheBrakeOff() {
+    eachKindOfFault(TestSource.Kind.POSTGRES, plan -> plan.set("source.max_slowdown_percent", 0));
+  }
+
+  private static void eachKindOfFault(TestSource.Kind kind, Consumer<RigBuilder> changes) {
+    try (Drill drill = new Drill(kind, changes)) {
       drill.start();
       drill.strike(Fault.KILL, Role.READER);
       drill.strike(Fault.FREEZE, Role.READER);

@@ -42,6 +42,15 @@ class InFlightLimitTest {
   }
 
   @Test
+  @KnownIssue(
+      "a copy crawls while Kafka takes seconds to answer, even if the copy is not the cause")
+  void alsoFromThreeSecondsOfIt() {
+    InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
+    settle(pace, 10_000, 50);
+    assertThat(settle(pace, 10_000, 3_000)).isGreaterThan(MOST / 2);
+  }
+
+  @Test
   void aLargerAllowanceOfLagKeepsMoreInFlight() {
     assertThat(settle(new InFlightLimit(2_000, CHUNK_BYTES), 40, 50)).isBetween(80, 90);
   }

@@ -84,6 +84,25 @@ class ReplicaPlacementTest {
     }
   }
 
+  /** Not every broker holds each partition then, so the choice must be as safe as Kafka's. */
+  @Test
+  void onFourBrokersReplicasAreInAsManyRacksAsKafkaWouldUse() {
+    add(1L << 30, 1);
+    add(1L << 30, 1);
+    for (int racks = 1; racks <= 4; racks++) {
+      List<Node> brokers = brokers(0, 4, racks);
+      List<NewTopic> chosen = ReplicaPlacement.choose(topics, bytes, brokers);
+
+      assertThat(chosen).hasSize(2);
+      for (NewTopic topic : chosen) {
+        List<Integer> ids = topic.replicasAssignments().get(0);
+        assertThat(ids).hasSize(3).doesNotHaveDuplicates();
+        assertThat(ids.stream().map(id -> brokers.get(id).rack()).distinct())
+            .hasSize(Math.min(racks, 3));
+      }
+    }
+  }
+
   @Test
   void kafkaChoosesForOnePartitionOrTooFewBrokers() {
     add(1L << 30, 1);
