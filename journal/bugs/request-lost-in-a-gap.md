@@ -1,4 +1,4 @@
-# `pause` exited 0 and had no effect (partly open)
+# `pause` exited 0 and had no effect
 
 **Found by** an outside tester of the operator's tools.
 
@@ -8,9 +8,12 @@
 
 **Fix.** The commands look for their effect in `progress`, and write again the marks that had none. After three tries they exit 1.
 
-**Open.** A command that has exited 1, because no node ran or its time was up, cannot write again. Its message now says that a gap cancels the request.
-A fix needs requests to be kept in Kafka, with the coordinator writing their marks. That was not built.
+**A second case.** A command that had exited 1, because no node ran or its time was up, could not write again. So the source now keeps each request, encrypted, until a relay has confirmed it.
+Those that a new slot has passed over are logged again in their order, by the next relay or the next command, whichever comes first.
 
-**Cost.** Repairs may begin in the moment between the gap and the second mark.
+**Turned down.** Keeping them in Kafka for the coordinator to write. One that was taken for dead could then pause after a later `resume`, unless marks and checkpoints numbered the requests.
 
-**Test.** `RequestsInAGapIT`, which also has the open part as a known issue.
+**Cost.** Repairs may begin in the moment between the gap and the second mark. A request from the last second before the slot was lost may take effect twice.
+Each request sets a comment on one of Tidemark's sequences, which a log of DDL shows. Where an event trigger forbids that, the request is only logged. A restore of the source or of Kafka still cancels one that waits.
+
+**Test.** `RequestsInAGapIT` and `KeptRequestsIT`.

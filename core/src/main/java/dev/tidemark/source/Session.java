@@ -76,6 +76,14 @@ public interface Session extends AutoCloseable {
   long mark(List<byte[]> marks);
 
   /**
+   * As {@link #mark}, for marks that nobody may be left to write again. A source that can logs them
+   * once more if it loses them before a tail has confirmed them.
+   */
+  default void request(List<byte[]> marks) {
+    mark(marks);
+  }
+
+  /**
    * Begins a read. Nothing else may be called on the session until it is closed.
    *
    * @throws ShapeChangedException if the table does not have this shape

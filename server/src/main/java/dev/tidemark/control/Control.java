@@ -121,14 +121,14 @@ public final class Control implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try (Session session = connect()) {
       if (!marks.isEmpty()) {
-        session.mark(marks.stream().map(Mark::encode).toList());
+        session.request(marks.stream().map(Mark::encode).toList());
       }
     }
     if (reader.cluster().nodes().isEmpty()) {
       throw new IllegalStateException(
           marks.isEmpty()
               ? "no node is running; start one"
-              : "no node is running; the request is in the source's log, and takes effect when one starts, unless that reports a gap");
+              : "no node is running; the request is in the source's log, and takes effect when one starts");
     }
     if (!catchUp(deadlineNanos)) {
       throw new IllegalStateException(

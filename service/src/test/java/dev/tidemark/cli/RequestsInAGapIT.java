@@ -2,7 +2,6 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
@@ -41,13 +40,13 @@ class RequestsInAGapIT {
   }
 
   @Test
-  @KnownIssue("a request made while no node runs is lost with the replication slot")
   void aRequestThatWaitsForANodeOutlastsTheSlot() {
     loseTheSlot();
     assertThat(rig.run("pause").code()).isOne();
 
     rig.startNodes();
     rig.watch().await("the gap is reported", () -> lane().gap() != null);
+    rig.watch().awaitCaughtUp();
 
     assertThat(lane().paused()).isTrue();
   }

@@ -27,16 +27,24 @@ final class MarkWriter {
     secretHash = found.getLast();
   }
 
-  /** A database that was set up anew has another secret, and no relay could read these marks. */
   long write(List<byte[]> marks) {
+    return Long.parseLong(call("mark", marks));
+  }
+
+  void request(List<byte[]> marks) {
+    var _ = call("request", marks);
+  }
+
+  /** A database that was set up anew has another secret, and no relay could read these marks. */
+  private String call(String function, List<byte[]> marks) {
     if (marks.stream().anyMatch(mark -> mark.length > Messages.MAX_PAYLOAD_BYTES)) {
       throw new IllegalArgumentException("a mark is over " + Messages.MAX_PAYLOAD_BYTES + " bytes");
     }
-    String sql = "SELECT @name@.mark(?) WHERE sha256(%s)::text = ?".formatted(Messages.SECRET);
+    String sql =
+        "SELECT @name@.%s(?) WHERE sha256(%s)::text = ?".formatted(function, Messages.SECRET);
     Object encrypted = marks.stream().map(cipher::encrypt).toArray(byte[][]::new);
     return database
         .find(names.sql(sql), encrypted, secretHash)
-        .map(Long::parseLong)
         .orElseThrow(() -> new SourceException("the database has been set up anew for Tidemark"));
   }
 }

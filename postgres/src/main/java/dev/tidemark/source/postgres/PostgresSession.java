@@ -180,10 +180,19 @@ final class PostgresSession implements Session {
 
   @Override
   public long mark(List<byte[]> marks) {
+    return markWriter().write(marks);
+  }
+
+  @Override
+  public void request(List<byte[]> marks) {
+    markWriter().request(marks);
+  }
+
+  private MarkWriter markWriter() {
     if (markWriter == null) {
       markWriter = new MarkWriter(database, names);
     }
-    return markWriter.write(marks);
+    return markWriter;
   }
 
   @Override

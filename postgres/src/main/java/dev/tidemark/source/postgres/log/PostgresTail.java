@@ -76,6 +76,8 @@ public final class PostgresTail implements LogTail {
     slot.evict();
     relayed = slot.relayed();
     start = takeSlot(guard);
+    // Logs again what operators asked for in the log that a new slot has passed over.
+    database.execute(names.sql("SELECT @name@.request('{}')"));
     letStandbysCopySlot();
     confirmed = start;
     timeline = Timelines.read(database);

@@ -55,3 +55,40 @@ BEGIN
   exactly := coalesce(@name@.slot_confirmed(), exactly, 0);
   at_least := greatest(exactly, at_least);
 END $$;
+
+-- Logs an operator's marks, and keeps them until a relay has confirmed them. Any that a new slot has
+-- passed over are first logged again, so they take effect in order. A relay calls this with none.
+-- They are kept in a comment, which no publication carries away, and are encrypted.
+CREATE OR REPLACE FUNCTION @name@.request(marks bytea[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  -- Under another secret they could not be read, and in another log their positions mean nothing.
+  scope text := (SELECT encode(sha256(secret || int8send(@name@.home())), 'hex') FROM @name@.tidemark_state);
+  kept jsonb;
+  slot_pos bigint;
+  confirmed bigint;
+BEGIN
+  IF marks = '{}' AND obj_description('@name@.slot_seen'::regclass, 'pg_class') IS NULL THEN
+    RETURN;
+  END IF;
+  -- Its lock makes callers take turns. Unlike an advisory lock, no other user can take it.
+  COMMENT ON SEQUENCE @name@.slot_home IS NULL;
+  slot_pos := (SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
+               WHERE slot_name = '@name@' AND database = current_database());
+  confirmed := (@name@.relayed()).at_least;
+  kept := jsonb_path_query_array(obj_description('@name@.slot_seen'::regclass, 'pg_class')::jsonb,
+    '$[*] ? (@.scope == $scope && @.pos > $confirmed)', jsonb_build_object('scope', scope, 'confirmed', confirmed));
+  IF (kept -> 0 ->> 'pos')::bigint <= slot_pos THEN
+    marks := ARRAY(SELECT jsonb_array_elements_text(earlier -> 'marks')::bytea
+                   FROM jsonb_array_elements(kept) earlier) || marks;
+    kept := NULL;
+  END IF;
+  IF marks <> '{}' THEN
+    kept := coalesce(kept, '[]') || jsonb_build_object('scope', scope, 'pos', @name@.mark(marks), 'marks', marks);
+  END IF;
+  EXECUTE format('COMMENT ON SEQUENCE @name@.slot_seen IS %L', nullif(kept, '[]'));
+EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
+  -- Another's event trigger forbids DDL, which must stop neither the request nor the relay.
+  PERFORM @name@.mark(marks);
+END $$;
+GRANT EXECUTE ON FUNCTION @name@.request TO @role@;
