@@ -13,6 +13,7 @@ Freezing the sibling and repairing it afterwards: that repair has deletes too, s
 
 **Cost.** Each such repair reads the Kafka partition twice more. A sibling that has lost a key emits an update for every row, and fails if its own records have expired. The sink lacks the row until then.
 
-**Not covered.** If two partitions hold a key at once, and a `DELETE` then removes one of the rows, the source's own order ends with that delete.
+**Still open.** If two partitions hold a key at once, and a `DELETE` then removes one of the rows, the source's own order ends with that delete. The check finds it only when that partition is dropped.
+To check after every `DELETE` would read the topic without end, and a merger cannot hold all keys.
 
 **Tests.** `SharedKeysIT`, `SharedKeysTest`.

@@ -74,6 +74,10 @@ final class SharedKeys {
     if (!lane.capture().mayShareKeys()) {
       lane.debts = lane.debts.withUncheckedSeq(0).withRestatement(false);
     }
+    if (copy.empties() && applies(lane)) {
+      // Its rows may have been copied to a sibling, and deleted before it was dropped.
+      lane.debts = lane.debts.withUncheckedSeq(lane.emitter.save().seq());
+    }
     if (copy.retracting()) {
       lane.debts = lane.debts.withRestatement(false);
       copy.windows.close(WINDOW);

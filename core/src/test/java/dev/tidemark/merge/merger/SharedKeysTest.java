@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -161,6 +162,25 @@ class SharedKeysTest {
 
     mark(new Mark.KeysChecked(placement(0), lane(0).generation()));
     assertThat(lane(0).state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  void soDoesTheDropOfAPartitionThatWasEmptiedFirst() {
+    commit(join(change(null, row("k", 0, 0)), change(row("k", 0, 0), null)));
+    mark(new Mark.Retire(placement(0), pos, true, true));
+    offer(0, true, Map.of());
+
+    assertThat(merger.copies()).singleElement().returns(2L, CopyView::uncheckedSeq);
+  }
+
+  @Test
+  @KnownIssue("a DELETE removes a key that another partition holds too")
+  void aRowThatWasCopiedSurvivesTheDeleteOfItsOriginal() {
+    commit(change(null, row("k", 0, 0)));
+    commit(change(null, row("k", 1, 0)));
+    commit(change(row("k", 0, 0), null));
+
+    assertThat(sink.byKey.containsKey("k") || !merger.copies().isEmpty()).isTrue();
   }
 
   @Test
