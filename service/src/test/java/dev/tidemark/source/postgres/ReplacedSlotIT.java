@@ -22,7 +22,7 @@ class ReplacedSlotIT {
   @BeforeEach
   void confirm() {
     database.events();
-    confirmed = database.log().drain(database.session()).getLast().pos();
+    confirmed = Long.parseLong(database.query("SELECT pg_current_wal_lsn() - '0/0'"));
     database.log().tail().confirm(confirmed);
     database.await(names.sql("@name@.slot_confirmed() = " + confirmed));
     database.events();
