@@ -7,7 +7,7 @@
 **Cause.** The catalog's routes kept the old database's relation ids, which a restored dump gives to other tables. They passed for former names, and for proof that a table had been admitted.
 
 **Fix.** When the catalog is bound to another history, routes lose their ids, and [the record of withheld columns](../withheld-columns.md) is found by the names of the table and its columns. Both happen where the
-catalog's log is folded, so earlier releases' records are mended too, unless a snapshot has replaced them. The coordinator waits while its database is not the bound one.
+catalog's log is folded, but [not for a restore that an earlier release followed](upgrade-after-a-restore-lost-every-change.md). The coordinator waits while its database is not the bound one.
 
 **Cost.** The catalog's format is version 4. After a physical restore too, a table with no section fails if its columns have changed and a section excludes one of their names.
 

@@ -7,6 +7,7 @@ import static dev.tidemark.output.Samples.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.bytes.Envelope;
 import dev.tidemark.config.Config;
 import dev.tidemark.control.Checks;
 import dev.tidemark.follow.journal.Catalog;
@@ -61,6 +62,29 @@ class TopicsIT extends OnOneBroker {
     assertThat(pipeline.catalog().routes())
         .containsExactly(new Catalog.Route(7, Samples.placement("p", "t", 0)));
     assertThat(pipeline.catalog().predatesTombstones()).isTrue();
+  }
+
+  /** Up to 0.4.0, a table that kept its id through a restore got no second route. */
+  @Test
+  void routesOutlastARestoreThatAnEarlierReleaseHasFollowed() throws Exception {
+    Catalog.Route route = new Catalog.Route(7, Samples.placement("p", "t", 0));
+    byte[] saved = Files.readAllBytes(Path.of("src/test/resources/formats/catalog-1.bin"));
+    byte[] restored =
+        Envelope.sealCompressedJson(
+            3, Map.of("binding", new Catalog.Binding("db:5432/d", "id", 4), "routes", List.of()));
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(pipeline.clientProperties(), bytes, bytes)) {
+      producer.send(new ProducerRecord<>(name + "._catalog", saved)).get();
+      producer.send(new ProducerRecord<>(name + "._catalog", restored)).get();
+    }
+
+    assertThat(pipeline.catalog().binding().orElseThrow().epoch()).isEqualTo(4);
+    assertThat(pipeline.catalog().routes()).containsExactly(route);
+
+    pipeline.catalog().bind(new Catalog.Binding("db:5432/d", "id", 5));
+
+    assertThat(pipeline.catalog().routes())
+        .containsExactly(new Catalog.Route(0, route.placement()));
   }
 
   /** Their settings are more records than Kafka's controller takes in one request. */

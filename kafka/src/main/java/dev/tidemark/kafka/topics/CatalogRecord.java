@@ -31,6 +31,7 @@ record CatalogRecord(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Withholding> withholdings) {
   private static final int VERSION = 4;
   private static final int FIRST_COMPRESSED_VERSION = 3;
+  private static final int FIRST_RENEWING_VERSION = 4;
 
   CatalogRecord(
       @Nullable Binding binding,
@@ -54,6 +55,14 @@ record CatalogRecord(
     return Envelope.isIntact(bytes) && Envelope.version(bytes) >= FIRST_COMPRESSED_VERSION
         ? Envelope.openCompressedJson("the catalog", VERSION, bytes, CatalogRecord.class)
         : Envelope.openJson("the catalog", VERSION, bytes, CatalogRecord.class);
+  }
+
+  /**
+   * Whether its writer routes each table again in a new history. Up to 0.4.0, one that kept its id
+   * went on by its old route.
+   */
+  static boolean renewsRoutes(Slice bytes) {
+    return Envelope.version(bytes) >= FIRST_RENEWING_VERSION;
   }
 
   Slice encode() {

@@ -89,10 +89,13 @@ final class CatalogState {
     return !takenTopics.containsKey(topic) && archived.mayHold(topic);
   }
 
-  void apply(CatalogRecord record) {
+  /** {@code renewsRoutes} is as in {@link CatalogRecord#renewsRoutes}. */
+  void apply(CatalogRecord record, boolean renewsRoutes) {
     Binding offered = record.binding();
     if (offered != null && (binding == null || offered.supersedes(binding))) {
-      if (binding != null && !Epochs.shareHistory(binding.epoch(), offered.epoch())) {
+      if (renewsRoutes
+          && binding != null
+          && !Epochs.shareHistory(binding.epoch(), offered.epoch())) {
         forgetRelations();
       }
       binding = offered;

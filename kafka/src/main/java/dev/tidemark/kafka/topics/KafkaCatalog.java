@@ -335,7 +335,7 @@ public final class KafkaCatalog implements Catalog {
         end = end();
       }
       for (Fetches.Fetched record : records) {
-        apply(CatalogRecord.decode(record.value()), record.offset());
+        apply(record.value(), record.offset());
         predatesTombstones |= Envelope.version(record.value()) == 1;
         checksums.put(record.offset(), CatalogReceipts.checksum(record.value()));
         last = record;
@@ -355,7 +355,8 @@ public final class KafkaCatalog implements Catalog {
         brokerClient -> new Fetches(brokerClient, Topics.failsAsMissing(partition)).end(partition));
   }
 
-  private void apply(CatalogRecord record, long offset) {
+  private void apply(Slice bytes, long offset) {
+    CatalogRecord record = CatalogRecord.decode(bytes);
     CatalogRecord.Snapshot snapshot = record.snapshot();
     long basis = requireNonNullElse(record.basis(), Long.MAX_VALUE);
     if (snapshot == null ? basis < snapshotOffset : basis != offset - 1) {
@@ -369,7 +370,7 @@ public final class KafkaCatalog implements Catalog {
       lost = false;
     }
     Optional<Binding> before = state.binding();
-    state.apply(record);
+    state.apply(record, CatalogRecord.renewsRoutes(bytes));
     lost &= state.binding().equals(before) || !state.binding().orElseThrow().isUnknown();
   }
 }

@@ -35,7 +35,7 @@ class CatalogStateTest {
 
   @BeforeEach
   void captureCards() {
-    state.apply(
+    apply(
         new CatalogRecord(
             binding(1),
             List.of(new Route(7, PLACEMENT)),
@@ -67,7 +67,7 @@ class CatalogStateTest {
     Withholding first = PAN.with(List.of(), PAN.columns()).next();
     Withholding second = PAN.with(List.of(), List.of()).next();
 
-    state.apply(
+    apply(
         new CatalogRecord(
             null, List.of(), Map.of(), List.of(), null, null, List.of(first, second)));
 
@@ -76,7 +76,7 @@ class CatalogStateTest {
 
   @Test
   void aBuriedTableLeavesNothing() {
-    state.apply(
+    apply(
         new CatalogRecord(
             null, List.of(), Map.of(), List.of(Tombstone.of(PLACEMENT, List.of(7L))), null, null));
 
@@ -90,8 +90,12 @@ class CatalogStateTest {
     assertThat(CatalogRecord.decode(Slice.of(saved)).withholdings()).containsExactly(PAN);
   }
 
+  private void apply(CatalogRecord record) {
+    state.apply(record, true);
+  }
+
   private void bind(int epoch) {
-    state.apply(new CatalogRecord(binding(epoch), List.of(), Map.of(), List.of(), null, null));
+    apply(new CatalogRecord(binding(epoch), List.of(), Map.of(), List.of(), null, null));
   }
 
   private static Binding binding(int epoch) {
