@@ -5,6 +5,8 @@ import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.output.OutputReader;
+import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
@@ -18,34 +20,98 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** No coordinator runs, so only the shard's owner can mend a topic. */
 class RemadeTopicIT {
+  private static List<Broker> brokers;
+
+  @BeforeAll
+  static void startKafka(@TempDir Path directory) {
+    brokers = Broker.startCluster(directory, 3);
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    brokers.forEach(Broker::close);
+  }
+
   @Test
-  void nothingIsCommittedToATopicThatWasMadeAgainWithOneReplica(@TempDir Path directory) {
-    List<Broker> brokers = Broker.startCluster(directory, 3);
+  void nothingIsCommittedToATopicThatWasMadeAgainWithOneReplica() {
     try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "p", Map.of());
         Admin admin = Admin.create(pipeline.clientProperties())) {
       Placement table = Samples.placement("p", "t", 0);
+
+      create(pipeline, table);
+      remake(admin, table, 1);
+      commit(pipeline, table, 1, 1);
+
       List<String> names = List.of(table.topic());
-      pipeline.catalog().add(List.of(new Catalog.Route(7, table)));
-      pipeline.createTopics(List.of(table));
-      await("delete", admin.deleteTopics(names).all());
-      await("create", admin.createTopics(List.of(new NewTopic(table.topic(), 1, (short) 1))).all());
-
-      try (ShardLog log = pipeline.openShard(0, "node")) {
-        Lane lane = new Lane(Samples.capture(table, Format.JSON), 0);
-        log.output().change(lane, insert(1, 9, image("1")), RecordFlags.LAST);
-        Observe.commit(pipeline, log, 9);
-      }
-
-      // No coordinator runs, so only the shard's owner can have done this.
-      Observe.await(() -> Observe.committed(pipeline, table.topic(), 0).size() == 1);
       var found = await("look", admin.describeTopics(names).allTopicNames()).get(table.topic());
       assertThat(found.partitions().getFirst().isr()).hasSizeGreaterThan(1);
-    } finally {
-      brokers.forEach(Broker::close);
     }
+  }
+
+  @Test
+  @KnownIssue(
+      "a topic that was made again with enough replicas keeps the broker's settings at first")
+  void norToOneWithTheBrokersSettings() {
+    try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "q", Map.of());
+        Admin admin = Admin.create(pipeline.clientProperties())) {
+      Placement table = Samples.placement("q", "t", 0);
+
+      create(pipeline, table);
+      remake(admin, table, 3);
+      commit(pipeline, table, 1, 1);
+
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, table.topic());
+      var found = await("look", admin.describeConfigs(List.of(topic)).all()).get(topic);
+      assertThat(found.get("retention.ms").value()).isEqualTo("-1");
+    }
+  }
+
+  @Test
+  void aRepairForgetsWhereItStoodInTheFormerTopic(@TempDir Path spills) {
+    try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "r", Map.of());
+        Admin admin = Admin.create(pipeline.clientProperties())) {
+      Placement table = Samples.placement("r", "t", 0);
+      Lane lane = new Lane(Samples.capture(table, Format.JSON), 0);
+      OutputReader emitted = pipeline.emitted(spills);
+      create(pipeline, table);
+      commit(pipeline, table, 1, 5);
+      assertThat(emitted.read(lane, 1, 5, 5, _ -> {})).isEqualTo(5);
+
+      remake(admin, table, 3);
+      commit(pipeline, table, 6, 15);
+
+      assertThat(emitted.read(lane, 6, 15, 15, _ -> {})).isEqualTo(15);
+    }
+  }
+
+  private static void create(Pipeline pipeline, Placement table) {
+    pipeline.catalog().add(List.of(new Catalog.Route(7, table)));
+    pipeline.createTopics(List.of(table));
+  }
+
+  private static void remake(Admin admin, Placement table, int replicas) {
+    await("delete", admin.deleteTopics(List.of(table.topic())).all());
+    NewTopic remade = new NewTopic(table.topic(), 1, (short) replicas);
+    await("create", admin.createTopics(List.of(remade)).all());
+  }
+
+  /** Each record's position is its seq. */
+  private static void commit(Pipeline pipeline, Placement table, long firstSeq, long lastSeq) {
+    try (ShardLog log = pipeline.openShard(0, "node")) {
+      Lane lane = new Lane(Samples.capture(table, Format.JSON), 0);
+      for (long seq = firstSeq; seq <= lastSeq; seq++) {
+        log.output().change(lane, insert(seq, seq, image("" + seq)), RecordFlags.LAST);
+      }
+      Observe.commit(pipeline, log, lastSeq);
+    }
+    Observe.await(() -> Observe.committed(pipeline, table.topic(), 0).size() > lastSeq - firstSeq);
   }
 }

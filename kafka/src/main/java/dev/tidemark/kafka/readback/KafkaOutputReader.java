@@ -24,8 +24,12 @@ public final class KafkaOutputReader implements OutputReader {
 
   private record LaneId(TableName table, int index) {}
 
-  /** No record of the lane with this seq or a higher one lies below this offset. */
-  private record Bookmark(long seq, long offset) {}
+  /**
+   * No record of the lane with this seq or a higher one lies below this offset.
+   *
+   * @param lastSeqThere that of the record at the offset
+   */
+  private record Bookmark(long seq, long offset, long lastSeqThere) {}
 
   private final KafkaTopicReader topics;
 
@@ -70,7 +74,7 @@ public final class KafkaOutputReader implements OutputReader {
     LaneId id = new LaneId(placement.table(), pass.lane.index());
     Bookmark bookmark = bookmarks.remove(id);
     Bookmark start =
-        bookmark != null && bookmark.seq() <= pass.firstSeq ? bookmark : new Bookmark(1, 0);
+        bookmark != null && bookmark.seq() <= pass.firstSeq && holds(bookmark, pass) ? bookmark : new Bookmark(1, 0, 0);
     int lane = pass.lane.index();
     if (!placement.shared()
         || !shared
@@ -86,9 +90,25 @@ public final class KafkaOutputReader implements OutputReader {
       LOG.warn("the output of {} is damaged: {}", id.table(), pass.replay.flaws().getFirst());
     }
     if (pass.reached >= pass.firstSeq) {
-      bookmarks.put(id, new Bookmark(pass.reached + 1, pass.reachedOffset));
+      bookmarks.put(id, new Bookmark(pass.reached + 1, pass.reachedOffset, pass.reachedLastSeq));
     }
     return pass;
+  }
+
+  /** The topic may have been made again since, or have gone back in time. */
+  private boolean holds(Bookmark bookmark, Pass pass) {
+    boolean[] same = {false};
+    topics.read(
+        pass.lane.capture().placement(),
+        pass.lane.index(),
+        bookmark.offset(),
+        record -> {
+          same[0] =
+              pass.replay.table().equals(record.table())
+                  && record.lastSeq() == bookmark.lastSeqThere();
+          return false;
+        });
+    return same[0];
   }
 
   /** An offset at or below the lane's last record before the first that is wanted. */
@@ -125,7 +145,9 @@ public final class KafkaOutputReader implements OutputReader {
     private final LaneReplay replay;
     private long reached;
     private long reachedOffset;
+    private long reachedLastSeq;
     private long offset;
+    private long recordLastSeq;
     private boolean stopped;
 
     Pass(Lane lane, long firstSeq, long lastSeq, long lastPos, Consumer<OutputRow> sink) {
@@ -144,6 +166,7 @@ public final class KafkaOutputReader implements OutputReader {
           !lane.capture().placement().shared() && lane.capture().settings().format().hasTruncate();
       if (strict || replay.table().equals(record.table())) {
         offset = record.offset();
+        recordLastSeq = record.lastSeq();
         replay.accept(record);
       }
       return !stopped && reached < lastSeq && !(reached >= firstSeq && damaged());
@@ -163,6 +186,7 @@ public final class KafkaOutputReader implements OutputReader {
         sink.accept(emission);
         reached = emission.seq();
         reachedOffset = offset;
+        reachedLastSeq = recordLastSeq;
       }
     }
   }
