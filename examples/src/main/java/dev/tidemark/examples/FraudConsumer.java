@@ -5,6 +5,7 @@ import dev.tidemark.client.Change;
 import dev.tidemark.client.Cut;
 import dev.tidemark.client.Subscription;
 import dev.tidemark.client.SubscriptionBuilder;
+import dev.tidemark.client.TablePosition.State;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ public final class FraudConsumer {
   }
 
   private static void run(Subscription subscription, VerdictLog log) throws IOException {
-    Set<String> warnings = new HashSet<>();
+    Set<String> warned = new HashSet<>();
     while (true) {
       Batch batch = subscription.poll(Duration.ofSeconds(1));
       if (!batch.changes().isEmpty() || batch.cut().isPresent()) {
@@ -57,8 +58,8 @@ public final class FraudConsumer {
             batch.changes().stream().map(FraudConsumer::verdict).toList(), subscription.bookmark());
       }
       batch.cut().stream()
-          .flatMap(cut -> gaps(cut).stream())
-          .filter(warnings::add)
+          .flatMap(cut -> warnings(cut).stream())
+          .filter(warned::add)
           .forEach(System.err::println);
     }
   }
@@ -80,14 +81,22 @@ public final class FraudConsumer {
     return NUMBER.matcher(text).matches() ? new BigDecimal(text.replaceAll("[$,]", "")) : null;
   }
 
-  private static List<String> gaps(Cut cut) {
-    List<String> gaps = new ArrayList<>();
+  /** Names the tables whose changes get no verdict, or have got none for a time. */
+  static List<String> warnings(Cut cut) {
+    List<String> warnings = new ArrayList<>();
     cut.tables()
-        .forEach((table, position) ->
-            position
-                .gapPos()
-                .ifPresent(
-                    pos -> gaps.add("changes to " + table + " before " + pos + " may be unseen")));
-    return gaps;
+        .forEach((table, position) -> {
+          if (position.state() == State.ABSENT) {
+            warnings.add("the pipeline has no table " + table + ", so far");
+          }
+          if (position.state() == State.FAILED) {
+            warnings.add(table + " has failed: " + position.error().orElse("see tidemark status"));
+          }
+          position
+              .gapPos()
+              .ifPresent(
+                  pos -> warnings.add("changes to " + table + " before " + pos + " may be unseen"));
+        });
+    return warnings;
   }
 }

@@ -3,9 +3,14 @@ package dev.tidemark.examples;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.Change;
+import dev.tidemark.client.Cut;
 import dev.tidemark.client.Schema;
+import dev.tidemark.client.TablePosition;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,5 +51,17 @@ class VerdictTest {
             Change.Origin.SOURCE);
 
     assertThat(FraudConsumer.verdict(change)).startsWith(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ABSENT, 1", "FAILED, 1", "COPYING, 0", "LIVE, 0"})
+  void aTableThatGetsNoVerdictsIsNamed(TablePosition.State state, int warnings) {
+    var position =
+        new TablePosition(
+            9, false, state, Optional.empty(), OptionalLong.empty(), Optional.empty());
+
+    assertThat(FraudConsumer.warnings(new Cut(1, 9, 1, Map.of("payments", position))))
+        .hasSize(warnings)
+        .allMatch(warning -> warning.contains("payments"));
   }
 }
