@@ -12,3 +12,5 @@ The library for consumers is unchanged: it runs on its user's version of Kafka's
 **Cost.** One more reliance on the client's insides.
 
 **Test.** `ClockSetBackIT`. CI now installs libfaketime for it.
+
+**Still open.** The library's `poll` hangs in the same way, as `OpenBugsOfConsumersIT` shows. Polling with no wait was weighed, but leaves Kafka's pauses before it reconnects.

@@ -19,3 +19,5 @@ and stand still while there is no coordinator. Marks and reports have one more f
 **Left.** A table that is made and dropped between two roll calls is never captured, so a cut within its life lacks it.
 
 **Tests.** `ExactCutTest`, `ConsumerFactsTest`, `NewTablesIT`.
+
+**Still open.** `OpenBugsOfConsumersIT` shows the table that leaves no trace, and is expected to fail. Only announcing every new table in the log would close it.

@@ -9,3 +9,5 @@
 **No fix here.** The fault is in a released library, and the client has been right since 0.4.0. A pipeline that 0.3.0 began forgets no table unless its operator sets
 `output.forget_dropped_tables`, so no upgrade sets it off. It takes that setting, or a new pipeline, together with the old library. The pipeline could make that library stop only by raising the version of its records,
 which would stop 0.4.0's consumers too.
+
+**Test.** None, as the build does not have that library. The README lists it all the same.

@@ -15,3 +15,6 @@
 **Cost.** A commit with output takes one more replicated write. A takeover reads the last aborted transaction. The checkpoint's format is that of 0.4.0, with an empty list of producers.
 
 **Test.** `PartitionGoesBackIT`, and the simulator's fault `OUTPUT_GOES_BACK` with two planted shortcuts.
+
+**Still open.** The losses in `early` and in a dropped table's topic each have a test in `PartitionGoesBackIT` that is expected to fail. No fix was tried. The first needs a gap with no new copy,
+and the second an offset in the table's tombstone.

@@ -13,3 +13,6 @@
 **Cost.** A denial that lasts holds up the shard's other tables for that long, and then still fails its own. So does a refused record, at once.
 
 **Test.** `PassingDenialIT`.
+
+**Still open.** The journal has the refused change, yet it gets no event. One lane would have to wait while its shard goes on, and a shard has one place in the journal.
+`PassingDenialIT.aRecordThatWasTooLargeArrivesOnceTheLimitIsRaised` is expected to fail.

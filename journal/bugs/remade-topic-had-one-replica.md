@@ -11,3 +11,5 @@
 **Cost.** One request for each new topic. Without the right to alter the cluster the table fails, as before. Plain batches, and a topic that has enough replicas but other settings, still wait for the coordinator.
 
 **Test.** `RemadeTopicIT`.
+
+**Still open.** `RemadeTopicIT.norToOneWithTheBrokersSettings` is expected to fail. The owner could ask for the settings too, at one more request for each new topic. That was not tried.

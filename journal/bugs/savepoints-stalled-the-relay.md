@@ -14,4 +14,4 @@ it now needs no restart, though it needs sixteen times the size. No limit at all
 
 **Cost.** The WAL sender may take 256 MB of the server's memory for changes.
 
-**Test.** `LargeWritesIT` has the limit. Its test of the open part is expected to fail, and runs only before version 17.
+**Test.** `LargeWritesIT` has the limit. Its test of the open part is expected to fail. It runs on every version, since a file for each savepoint is slow on 18 too: 100,000 beyond the limit took 4.7 s on a busy machine.

@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
 import java.util.Map;
@@ -33,5 +34,28 @@ class PassingDenialIT extends OnGuardedKafka {
     Programs.await("the insert has arrived", () -> kafka.read(topic("people")).size() >= 11);
     assertThat(kafka.read(topic("people"))).hasSize(11).last().asString().contains("insert");
     await("people", "live");
+  }
+
+  /** A denial of over 30 s ends the same way. */
+  @Test
+  @KnownIssue("a record that its topic refuses costs the table a gap and a truncate")
+  void aRecordThatWasTooLargeArrivesOnceTheLimitIsRaised() throws Exception {
+    table("people", 10);
+    configure(GuardedKafka.NODE, "\"topic.max.message.bytes\" = '200000'");
+    up();
+    operator.ok("status", "--wait-live=60");
+    sql(
+        "INSERT INTO people SELECT 0, string_agg(md5(i::text), '') FROM generate_series(1, 30000) i");
+    await("people", "failed");
+
+    kafka.set(topic("people"), "max.message.bytes", "2000000");
+    operator.ok("resnapshot", "people");
+    operator.ok("status", "--wait-live=60");
+
+    assertThat(
+            kafka.read(topic("people")).stream()
+                .filter(record -> record.value().contains("insert"))
+                .count())
+        .isOne();
   }
 }

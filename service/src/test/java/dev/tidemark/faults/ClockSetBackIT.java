@@ -3,6 +3,7 @@ package dev.tidemark.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.load.Tidewater;
+import dev.tidemark.testing.FakeClock;
 import dev.tidemark.testing.Programs;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestNode;

@@ -6,7 +6,9 @@ import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.kafka.common.KafkaOptions;
@@ -25,6 +27,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,10 +40,14 @@ class PartitionGoesBackIT {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private Broker broker;
 
-  @Test
-  void nothingIsCommittedOnTopOfAHoleAndNothingTwice() {
+  @BeforeEach
+  void startBroker() {
     broker = Broker.start(directory.resolve("broker"));
     opened.push(broker);
+  }
+
+  @Test
+  void nothingIsCommittedOnTopOfAHoleAndNothingTwice() {
     Case stopped = new Case("stopped", "public.t", true);
     Case plain = new Case("plain", "public.t", false);
     Case running = new Case("running", "public.t", true);
@@ -50,18 +57,11 @@ class PartitionGoesBackIT {
     all.forEach(one -> one.takeOver().commitUpTo(1, 2));
     all.forEach(one -> await(() -> one.seqs().size() == 2));
     all.forEach(one -> one.takeOver());
-    broker.close();
-    all.forEach(one -> Programs.copy(one.partition(), one.copy()));
-    broker.restart();
+    copy(all);
     all.forEach(one -> one.takeOver().commitUpTo(3, 4));
     all.forEach(one -> await(() -> one.seqs().size() == 4));
     running.takeOver();
-    broker.close();
-    for (Case one : all) {
-      Programs.delete(one.partition());
-      Programs.copy(one.copy(), one.partition());
-    }
-    broker.restart();
+    putBack(all);
 
     assertThat(stopped.takeOver().tails.lost()).containsExactly("public.t");
     for (int takeovers = 0; takeovers < 6; takeovers++) {
@@ -83,6 +83,52 @@ class PartitionGoesBackIT {
       assertThat(one.tails.lost()).isEmpty();
       assertThat(one.tails.broken()).isEmpty();
     }
+  }
+
+  @Test
+  @KnownIssue("a partition of early that goes back in time is no gap")
+  void aLossInEarlyConcernsTheShardsTables() {
+    Case early = new Case("copying", "early", true);
+    early.takeOver().commitEarly(1);
+    copy(List.of(early));
+    early.takeOver().commitEarly(2);
+    putBack(List.of(early));
+
+    assertThat(early.takeOver().tails.lost()).containsExactly("public.t");
+  }
+
+  @Test
+  @KnownIssue("a dropped table's topic goes back in time unnoticed")
+  void aLossInADroppedTablesTopicConcernsTheNextOfThatName() {
+    Case dropped = new Case("dropped", "public.t", true);
+    dropped.takeOver().commitUpTo(1, 2);
+    copy(List.of(dropped));
+    dropped.takeOver().commitUpTo(3, 4);
+    await(() -> dropped.seqs().size() == 4);
+    dropped.takeOver(List.of());
+    commit(dropped.pipeline, dropped.log, 45);
+    putBack(List.of(dropped));
+
+    dropped.takeOver(List.of());
+    var _ = catchThrowable(() -> dropped.commitUpTo(5, 5));
+    dropped.takeOver();
+
+    assertThat(dropped.seqs()).containsExactly(1L, 2L);
+  }
+
+  private void copy(List<Case> cases) {
+    broker.close();
+    cases.forEach(one -> Programs.copy(one.partition(), one.copy()));
+    broker.restart();
+  }
+
+  private void putBack(List<Case> cases) {
+    broker.close();
+    for (Case one : cases) {
+      Programs.delete(one.partition());
+      Programs.copy(one.copy(), one.partition());
+    }
+    broker.restart();
   }
 
   @AfterEach
@@ -120,10 +166,14 @@ class PartitionGoesBackIT {
     }
 
     Case takeOver() {
+      return takeOver(List.of(table));
+    }
+
+    Case takeOver(List<Placement> started) {
       log = pipeline.openShard(0, "node");
       opened.push(log);
       log.recover();
-      tails = log.readTails(List.of(table));
+      tails = log.readTails(started);
       return this;
     }
 
@@ -133,6 +183,12 @@ class PartitionGoesBackIT {
         log.output().change(lane, insert(seq, 10 * seq, image("" + seq)), RecordFlags.LAST);
       }
       commit(pipeline, log, 10 * lastSeq);
+    }
+
+    void commitEarly(long seq) {
+      Lane lane = new Lane(Samples.capture(table, Format.JSON), 0);
+      log.output().early(lane, insert(seq, 10 * seq, image("" + seq)));
+      commit(pipeline, log, 10 * seq);
     }
 
     List<Long> seqs() {

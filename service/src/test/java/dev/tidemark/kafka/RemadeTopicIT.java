@@ -5,7 +5,6 @@ import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.output.OutputReader;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.local.Broker;
@@ -13,6 +12,7 @@ import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.OutputReader;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;

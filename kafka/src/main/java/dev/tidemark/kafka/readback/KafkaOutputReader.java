@@ -74,7 +74,9 @@ public final class KafkaOutputReader implements OutputReader {
     LaneId id = new LaneId(placement.table(), pass.lane.index());
     Bookmark bookmark = bookmarks.remove(id);
     Bookmark start =
-        bookmark != null && bookmark.seq() <= pass.firstSeq && holds(bookmark, pass) ? bookmark : new Bookmark(1, 0, 0);
+        bookmark != null && bookmark.seq() <= pass.firstSeq && holds(bookmark, pass)
+            ? bookmark
+            : new Bookmark(1, 0, 0);
     int lane = pass.lane.index();
     if (!placement.shared()
         || !shared

@@ -2,7 +2,6 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
@@ -84,23 +83,25 @@ class LargeWritesIT {
     }
   }
 
+  /** Each spills to a file of its own. Before version 17, each spill also searches them all. */
   @Test
-  @KnownIssue("before 17, savepoints that outgrow logical_decoding_work_mem hold up every table")
+  @KnownIssue("savepoints that outgrow logical_decoding_work_mem hold up every table")
   void savepointsThatOutgrowTheSendersMemoryHoldUpNoLaterCommit() {
-    assumeThat(SERVER.majorVersion()).isLessThan(17);
     database.execute(
         "ALTER DATABASE " + database.name + " SET logical_decoding_work_mem = '1MB'",
         "CREATE TABLE t (id int)");
     database.capture("t");
 
-    database.execute(
-        """
-        DO $$ BEGIN FOR id IN 1..100000 LOOP
-          BEGIN INSERT INTO t VALUES (id); EXCEPTION WHEN unique_violation THEN END;
-        END LOOP; END $$
-        """);
-
-    assertDecodedInTime();
+    for (int savepoints = 100_000; savepoints <= 1_600_000; savepoints *= 2) {
+      database.execute(
+          """
+          DO $$ BEGIN FOR id IN 1..%d LOOP
+            BEGIN INSERT INTO t VALUES (id); EXCEPTION WHEN unique_violation THEN END;
+          END LOOP; END $$
+          """
+              .formatted(savepoints));
+      assertDecodedInTime();
+    }
   }
 
   /** Keeps nothing of what arrives, so the time is the server's. */

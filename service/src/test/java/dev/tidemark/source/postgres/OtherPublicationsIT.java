@@ -1,14 +1,18 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -112,6 +116,49 @@ class OtherPublicationsIT {
     database.execute("DROP PUBLICATION theirs");
     administrator.setUp();
     assertThat(capture("people")).isInstanceOf(Description.Usable.class);
+  }
+
+  @Test
+  @KnownIssue("a table that gives way to a new publication is locked until that commits")
+  void writersGoOnWhileAClashIsUncommitted() throws SQLException {
+    administrator.setUp();
+    capture("people");
+    try (Statement clashing = database.client().connection().createStatement()) {
+      clashing.execute("BEGIN; CREATE PUBLICATION theirs FOR TABLE people (id, mail)");
+    }
+
+    assertThatCode(() -> database.execute("SET lock_timeout = '1s'", "UPDATE people SET age = 1"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue("the script takes from a subscriber's table the index by which changes find rows")
+  void aSubscriptionThatFillsACapturedTableGoesOn() {
+    try (TestDatabase publisher = new TestDatabase(SERVER)) {
+      String table =
+          """
+          CREATE TABLE fed (id int NOT NULL UNIQUE, n int); INSERT INTO fed VALUES (1, 0);
+          ALTER TABLE fed REPLICA IDENTITY USING INDEX fed_id_key
+          """;
+      publisher.execute(
+          table,
+          "CREATE PUBLICATION feed FOR TABLE fed",
+          "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+      database.execute(
+          table,
+          """
+          CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed
+          WITH (create_slot = false, copy_data = false, disable_on_error = true)
+          """
+              .formatted(SERVER.url(publisher.name)));
+      administrator.setUp();
+
+      publisher.execute("UPDATE fed SET n = 1");
+      database.await("n = 1 OR NOT subenabled FROM fed, pg_subscription");
+      database.execute("DROP SUBSCRIPTION feed");
+
+      assertThat(database.query("SELECT n FROM fed")).isEqualTo("1");
+    }
   }
 
   @Test
