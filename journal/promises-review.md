@@ -29,13 +29,13 @@ The rule was that the stronger promise stays. Where the system does not keep it,
 |---|---|
 | With `partitions`, promises hold for each lane, and a table is exact only once it is live. | Kept. The default is one lane, and a table that is half copied can equal nothing. Its counts are still never wrong. |
 | Hidden DDL gives wrong `exact` rows. | Fixed for ordinary users, and a [known issue](bugs/hidden-ddl.md) for superusers. |
-| Rows stay that the source lacks. | That is what `on_drop = "keep"` is chosen for. After a fresh `debezium` copy it is a [known issue](bugs/fresh-debezium-copy-keeps-deleted-rows.md). |
+| Rows stay that the source lacks. | That is what `on_drop = "keep"` is chosen for. A fresh `debezium` copy [now deletes](bugs/fresh-debezium-copy-keeps-deleted-rows.md) the keys that its topic still names. |
 | Stored generated columns are left out before 18. | No fix is possible, as those versions do not send them. It is among the README's main limits, and `check` reports it. |
 | Changes in a gap have no events. | No fix is possible where the log or the journal is gone. [Late tables](bugs/new-table-has-no-events-at-first.md), [lost chunks](bugs/lost-chunk-truncates.md) and [refused records](bugs/passing-denial-failed-a-table.md) are known issues. |
 | The largest changes are gaps. | [Known issues](bugs/large-changes-have-no-event.md). |
 | A transaction that was open at the start has no events, and events for uncopied rows are only in `early`. | The first is [fixed](bugs/open-transaction-had-no-event.md). The second loses nothing, and keeps counts from going negative. |
 | Compaction and retention drop changes, and the embedded broker is one disk. | Each is off unless it is chosen. |
-| Losing the catalog and `progress` stops the pipeline, and `debezium` waits for `--fresh` after a loss. | The first is [fixed](bugs/catalog-and-progress-lost.md), unless the checkpoints go too, when nothing knows the placements. The second belongs to the known issue of fresh copies. |
+| Losing the catalog and `progress` stops the pipeline, and `debezium` waits for `--fresh` after a loss. | The first is [fixed](bugs/catalog-and-progress-lost.md), unless the checkpoints go too, when nothing knows the placements. The second stays: that format has no truncate, so its operator must decide. |
 | After a failover or restore, events may describe commits that are gone. | No fix is possible, as they were saved when they were emitted. The gap covers them. |
 | `seq` jumps by the clock, and `pos` can fall. | [Fixed](bugs/seq-reused-after-a-fast-clock.md), but for a double loss after a fast clock, which is a known issue. A jump reuses no id. |
 | A replaced merger's request can repeat records. | Fixed by default, and a known issue with `transactions = "auto"`. |
