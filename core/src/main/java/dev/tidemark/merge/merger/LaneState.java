@@ -227,11 +227,12 @@ final class LaneState {
       following.begin();
     }
     following.resume(shard.pos());
-    // A table that is to stop at a rewrite must also do so at one that the log did not announce.
+    // A table that is to stop at a rewrite must also do so at one that the log did not announce,
+    // and at a swap. A table that comes after its namesake was retired is simply new.
     if (!capture.settings().stopOnSchemaChange()
         || approved
         || !written
-        || capture().shape().relation() != capture.shape().relation()) {
+        || (state == TableState.RETIRED && capture().shape().relation() != capture.shape().relation())) {
       fingerprint = null;
     }
     dropCopy();

@@ -1,5 +1,7 @@
 package dev.tidemark.merge.shard;
 
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Shape;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +43,19 @@ class UnannouncedRewriteTest {
   }
 
   @Test
+  void itAlsoStopsIfAnotherTableHasTakenItsName() {
+    failAndWait(true);
+    Shape old = table.capture.shape();
+    Shape other = new Shape(old.name(), 2, old.layout(), old.columns(), old.key(), old.indexes());
+
+    table.start(new Capture(other, PLACEMENT, table.capture.settings(), List.of()), true);
+    fingerprint(2, 1);
+
+    assertThat(shard.lane().error()).contains("on_schema_change");
+    assertThat(table.values()).containsExactly("old");
+  }
+
+  @Test
   void itIsRepairedIfNothingWasRewritten() {
     restartAfter(true, 1);
 
@@ -69,19 +84,27 @@ class UnannouncedRewriteTest {
   }
 
   private void restartAfter(boolean stop, long file) {
+    failAndWait(stop);
+    table.start(table.capture, true);
+    fingerprint(file);
+  }
+
+  private void failAndWait(boolean stop) {
     Settings settings = new Settings(Format.JSON, stop, false, false, false);
     table.capture = capture(PLACEMENT, settings, table.capture.shape().columns(), List.of());
     table.goLive();
     shard.insert("old");
     fingerprint(1);
     shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "no identity", true));
-    table.start(table.capture, true);
-    fingerprint(file);
   }
 
   private void fingerprint(long file) {
+    fingerprint(1, file);
+  }
+
+  private void fingerprint(long relation, long file) {
     var column = new Fingerprint.Field(1, file, false);
-    var now = new Fingerprint(1, file, 0, List.of(column), List.of());
+    var now = new Fingerprint(relation, file, 0, List.of(column), List.of());
     shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now)));
     shard.settle();
   }
