@@ -1,5 +1,7 @@
 package dev.tidemark.config;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
@@ -15,10 +17,20 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
   public Known read() {
     Map<Long, Withholding> byRelation = new HashMap<>();
     Map<TableName, Withholding> byName = new HashMap<>();
+    Map<TableName, Withholding> byFormerName = new HashMap<>();
+    Map<String, Set<String>> aliases = new HashMap<>();
     for (Withholding record : catalog.withholdings()) {
       byRelation.put(record.relation(), record);
       byName.put(record.name(), record);
+      record.formerNames().forEach(former -> byFormerName.put(former, record));
+      for (Withholding.Withheld column : record.columns()) {
+        String cause = column.listedAs();
+        if (column.inForce() && cause != null && !cause.equals(column.name())) {
+          aliases.computeIfAbsent(cause, _ -> new HashSet<>()).add(column.name());
+        }
+      }
     }
+    byFormerName.forEach(byName::putIfAbsent);
     Map<Long, List<TableName>> names = new HashMap<>();
     if (config.excludesColumns()) {
       for (Catalog.Route route : catalog.routes()) {
@@ -27,7 +39,7 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
             .add(route.placement().table());
       }
     }
-    return new Known(byRelation, byName, names);
+    return new Known(byRelation, byName, names, aliases);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.source;
 
+import java.util.Set;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
 import java.util.List;
@@ -12,7 +13,7 @@ public interface ExclusionMemory {
       new ExclusionMemory() {
         @Override
         public Known read() {
-          return new Known(Map.of(), Map.of(), Map.of());
+          return new Known(Map.of(), Map.of(), Map.of(), Map.of());
         }
 
         @Override
@@ -29,13 +30,16 @@ public interface ExclusionMemory {
   /**
    * The catalog at one time.
    *
-   * @param byName the latest record with each name, of whichever relation or history
+   * @param byName the latest record with each name, of whichever relation or history, or else the
+   *     latest that once had it
    * @param routedNames by relation, the names under which it has been captured
+   * @param aliases by listed name, the other names under which any table withholds its values
    */
   record Known(
       Map<Long, Withholding> byRelation,
       Map<TableName, Withholding> byName,
-      Map<Long, List<TableName>> routedNames) {}
+      Map<Long, List<TableName>> routedNames,
+      Map<String, Set<String>> aliases) {}
 
   Known read();
 

@@ -1,5 +1,7 @@
 package dev.tidemark.source;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
@@ -84,7 +86,40 @@ public record ExclusionRules(
     if (record.version() == 0 && namesake != null) {
       record = inherited(record, namesake, table);
     }
-    return tightened(record, table, pos);
+    Map<String, String> aliases = aliases(known, record, table.name());
+    List<Withheld> columns = new ArrayList<>(record.columns());
+    for (Member column : table.columns()) {
+      String cause = aliases.get(column.name());
+      if (cause != null) {
+        add(columns, new Withheld(column.number(), column.name(), cause, 0));
+      }
+    }
+    return tightened(record.with(record.formerNames(), columns), table, pos);
+  }
+
+  /**
+   * The names that this table's excluded columns have taken in other tables, each with the listed
+   * name. A partition or a copy is made with such a name, and has no rename of its own to tell by.
+   * Where the record has a name already, it knows better.
+   */
+  public Map<String, String> aliases(Known known, Withholding record, TableName name) {
+    if (known.aliases().isEmpty()) {
+      return Map.of();
+    }
+    Set<String> causes = listed(record, name);
+    record.columns().stream()
+        .filter(Withheld::inForce)
+        .map(Withheld::listedAs)
+        .filter(Objects::nonNull)
+        .forEach(causes::add);
+    Map<String, String> aliases = new HashMap<>();
+    for (String cause : causes) {
+      known.aliases().getOrDefault(cause, Set.of()).forEach(alias -> aliases.put(alias, cause));
+    }
+    record.columns().stream()
+        .filter(column -> column.listedAs() != null)
+        .forEach(column -> aliases.remove(column.name()));
+    return aliases;
   }
 
   public Withholding tightened(Withholding record, TableColumns table, long pos) {
@@ -148,7 +183,7 @@ public record ExclusionRules(
             blank.relation(),
             0,
             blank.name(),
-            namesake.section(),
+            namesake.name().equals(blank.name()) ? namesake.section() : blank.section(),
             both(blank.formerNames(), namesake.formerNames()),
             found);
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.source;
 
+import java.util.function.Predicate;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
@@ -44,10 +45,23 @@ public sealed class Exclusions permits LogExclusions {
 
   /** The names of the table's columns that are left out. */
   public Set<String> among(TableColumns table) {
+    return among(table, _ -> true);
+  }
+
+  /** Those of them that no list excludes. The table must be refused, as its rows are not whole. */
+  public Set<String> ungranted(TableColumns table) {
+    Set<String> names = among(table, withheld -> withheld.listedAs() == null);
+    if (!names.isEmpty()) {
+      names.removeAll(among(table, withheld -> withheld.listedAs() != null));
+    }
+    return names;
+  }
+
+  private Set<String> among(TableColumns table, Predicate<Withheld> wanted) {
     Withholding record = rules.tightened(known(), table, pos(table.relation()));
     Set<String> names = new TreeSet<>();
     for (Withheld withheld : record.columns()) {
-      if (counts(withheld, table.relation())) {
+      if (wanted.test(withheld) && counts(withheld, table.relation())) {
         table.columns().stream()
             .filter(column -> ExclusionRules.isOf(withheld, column))
             .forEach(column -> names.add(column.name()));
@@ -60,6 +74,7 @@ public sealed class Exclusions permits LogExclusions {
   public Set<String> names(long relation, TableName name) {
     Withholding record = rules.recordOf(known(), relation, name);
     Set<String> names = rules.listed(record, name);
+    names.addAll(rules.aliases(known(), record, name).keySet());
     record.columns().stream()
         .filter(withheld -> counts(withheld, relation))
         .forEach(withheld -> names.add(withheld.name()));

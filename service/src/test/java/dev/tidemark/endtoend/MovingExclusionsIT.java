@@ -9,6 +9,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An exclusion stays with its column, whatever becomes of its name, its table's and the config. */
 class MovingExclusionsIT {
@@ -39,6 +41,67 @@ class MovingExclusionsIT {
     secrets.await("cards", lane -> String.valueOf(lane.error()).contains("pan_old"));
     secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'visible')");
     secrets.assertNoLeak();
+  }
+
+  @ParameterizedTest(name = "nodes run: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRenamedColumnStaysOutOfNewPartitionsAndOfACopyThatTakesItsTablesName(boolean running) {
+    secrets.sql(
+        "CREATE SCHEMA scratch; CREATE TABLE scans (holder text, pan text) PARTITION BY LIST (holder)",
+        "CREATE TABLE scans_1 PARTITION OF scans DEFAULT; ALTER TABLE scans_1 REPLICA IDENTITY FULL");
+    secrets.exclude(Map.of("cards", List.of("pan"), "scans_*", List.of("pan")));
+    start();
+    if (!running) {
+      secrets.rig.killNodes();
+    }
+    secrets.sql(
+        ASIDE,
+        "ALTER TABLE scans RENAME pan TO former; ALTER TABLE scans ADD pan text",
+        "CREATE TABLE scans_2 PARTITION OF scans FOR VALUES IN ('b')",
+        "INSERT INTO scans VALUES ('b', 'withheld', 'withheld')",
+        "CREATE TABLE scratch.scans_3 AS SELECT 'c' AS holder, former, pan FROM scans",
+        "ALTER TABLE scratch.scans_3 SET SCHEMA public",
+        "ALTER TABLE scans ATTACH PARTITION scans_3 FOR VALUES IN ('c')",
+        "CREATE TABLE scratch.cards AS TABLE cards; ALTER TABLE scratch.cards REPLICA IDENTITY FULL",
+        running ? "ALTER TABLE cards RENAME TO retired" : "DROP TABLE cards");
+    if (running) {
+      secrets.awaitLive();
+    }
+    secrets.sql("ALTER TABLE scratch.cards SET SCHEMA public");
+    start();
+    secrets.sql("INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
+
+    secrets.assertNoLeak();
+    secrets.rig.run("verify").succeeded();
+  }
+
+  @Test
+  void aCopyThatTakesATablesNameHasTheListsOfItsFormerNames() {
+    secrets.exclude(Map.of("cards", List.of("pan"), "wallet", List.of("memo")));
+    secrets.sql("ALTER TABLE cards ADD memo text");
+    start();
+    secrets.sql("ALTER TABLE cards RENAME TO wallet");
+    secrets.awaitLive();
+    secrets.sql("ALTER TABLE wallet RENAME TO retired");
+    secrets.awaitLive();
+
+    secrets.sql("CREATE TABLE wallet AS TABLE retired; ALTER TABLE wallet REPLICA IDENTITY FULL");
+
+    secrets.awaitLive();
+    secrets.assertNoLeak();
+  }
+
+  @Test
+  void aBackupOfARenamedColumnFails() {
+    start();
+    secrets.sql(
+        ASIDE
+            + "; CREATE TABLE backup AS SELECT holder, pan_old FROM cards;"
+            + " ALTER TABLE backup REPLICA IDENTITY FULL");
+
+    secrets.await("backup", lane -> lane.error() != null || lane.state() == TableState.LIVE);
+    secrets.assertNoLeak();
+    assertThat(secrets.lanes("backup").getFirst().error()).contains("pan_old");
   }
 
   @Test

@@ -20,14 +20,23 @@ class RandomExclusionsIT {
 
   private static final class Table {
     String name;
+
+    /** Zero unless it is partitioned. */
+    int partitions;
+
     final List<String> secret = new ArrayList<>();
     final List<String> plain = new ArrayList<>(List.of("holder", "memo"));
     final List<String> unwritten = new ArrayList<>();
+    final List<String> heirs = new ArrayList<>();
   }
 
   @AutoClose private final Secrets secrets = new Secrets(2);
   private final Random random = new Random(SEED);
   private final List<Table> tables = new ArrayList<>();
+
+  /** Copies that the coordinator may not have found yet. Nothing could tell it of their renames. */
+  private final List<Table> unseen = new ArrayList<>();
+
   private int namesUsed;
 
   @Test
@@ -36,11 +45,13 @@ class RandomExclusionsIT {
     for (String column : List.of("pan", "pan", "ssn")) {
       create(column);
     }
+    createPartitioned();
     configure();
     secrets.rig.startNodes();
     secrets.awaitLive();
 
     for (int round = 0; round < ROUNDS; round++) {
+      awaitCopies();
       migrate(true);
       switch (random.nextInt(4)) {
         case 0 -> secrets.rig.watch().awaitCaughtUp();
@@ -62,6 +73,8 @@ class RandomExclusionsIT {
     }
 
     secrets.rig.killNodes();
+    // In a copy, a column that has taken a secret one's name may be that one, and must be listed.
+    tables.forEach(table -> table.secret.addAll(table.heirs));
     configure();
     secrets.rig.startNodes();
     secrets.awaitLive();
@@ -90,6 +103,25 @@ class RandomExclusionsIT {
         table.name, secret);
   }
 
+  private void createPartitioned() {
+    Table table = new Table();
+    table.name = "days";
+    table.secret.add("pan");
+    table.partitions = 1;
+    tables.add(table);
+    sql("CREATE TABLE days (holder text, memo text, pan text, day int DEFAULT 1) PARTITION BY LIST (day)");
+    sql("CREATE TABLE days_1 PARTITION OF days FOR VALUES IN (1)");
+    sql("ALTER TABLE days_1 REPLICA IDENTITY FULL");
+  }
+
+  private void awaitCopies() {
+    for (Table table : unseen) {
+      String published = "SELECT 1 FROM pg_publication_tables WHERE tablename = '%s'".formatted(table.name);
+      secrets.rig.watch().await("the copy is found", () -> secrets.server().query(published) != null);
+    }
+    unseen.clear();
+  }
+
   /** A harmless column is excluded now and then, so that exclusions also end. */
   private void configure() {
     Map<String, List<String>> sections = new TreeMap<>();
@@ -98,7 +130,7 @@ class RandomExclusionsIT {
       if (random.nextBoolean()) {
         columns.add("memo");
       }
-      sections.put(table.name, columns);
+      sections.put(table.partitions == 0 ? table.name : table.name + "_*", columns);
     }
     System.out.println("config: " + sections);
     secrets.exclude(sections);
@@ -106,11 +138,16 @@ class RandomExclusionsIT {
 
   private void migrate(boolean movesTables) {
     for (int left = 1 + random.nextInt(5); left > 0; left--) {
-      Table table = pick(tables);
-      if (movesTables && random.nextInt(3) == 0) {
+      Table table = pick(tables.stream().filter(one -> !unseen.contains(one)).toList());
+      if (movesTables && table.partitions == 0 && random.nextInt(3) == 0) {
         move(table);
       } else {
         alter(table);
+      }
+      if (table.partitions > 0 && random.nextBoolean()) {
+        addPartition(table);
+      } else if (table.partitions == 0 && movesTables && random.nextInt(4) == 0) {
+        swapForCopy(table);
       }
       tables.forEach(this::write);
     }
@@ -127,6 +164,7 @@ class RandomExclusionsIT {
         // The new column is secret only if the config has its name, so it gets no secrets.
         table.secret.remove(secret);
         table.unwritten.add(secret);
+        table.heirs.add(secret);
       }
       case 2 -> {
         sql("%s RENAME %s TO %s", alter, secret, fresh);
@@ -142,16 +180,18 @@ class RandomExclusionsIT {
       }
       case 5 -> {
         if (!table.unwritten.isEmpty()) {
+          table.heirs.remove(table.unwritten.getFirst());
           sql("%s DROP %s", alter, table.unwritten.removeFirst());
         }
       }
-      default -> sql("%s SET (fillfactor = %s)", alter, String.valueOf(50 + random.nextInt(50)));
+      default -> sql("%s ALTER memo SET STATISTICS %s", alter, String.valueOf(random.nextInt(50)));
     }
   }
 
   private void move(Table table) {
     String fresh = freshName();
-    Table other = pick(tables);
+    Table other =
+        pick(tables.stream().filter(one -> one.partitions == 0 && !unseen.contains(one)).toList());
     if (other == table && random.nextBoolean()) {
       sql("ALTER TABLE %s SET SCHEMA scratch", table.name);
       sql("UPDATE scratch.%s SET holder = 'withheld'", table.name);
@@ -167,6 +207,35 @@ class RandomExclusionsIT {
       table.name = other.name;
       other.name = name;
     }
+  }
+
+  private void addPartition(Table table) {
+    String day = String.valueOf(++table.partitions);
+    sql("ALTER TABLE days ALTER day SET DEFAULT %s", day);
+    if (random.nextBoolean()) {
+      sql("CREATE TABLE days_%s PARTITION OF days FOR VALUES IN (%1$s)", day);
+    } else {
+      copy(table, "days_" + day);
+      sql(
+          "ALTER TABLE scratch.days_%s SET SCHEMA public;"
+              + " ALTER TABLE days ATTACH PARTITION days_%1$s FOR VALUES IN (%1$s)",
+          day);
+    }
+  }
+
+  private void swapForCopy(Table table) {
+    copy(table, table.name);
+    sql(
+        "ALTER TABLE scratch.%s REPLICA IDENTITY FULL; DROP TABLE %1$s;"
+            + " ALTER TABLE scratch.%1$s SET SCHEMA public",
+        table.name);
+    unseen.add(table);
+  }
+
+  private void copy(Table table, String name) {
+    String columns = String.join(", ", table.secret) + ", " + String.join(", ", table.plain);
+    sql("CREATE TABLE scratch.%s (LIKE %s INCLUDING ALL)", name, table.name);
+    sql("INSERT INTO scratch.%s (%s) SELECT %2$s FROM %3$s", name, columns, table.name);
   }
 
   private void write(Table table) {

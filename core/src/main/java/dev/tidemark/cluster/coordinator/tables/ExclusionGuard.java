@@ -1,5 +1,7 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.source.ExclusionMemory;
+import java.util.HashSet;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
@@ -37,6 +39,21 @@ record ExclusionGuard(
       }
     }
     return new ExclusionGuard(config, all, stray, tables);
+  }
+
+  /** A copy that is made after an excluded column was renamed has only the new name. */
+  ExclusionGuard withAliases(ExclusionMemory memory) {
+    if (all.isEmpty()) {
+      return this;
+    }
+    Map<String, Set<String>> aliases = memory.read().aliases();
+    Map<String, Set<String>> wider = new TreeMap<>();
+    all.forEach((section, listed) -> {
+      Set<String> names = new HashSet<>(listed);
+      listed.forEach(name -> names.addAll(aliases.getOrDefault(name, Set.of())));
+      wider.put(section, names);
+    });
+    return new ExclusionGuard(config, wider, stray, tables);
   }
 
   /**

@@ -72,6 +72,11 @@ final class ExclusionReview {
     return recorded.containsAll(shape.omitted()) ? description : new Description.Dropped();
   }
 
+  /** The guard, with the names that excluded columns have now. */
+  ExclusionGuard widen(ExclusionGuard guard) {
+    return guard.withAliases(memory);
+  }
+
   /** The records are read before the columns, so what a relay adds later makes this fail. */
   private boolean attempt(List<Listing> tables) {
     Known known = memory.read();
@@ -88,6 +93,26 @@ final class ExclusionReview {
         changed.add(record.next());
       }
     }
+    return (changed.isEmpty() || memory.revise(changed))
+        && (tables.stream().noneMatch(table -> mayBeCopy(known, table)) || learnRenames());
+  }
+
+  private boolean mayBeCopy(Known known, Listing table) {
+    return config.excludesColumns()
+        && !known.routedNames().containsKey(table.relation())
+        && rules.lists().apply(table.name()).isEmpty();
+  }
+
+  /** A table with no list is judged only once, and the relay may not have come to a rename yet. */
+  private boolean learnRenames() {
+    Known known = memory.read();
+    List<Long> recorded = known.byRelation().keySet().stream().filter(id -> id != 0).toList();
+    List<Withholding> changed =
+        session.columns(recorded).stream()
+            .map(table -> rules.tightened(known, table, ExclusionRules.PRESENT))
+            .filter(record -> !record.equals(known.byRelation().get(record.relation())))
+            .map(Withholding::next)
+            .toList();
     return changed.isEmpty() || memory.revise(changed);
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
@@ -23,7 +24,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   @Override
   public Map<Long, Admitted> admit(List<Created> tables) {
     // With no list of tables, each exclusion counts as a stray, and so errs towards holding back.
-    ExclusionGuard exclusions = ExclusionGuard.among(config, List.of());
+    ExclusionGuard exclusions = ExclusionGuard.among(config, List.of()).withAliases(new CatalogMemory(config, catalog));
     List<Created> admitted =
         tables.stream()
             .filter(

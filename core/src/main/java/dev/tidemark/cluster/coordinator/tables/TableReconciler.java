@@ -256,13 +256,14 @@ public final class TableReconciler implements AutoCloseable {
             batch.stream().map(PendingTable::listing).toList());
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
+    ExclusionGuard guard = review.widen(exclusions);
     return batch.stream()
         .map(table ->
             markChooser.choose(
                 table,
                 review.of(descriptions.getOrDefault(table.name(), new Description.Dropped())),
                 epoch,
-                exclusions))
+                guard))
         .toList();
   }
 

@@ -96,6 +96,18 @@ class ExclusionReviewTest {
     assertThat(review(CARDS, true, "pan_old")).isInstanceOf(Description.Dropped.class);
   }
 
+  @Test
+  void aTableWithNoListIsJudgedByRenamesThatNoRelayHasSeen() {
+    define("cards", "holder", "pan_old", "pan");
+    Listing backup = new Listing(new TableName("public", "backup"), RELATION + 1, 0, 0, 0);
+
+    ExclusionGuard guard =
+        new ExclusionReview(world, config(CARDS), world, true, List.of(backup))
+            .widen(ExclusionGuard.among(config(CARDS), List.of()));
+
+    assertThat(guard.all().get("public.cards")).containsExactlyInAnyOrder("pan", "pan_old");
+  }
+
   private void define(String table, String... columns) {
     name = new TableName("public", table);
     world.columns.clear();
