@@ -6,9 +6,7 @@
 
 **Cause.** Grants were looked at only when a table was started or read.
 
-**Fix.** The trigger says whether the role may read a column. If it may not read a new one, the relay withholds it by [the record of withheld columns](../withheld-columns.md). The table's fingerprint then has the coordinator
-look, and the table fails or is repaired. Refusing the table at the DDL was turned down: a grant in the same transaction would have cost a gap.
-
-**Cost.** A column that is added and granted in one transaction costs a repair.
+**Fix.** The trigger says whether the role may read a column. If it may not read a new one, the relay withholds it by [the record of withheld columns](../withheld-columns.md).
+At first the table then went on without the column, [which was wrong too](granted-column-missing-from-events.md).
 
 **Test.** `ManagedPostgresIT`.

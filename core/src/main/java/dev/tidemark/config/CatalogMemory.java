@@ -1,15 +1,15 @@
 package dev.tidemark.config;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.source.ExclusionMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The catalog, as exclusions need it. Former names matter only to a config with lists. */
 public record CatalogMemory(Config config, Catalog catalog) implements ExclusionMemory {

@@ -1,10 +1,10 @@
 package dev.tidemark.source;
 
-import java.util.Set;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What all nodes know of the columns that are withheld. Each call asks the catalog. */
 public interface ExclusionMemory {

@@ -1,7 +1,5 @@
 package dev.tidemark.source;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
@@ -9,7 +7,9 @@ import dev.tidemark.source.ExclusionMemory.Known;
 import dev.tidemark.source.TableColumns.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;

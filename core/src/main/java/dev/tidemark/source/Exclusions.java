@@ -1,6 +1,5 @@
 package dev.tidemark.source;
 
-import java.util.function.Predicate;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -160,8 +160,8 @@ class ManagedPostgresIT {
     asAdministrator("ALTER TABLE tiny ADD salary text; INSERT INTO tiny VALUES (2, 'not granted')");
     Programs.await("the table fails", () -> tablesIn("failed").toString().contains("salary"));
     assertThat(operator.tail("public.tiny").toString())
-        .contains("\"id\":2")
-        .doesNotContain("not granted");
+        .contains("\"id\":1")
+        .doesNotContain("\"id\":2", "not granted");
 
     asAdministrator("GRANT SELECT (salary) ON tiny TO capture");
 

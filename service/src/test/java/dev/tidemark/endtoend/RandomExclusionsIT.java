@@ -109,15 +109,20 @@ class RandomExclusionsIT {
     table.secret.add("pan");
     table.partitions = 1;
     tables.add(table);
-    sql("CREATE TABLE days (holder text, memo text, pan text, day int DEFAULT 1) PARTITION BY LIST (day)");
+    sql(
+        "CREATE TABLE days (holder text, memo text, pan text, day int DEFAULT 1) PARTITION BY LIST (day)");
     sql("CREATE TABLE days_1 PARTITION OF days FOR VALUES IN (1)");
     sql("ALTER TABLE days_1 REPLICA IDENTITY FULL");
   }
 
   private void awaitCopies() {
     for (Table table : unseen) {
-      String published = "SELECT 1 FROM pg_publication_tables WHERE tablename = '%s'".formatted(table.name);
-      secrets.rig.watch().await("the copy is found", () -> secrets.server().query(published) != null);
+      String published =
+          "SELECT 1 FROM pg_publication_tables WHERE tablename = '%s'".formatted(table.name);
+      secrets
+          .rig
+          .watch()
+          .await("the copy is found", () -> secrets.server().query(published) != null);
     }
     unseen.clear();
   }

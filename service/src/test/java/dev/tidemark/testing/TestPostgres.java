@@ -17,6 +17,7 @@ public final class TestPostgres implements TestSource {
   private static final String FILLER = "SELECT pg_logical_emit_message(true, 'test', '')";
 
   private final PostgresServer server;
+  private String role = "postgres";
 
   TestPostgres(List<String> settings) {
     server = PostgresServer.start(settings.toArray(String[]::new));
@@ -33,7 +34,12 @@ public final class TestPostgres implements TestSource {
 
   @Override
   public String url(int port) {
-    return "postgresql://postgres@127.0.0.1:" + port + "/postgres";
+    return "postgresql://" + role + "@127.0.0.1:" + port + "/postgres";
+  }
+
+  /** For the nodes and commands that start from now on. */
+  public void logInAs(String role) {
+    this.role = role;
   }
 
   @Override

@@ -232,7 +232,8 @@ final class LaneState {
     if (!capture.settings().stopOnSchemaChange()
         || approved
         || !written
-        || (state == TableState.RETIRED && capture().shape().relation() != capture.shape().relation())) {
+        || (state == TableState.RETIRED
+            && capture().shape().relation() != capture.shape().relation())) {
       fingerprint = null;
     }
     dropCopy();

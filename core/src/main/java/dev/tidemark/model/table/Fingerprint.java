@@ -71,7 +71,9 @@ public record Fingerprint(
 
   /** Whether rows that no logged change has touched are sure to read as they did then. */
   public boolean continues(Fingerprint older) {
-    if (relation != older.relation || fields.size() < older.fields.size() || !keepsFactsAndLabels(older)) {
+    if (relation != older.relation
+        || fields.size() < older.fields.size()
+        || !keepsFactsAndLabels(older)) {
       return false;
     }
     boolean moved = file != older.file;

@@ -1,16 +1,16 @@
 package dev.tidemark.merge.shard;
 
-import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Shape;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Samples;
 import java.nio.file.Path;
 import java.util.List;

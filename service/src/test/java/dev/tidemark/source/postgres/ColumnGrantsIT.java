@@ -4,24 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder;
+import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.LogRecorder.Changed;
+import dev.tidemark.source.LogRecorder.Event;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads by a role that may select single columns, and so may neither lock nor use ctid. */
+/** A role that may select single columns, and so may neither lock nor use ctid. */
 class ColumnGrantsIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
@@ -64,19 +70,113 @@ class ColumnGrantsIT {
     assertScansEveryRow();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "SERIALIZABLE"})
+  void aColumnThatIsGrantedBeforeTheCommitIsInEveryEvent(String isolation) {
+    List<Event> events =
+        logOf(
+            "BEGIN ISOLATION LEVEL " + isolation,
+            "ALTER TABLE t ADD note text",
+            "INSERT INTO t VALUES (1, 'm', 'before')",
+            "GRANT SELECT (note) ON t TO @role",
+            "COMMIT",
+            "INSERT INTO t VALUES (2, 'm', 'after')");
+
+    assertThat(refusals(events)).isEmpty();
+    assertThat(rows(events))
+        .containsExactly(Image.of(List.of("1", "before")), Image.of(List.of("2", "after")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD note text",
+        "ALTER TABLE t ADD note text; GRANT SELECT (note) ON t TO @role;"
+            + " SET CONSTRAINTS ALL IMMEDIATE; REVOKE SELECT (note) ON t FROM @role",
+        "REVOKE SELECT (id) ON t FROM @role",
+        "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM @role"
+      })
+  void aTransactionThatLeavesAColumnUngrantedRefusesItsTable(String ddl) {
+    String insert = "INSERT INTO t VALUES (0, 'm')";
+
+    List<Event> events = logOf("BEGIN", insert, ddl, insert, "COMMIT");
+
+    assertThat(rows(events)).isEmpty();
+    assertThat(refusals(events)).isNotEmpty().allMatch(reason -> reason.contains("may not read"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE ALL ON t FROM @role; GRANT SELECT (id) ON t TO @role",
+        "GRANT SELECT (mail) ON t TO @role; REVOKE SELECT (mail) ON t FROM @role",
+        "REVOKE ALL ON t FROM PUBLIC"
+      })
+  void aRevokeThatLeavesTheCapturedColumnsDisturbsNothing(String ddl) {
+    assertThat(logOf("BEGIN", ddl, "INSERT INTO t VALUES (0, 'm')", "COMMIT"))
+        .containsExactly(
+            new Changed(shape.relation(), shape.layout(), null, Image.of(List.of("0"))));
+  }
+
   @Test
-  @KnownIssue("the log of a live table still has a column whose grant was revoked")
-  void aColumnWhoseGrantIsRevokedLeavesTheLog() {
+  void columnsAreJudgedByTheRoleOfTheNodesWhoeverElseMayUseTheSchema() {
+    database.execute(
+        "GRANT USAGE ON SCHEMA %s TO PUBLIC".formatted(Names.of(database.name).object()));
+    database.session();
+    database.events();
+
+    database.execute("ALTER TABLE t ADD note text; INSERT INTO t VALUES (1, 'm', 'n')");
+
+    assertThat(rows(database.events())).containsExactly(Image.of(List.of("1", "n")));
+  }
+
+  @Test
+  void aSchemaThatIsGrantedAgainDoesNotLendTheRoleAnothersRights() {
+    String schema = Names.of(database.name).object();
+    database.execute(
+        "GRANT USAGE ON SCHEMA %s TO pg_read_all_data".formatted(schema),
+        "REVOKE USAGE ON SCHEMA %s FROM %s".formatted(schema, administrator.role()),
+        "GRANT USAGE ON SCHEMA %s TO %s".formatted(schema, administrator.role()));
+
+    assertThat(rows(logOf("ALTER TABLE t ADD note text; INSERT INTO t VALUES (1, 'm', 'n')")))
+        .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      "the log of a live table still has a column that the role could read only as a member")
+  void aColumnThatGoesWithAMembershipLeavesTheLog() {
+    database.execute(
+        "GRANT pg_read_all_data TO " + administrator.role(),
+        "REVOKE SELECT (id) ON t FROM " + administrator.role());
+
+    assertThat(rows(logOf("REVOKE pg_read_all_data FROM @role", "INSERT INTO t VALUES (0, 'm')")))
+        .isEmpty();
+  }
+
+  private List<Event> logOf(String... statements) {
     LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
     log.events(session);
+    for (String statement : statements) {
+      database.execute(statement.replace("@role", administrator.role()));
+    }
+    return log.events(session);
+  }
 
-    database.execute(
-        "REVOKE SELECT (id) ON t FROM " + administrator.role(), "INSERT INTO t VALUES (0, 'm')");
+  private static List<Slice> rows(List<Event> events) {
+    return events.stream()
+        .filter(Changed.class::isInstance)
+        .map(event -> ((Changed) event).after())
+        .toList();
+  }
 
-    assertThat(log.events(session))
-        .doesNotContain(
-            new LogRecorder.Changed(
-                shape.relation(), shape.layout(), null, Image.of(List.of("0"))));
+  private static List<String> refusals(List<Event> events) {
+    return events.stream()
+        .flatMap(event ->
+            event instanceof Altered(_, Description.Refused(_, String reason), _)
+                ? Stream.of(reason)
+                : Stream.empty())
+        .toList();
   }
 
   private void assertScansEveryRow() {

@@ -65,6 +65,36 @@ class NeedlessCopiesIT {
         .isEqualTo(changes);
   }
 
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | ALTER TABLE child ALTER id DROP DEFAULT
+          false | DROP TABLE parent CASCADE
+          false | CLUSTER child USING child_pkey; ALTER TABLE child SET (fillfactor = 90)
+          true  | ALTER TABLE child ALTER id TYPE int USING id + 1
+          """)
+  void aChildLeavesItsParentInAMigration(boolean changes, String rest) {
+    database.execute(
+        """
+        CREATE TABLE parent (id serial, note text, echo text GENERATED ALWAYS AS (note) STORED);
+        CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent);
+        INSERT INTO child (note) VALUES ('kept');
+        ALTER TABLE parent ADD flag int DEFAULT 0
+        """);
+    Shape shape = database.capture("child");
+    List<Long> relations = List.of(shape.relation());
+    Fingerprint before = database.session().fingerprints(relations).getFirst();
+
+    database.execute("BEGIN", "ALTER TABLE child NO INHERIT parent", rest, "COMMIT");
+
+    assertThat(database.alterations(shape).stream().anyMatch(Altered::imagesChanged))
+        .isEqualTo(changes);
+    assertThat(database.session().fingerprints(relations).getFirst().continues(before))
+        .isNotEqualTo(changes);
+  }
+
   @Test
   void labelsThatAreRenumberedToMakeRoomStayTheSame() {
     database.execute(TABLES);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
@@ -226,18 +225,27 @@ class OverlappingDdlIT {
     assertThat(columns.get(1).labels()).containsExactly("sad", "glad");
   }
 
-  @Test
-  @KnownIssue(
-      "a command that locks no table can announce columns that are out of date at its commit")
-  void aCommandOnASchemaAnnouncesNoColumnsThatAreOutOfDate() {
-    Client altering =
-        database.client().execute("BEGIN", "ALTER SCHEMA public OWNER TO CURRENT_USER");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER SCHEMA public OWNER TO CURRENT_USER",
+        "ALTER SCHEMA public OWNER TO pg_monitor",
+        "ALTER SCHEMA kinds RENAME TO sorts",
+        "ALTER EXTENSION plpgsql ADD TYPE mood"
+      })
+  void aCommandOnASchemaAnnouncesNoColumnsThatAreOutOfDate(String command) {
+    database.execute(
+        "CREATE SCHEMA kinds; CREATE DOMAIN kinds.amount AS int",
+        "ALTER TABLE t ALTER n TYPE kinds.amount");
+    database.events();
+    Client altering = database.client().execute("BEGIN", command);
     database.execute("ALTER TABLE t ADD c int");
 
     altering.execute("COMMIT");
 
-    assertThat(database.alterations(shape).getLast().now().usableShape().orElseThrow().columns())
-        .hasSize(3);
+    assertThat(database.alterations(shape))
+        .isNotEmpty()
+        .allMatch(altered -> altered.now().usableShape().orElseThrow().columns().size() == 3);
   }
 
   @ParameterizedTest

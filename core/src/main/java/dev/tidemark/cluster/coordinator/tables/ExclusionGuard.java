@@ -1,12 +1,12 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.source.ExclusionMemory;
-import java.util.HashSet;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.ExclusionMemory;
 import dev.tidemark.source.Session.Listing;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

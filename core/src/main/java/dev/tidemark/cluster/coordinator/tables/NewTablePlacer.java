@@ -24,7 +24,8 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   @Override
   public Map<Long, Admitted> admit(List<Created> tables) {
     // With no list of tables, each exclusion counts as a stray, and so errs towards holding back.
-    ExclusionGuard exclusions = ExclusionGuard.among(config, List.of()).withAliases(new CatalogMemory(config, catalog));
+    ExclusionGuard exclusions =
+        ExclusionGuard.among(config, List.of()).withAliases(new CatalogMemory(config, catalog));
     List<Created> admitted =
         tables.stream()
             .filter(

@@ -126,6 +126,13 @@ public final class CaptureProblems {
                 "add those to exclude_columns, or grant it SELECT on them"));
   }
 
+  /** As {@link #withheld}, where the log tells of it. */
+  static Problem ungranted(TableName name, String column) {
+    return problem(
+        "Tidemark's role may not read %s of %s".formatted(column, name),
+        "add it to exclude_columns, or grant SELECT on it");
+  }
+
   static Problem rowSecurity(TableName name, String role) {
     String bypass = "or run ALTER ROLE " + Names.quote(role) + " BYPASSRLS";
     return problem(

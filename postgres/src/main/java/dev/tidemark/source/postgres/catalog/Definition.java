@@ -4,6 +4,7 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableColumns;
 import java.util.HashMap;
@@ -78,8 +79,16 @@ public record Definition(
         .toList();
   }
 
-  /** A column that was captured before it lost its grant is not taken out of the emitted rows. */
+  /** Without their grants, which count only as they stand at a transaction's end. */
   public TableColumns columns() {
+    return columns(_ -> false);
+  }
+
+  public TableColumns columnsWithGrants() {
+    return columns(each -> each.ungranted() && isLogged(each));
+  }
+
+  private TableColumns columns(Predicate<Attribute> ungranted) {
     GeneratedColumns generated = generatedColumns();
     return new TableColumns(
         relation,
@@ -90,8 +99,19 @@ public record Definition(
                     each.number(),
                     each.name(),
                     generated.inputsOf(each.name()),
-                    each.ungranted() && each.recent() && isLogged(each)))
+                    ungranted.test(each)))
             .toList());
+  }
+
+  /** Present if images would lack one of these columns, though no list excludes it. */
+  public Optional<Problem> missingGrant(TableColumns columns, SourceOptions options) {
+    Set<String> ungranted = options.exclusions().ungranted(columns);
+    return attributes.stream()
+        .filter(this::isLogged)
+        .map(Attribute::name)
+        .filter(ungranted::contains)
+        .findFirst()
+        .map(column -> CaptureProblems.ungranted(name(), column));
   }
 
   /** Before version 18 the log has no generated columns. */
@@ -168,6 +188,7 @@ public record Definition(
             virtual,
             columns,
             options.exclusions().required(relation, name()))
+        .or(() -> missingGrant(columns(), options))
         .or(() ->
             holding(TypeParts.NAMING, CaptureProblems.OBJECT_NAMES, options)
                 .map(column -> CaptureProblems.objectNames(name(), column)))

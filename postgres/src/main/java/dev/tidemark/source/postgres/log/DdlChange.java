@@ -30,6 +30,8 @@ record DdlChange(
     CREATED,
     /** The same, but for a table that had a life before it was attached. */
     ATTACHED,
+    /** Only the grants count, which are those that the transaction ends with. */
+    GRANTS,
     /** The trigger failed. */
     UNKNOWN
   }

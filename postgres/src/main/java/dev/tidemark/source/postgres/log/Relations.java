@@ -1,14 +1,18 @@
 package dev.tidemark.source.postgres.log;
 
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description.Refused;
 import dev.tidemark.source.LogExclusions;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.postgres.catalog.Attribute;
+import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.ColumnLookup;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.GeneratedColumns;
 import dev.tidemark.source.postgres.connection.Database;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +32,9 @@ final class Relations {
   private final LogExclusions exclusions;
   private final Map<Integer, Relation> relations = new HashMap<>();
   private final Map<Long, GeneratedColumns> generatedColumns;
+
+  /** The tables whose last definition in the present transaction has a column with no grant. */
+  private final Map<Long, Definition> partlyGranted = new LinkedHashMap<>();
 
   /** For the log above {@code startPos}. */
   Relations(Database database, SourceOptions options, long startPos) {
@@ -70,6 +77,36 @@ final class Relations {
     alterations.stream()
         .filter(alteration -> alteration.cause() == DdlChange.Cause.UNKNOWN)
         .forEach(alteration -> exclusions.doubt(alteration.relation()));
+  }
+
+  void noteGrants(List<DdlChange> alterations) {
+    for (DdlChange alteration : alterations) {
+      Definition table = alteration.definition();
+      if (table != null && table.attributes().stream().anyMatch(Attribute::ungranted)) {
+        partlyGranted.put(alteration.relation(), table);
+      } else if (alteration.cause() != DdlChange.Cause.UNKNOWN) {
+        partlyGranted.remove(alteration.relation());
+      }
+    }
+  }
+
+  /**
+   * Withholds the columns that the transaction has left without a grant, and returns the tables
+   * that need one. The rows that have been read of those may hold such a column.
+   */
+  Map<Long, Refused> settleGrants() {
+    if (partlyGranted.isEmpty()) {
+      return Map.of();
+    }
+    exclusions.learn(partlyGranted.values().stream().map(Definition::columnsWithGrants).toList());
+    Map<Long, Refused> refused = new LinkedHashMap<>();
+    partlyGranted.forEach((relation, table) ->
+        table
+            .missingGrant(table.columnsWithGrants(), options)
+            .ifPresent(why ->
+                refused.put(relation, new Refused(table.name(), CaptureProblems.reason(why)))));
+    partlyGranted.clear();
+    return refused;
   }
 
   private void addGeneratedColumns(Definition table) {

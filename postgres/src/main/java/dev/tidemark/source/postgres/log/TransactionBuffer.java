@@ -10,6 +10,8 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ final class TransactionBuffer implements AutoCloseable {
   private final SpilledEvents spill;
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
+  private Map<Long, Description.Refused> ungranted = Map.of();
 
   private record Refusal(TableName name, String reason) {}
 
@@ -55,8 +58,12 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   void addAnnouncement(TriggerMessage announcement, Slice json) {
-    relations.proposed(announcement.alterations());
-    add(ALTERATION, 0, 0, json, null);
+    List<DdlChange> alterations = announcement.alterations();
+    relations.noteGrants(alterations);
+    if (announcement.cause() != DdlChange.Cause.GRANTS) {
+      relations.proposed(alterations);
+      add(ALTERATION, 0, 0, json, null);
+    }
   }
 
   void addRefusal(int relation, TableName name, String reason) {
@@ -67,6 +74,8 @@ final class TransactionBuffer implements AutoCloseable {
   /** Empties the buffer into the listener. Returns false, with no call, if nothing is left. */
   boolean deliver(LogListener target, long pos, long txid, long commitMicros) {
     LogListener listener = relations.watching(target);
+    ungranted = relations.settleGrants();
+    ungranted.forEach((relation, why) -> addRefusal(relation.intValue(), why.name(), why.reason()));
     begun = false;
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);
@@ -113,7 +122,15 @@ final class TransactionBuffer implements AutoCloseable {
         listener.begin(pos, txid, commitMicros);
       }
       switch (kind) {
-        case CHANGE -> listener.change(relation, layout, first, second);
+        case CHANGE -> {
+          Description.Refused refused = ungranted.isEmpty() ? null : ungranted.get(relation);
+          if (refused == null) {
+            listener.change(relation, layout, first, second);
+          } else {
+            // It takes the change's place, as every relay must count the same entries.
+            listener.altered(relation, refused, true);
+          }
+        }
         case TRUNCATE -> listener.truncate(relation);
         case MARK -> listener.mark(requireNonNull(first));
         case ALTERATION -> {

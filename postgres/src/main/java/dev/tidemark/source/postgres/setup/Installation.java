@@ -43,6 +43,7 @@ public record Installation(Names names, String role, SourceOptions.Patterns patt
   public String ensure(Database database) {
     String guard = guard(database).orElseGet(() -> install(database));
     database.execute(InstallationScript.selection(this));
+    database.execute(names.sql("SELECT @name@.note_capture_role()"));
     return guard;
   }
 

@@ -76,7 +76,11 @@ final class InstallationScript {
             .replace("@parts_of_whole@", TypeParts.of("whole"))
             .replace("@odd_money@", Inventory.ODD_MONEY)
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
-    return installation.names().sql(script).replace("@role@", Names.quote(installation.role()))
+    return installation
+            .names()
+            .sql(script)
+            .replace("@role@", Names.quote(installation.role()))
+            .replace("@role_name@", Names.literal(installation.role()))
         + selection(installation);
   }
 

@@ -40,8 +40,8 @@ BEGIN
   WHILE objects <> '{}' LOOP
     seen := seen || CASE WHEN catalog = 'pg_type'::regclass THEN objects END;
     claimed := @name@.family(ARRAY(
-      SELECT relation FROM jsonb_to_recordset(claims) claim (part oid, relation oid)
-      WHERE part = ANY (objects)));
+      SELECT DISTINCT unnest(relations) FROM jsonb_to_recordset(claims) claim (part oid, relations oid[])
+      WHERE part = ANY (objects) OR part IN (SELECT @name@.type_group(unnest(objects)))));
     SELECT claimed || array_agg(objid) FILTER (WHERE classid = 'pg_class'::regclass),
       coalesce(array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass), '{}')
     INTO found, objects FROM pg_depend
@@ -104,6 +104,7 @@ END $$;
 -- Those of these tables that have got a new file since the counter stood at "since". It wraps
 -- around. If it could not be read, that is every table which has ever got one. Reading it ends a
 -- subtransaction, which is slow after a large command, so the next 2^18 ids count without asking.
+-- Converting rows also makes a new TOAST table. CLUSTER and SET TABLESPACE keep the old one.
 CREATE OR REPLACE FUNCTION @name@.rewritten(relations oid[], since bigint) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off SET enable_bitmapscan = off AS $$
@@ -111,9 +112,11 @@ BEGIN
   RETURN ARRAY(
     SELECT oid FROM pg_class
     WHERE oid = ANY (relations) AND relkind = 'r' AND relfilenode <> oid AND @name@.mine(xmin)
-      AND CASE WHEN (relfilenode::bigint - since) & 4294967295 < 262144 THEN true
-          ELSE (relfilenode::bigint - since) & 4294967295
-            <= (SELECT (@name@.next_oid() - since) & 4294967295) END IS NOT FALSE);
+      AND NOT EXISTS (
+        SELECT FROM unnest(array_remove(ARRAY[relfilenode, reltoastrelid], 0::oid)) id
+        WHERE CASE WHEN (id::bigint - since) & 4294967295 < 262144 THEN false
+              ELSE (id::bigint - since) & 4294967295
+                > (SELECT (@name@.next_oid() - since) & 4294967295) END));
 END $$;
 
 -- The triggers of one command pass on what they found in settings that last for the transaction.
@@ -161,12 +164,16 @@ BEGIN
   FOR given IN SELECT DISTINCT * FROM unnest(catalogs, objects) given (classid, objid) WHERE classid <> classes
   LOOP
     IF given.classid <> types THEN
-      described := described || @name@.dependants(given.classid, ARRAY[given.objid], NULL);
+      -- A table's new name must come before its next rows.
+      described := described || ARRAY(
+        SELECT c.oid FROM pg_depend d JOIN pg_class c ON d.classid = classes AND c.oid = d.objid
+        WHERE refclassid = given.classid AND refobjid = given.objid
+          AND (refclassid = 'pg_namespace'::regclass OR @name@.mine(c.xmin)));
     ELSIF tag = 'ALTER TYPE' AND @name@.relabelled(given.objid, labels) THEN
       differing := differing || @name@.dependants(types, ARRAY[given.objid], claims);
-    ELSE
-      PERFORM @name@.announce_at_commit(given.objid);
+      CONTINUE;
     END IF;
+    PERFORM @name@.announce_at_commit(given.classid, given.objid);
   END LOOP;
   IF tag = 'ALTER TYPE' THEN
     -- It alters the tables that are of the type, and those that inherit from them.

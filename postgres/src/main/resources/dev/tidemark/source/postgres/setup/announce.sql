@@ -92,6 +92,9 @@ BEGIN
     -- the next row would tie with this message, and across subtransactions it could be sent first.
     PERFORM pg_logical_emit_message(true, '@name@', ''::text);
   END IF;
+  IF cause <> 'GRANTS' AND message::jsonb #> '{definition, attributes}' @> '[{"ungranted": true}]' THEN
+    PERFORM @name@.note_grants('ungranted', relations);
+  END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.announce(relations oid[], cause text) RETURNS void

@@ -1,33 +1,63 @@
 -- A command such as ALTER TYPE ... ADD VALUE locks no table, so others may alter a table that uses the
 -- type before it commits. It changes no row either, so the tables are described only at the commit.
-CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_types (id oid)
+-- Grants are told then too, as a transaction may add a column first and grant it afterwards.
+CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_types (catalog oid, id oid)
 WITH (vacuum_truncate = false);
 
-CREATE OR REPLACE FUNCTION @name@.announce_users(id oid) RETURNS void LANGUAGE sql STABLE AS $$
-  SELECT @name@.announce(
-    @name@.followed(@name@.dependants('pg_type'::regclass, ARRAY[id], NULL)), 'DEFINITION') $$;
+-- The published tables whose grants this transaction may have narrowed. REVOKE does not say.
+CREATE OR REPLACE FUNCTION @name@.narrowed() RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+DECLARE
+  reader CONSTANT oid := @name@.capture_role();
+  partial CONSTANT oid[] := ARRAY(
+    SELECT prrelid FROM pg_publication_rel
+    WHERE prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])
+      AND NOT has_table_privilege(reader, prrelid, 'SELECT'));
+BEGIN
+  RETURN @name@.touched(partial)
+    || ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (partial) AND @name@.mine(xmin));
+END $$;
+
+-- For the tables of a type, a schema or an extension. With no catalog, for the grants that were noted.
+CREATE OR REPLACE FUNCTION @name@.announce_deferred(catalog oid, id oid) RETURNS void
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF catalog <> 0 THEN
+    PERFORM @name@.announce(@name@.followed(@name@.dependants(catalog, ARRAY[id], NULL)), 'DEFINITION');
+  ELSE
+    PERFORM @name@.announce(@name@.followed(@name@.take_notes('ungranted')
+      || CASE WHEN @name@.take_notes('revoked') <> '{}' THEN @name@.narrowed() END), 'GRANTS');
+  END IF;
+END $$;
 
 CREATE OR REPLACE FUNCTION @name@.on_commit() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
 BEGIN
-  PERFORM @name@.follow('commit', NEW.id::text);
+  PERFORM @name@.follow('commit', format('%s, %s', NEW.catalog, NEW.id));
   RETURN NULL;
 END $$;
 
 -- A trigger fires for a row that has been deleted since. Migrations often make all constraints immediate.
-CREATE OR REPLACE FUNCTION @name@.announce_at_commit(id oid) RETURNS void
+CREATE OR REPLACE FUNCTION @name@.announce_at_commit(catalog oid, id oid) RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on SET jit = off AS $$
 DECLARE
   place tid;
 BEGIN
   IF to_regclass('@name@.tidemark_scratch_types') IS NOT NULL THEN
     SET CONSTRAINTS @name@.on_commit DEFERRED;
-    INSERT INTO @name@.tidemark_scratch_types VALUES (id) RETURNING ctid INTO place;
+    INSERT INTO @name@.tidemark_scratch_types VALUES (catalog, id) RETURNING ctid INTO place;
     DELETE FROM @name@.tidemark_scratch_types WHERE ctid = place;
   END IF;
 EXCEPTION WHEN insufficient_privilege THEN
   -- Nothing may be deferred from a function that a materialized view or an index calls.
-  PERFORM @name@.latest('@name@.announce_users(%s)', id::text);
+  PERFORM @name@.latest('@name@.announce_deferred(%s, %s)', catalog::text, id::text);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.note_grants(cause text, ids oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.note(cause, ids);
+  PERFORM @name@.announce_at_commit(0, 0);
 END $$;
 
 DO $$

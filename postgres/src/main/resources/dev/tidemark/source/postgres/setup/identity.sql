@@ -1,7 +1,22 @@
--- The role that Tidemark logs in as: the one that may use this schema.
-CREATE OR REPLACE FUNCTION @name@.capture_role() RETURNS oid LANGUAGE sql STABLE AS $$
-  SELECT grantee FROM pg_namespace, aclexplode(nspacl) WHERE nspname = '@name@'
-  ORDER BY grantee = nspowner LIMIT 1 $$;
+-- The role that Tidemark logs in as. Grants cannot tell, as anyone may be given the same ones, so the
+-- script and then the nodes write its name down. The grants serve only once it has been renamed.
+CREATE OR REPLACE FUNCTION @name@.capture_role() RETURNS oid LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  RETURN coalesce(
+    to_regrole(quote_ident((SELECT description FROM pg_description WHERE classoid = 'pg_proc'::regclass
+                AND objoid = to_regproc('@name@.capture_role') AND objsubid = 0)))::oid,
+    (SELECT grantee FROM pg_namespace, aclexplode(nspacl) WITH ORDINALITY WHERE nspname = '@name@'
+     ORDER BY grantee IN (nspowner, 0), ordinality LIMIT 1));
+END $$;
+COMMENT ON FUNCTION @name@.capture_role IS @role_name@;
+
+CREATE OR REPLACE FUNCTION @name@.note_capture_role() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF obj_description('@name@.capture_role'::regproc, 'pg_proc') IS DISTINCT FROM session_user::text THEN
+    EXECUTE format('COMMENT ON FUNCTION @name@.capture_role IS %L', session_user);
+  END IF;
+END $$;
 
 -- The other publication, if any, that refuses a table's updates under REPLICA IDENTITY FULL.
 CREATE OR REPLACE FUNCTION @name@.clash(relation oid) RETURNS json

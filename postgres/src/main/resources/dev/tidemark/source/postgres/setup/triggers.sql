@@ -37,7 +37,9 @@ BEGIN
         SELECT unnest(found.tables), 0
         UNION ALL
         SELECT oid, least(relnatts, CASE WHEN found.cause = 'DEFAULT_DROPPED' THEN (
-          SELECT min(attnum) - 1 FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '') END)
+          SELECT min(attnum) - 1 FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''
+            AND NOT EXISTS (SELECT FROM pg_attrdef e
+                            WHERE adrelid = c.oid AND adnum = attnum AND e.xmax = '0')) END)
         FROM pg_class c WHERE oid = ANY (found.tables)) widths (relation, older)
       GROUP BY relation) tables
     GROUP BY older;
@@ -120,8 +122,13 @@ CREATE OR REPLACE FUNCTION @name@.distrust_all() RETURNS void LANGUAGE sql STABL
     WHERE prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])), 'UNKNOWN')
   WHERE @name@.guard() IS NOT NULL $$;
 
+-- The command's own snapshot shows the schema as it was, unless another has since replaced that row.
+CREATE OR REPLACE FUNCTION @name@.keeps_name(namespace oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_namespace WHERE oid = namespace
+    AND to_regnamespace(quote_ident(nspname)) = namespace AND (xmax = '0' OR @name@.running(xmax))) $$;
+
 -- A command that can be neither followed nor announced as unknown must not commit. For the event
--- "commit" of deferred.sql, the tag is a type's id.
+-- "commit" of deferred.sql, the tag has the arguments of announce_deferred().
 CREATE OR REPLACE FUNCTION @name@.follow(event text, tag text) RETURNS void
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -136,12 +143,17 @@ BEGIN
       PERFORM @name@.spread(tag, NULL::oid[], NULL::oid[]);
     END IF;
   WHEN 'commit' THEN
-    PERFORM @name@.latest('@name@.announce_users(%L)', tag);
+    PERFORM @name@.latest('@name@.announce_deferred(%s)', tag);
   ELSE
+    IF tag = 'REVOKE' THEN
+      PERFORM @name@.note_grants('revoked', '{1}')
+      WHERE EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type = 'TABLE');
+      RETURN;
+    END IF;
     PERFORM @name@.spread(tag, coalesce(array_agg(classid), '{}'), coalesce(array_agg(objid), '{}'))
     FROM pg_event_trigger_ddl_commands()
-    WHERE classid IN ('pg_class'::regclass, 'pg_type'::regclass, 'pg_namespace'::regclass,
-                      'pg_extension'::regclass);
+    WHERE classid IN ('pg_class'::regclass, 'pg_type'::regclass, 'pg_extension'::regclass)
+      OR classid = 'pg_namespace'::regclass AND NOT @name@.keeps_name(objid);
   END CASE;
 EXCEPTION WHEN object_in_use OR transaction_rollback OR insufficient_resources THEN
   -- These pass, and the command can be tried again.

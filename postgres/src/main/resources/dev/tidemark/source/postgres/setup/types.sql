@@ -33,9 +33,16 @@ CREATE OR REPLACE FUNCTION @name@.created_here(relation oid) RETURNS boolean LAN
   SELECT coalesce(bool_and(@name@.mine(xmin)), false) FROM pg_attribute
   WHERE attrelid = relation AND attnum < 0 $$;
 
+-- Enums and free-standing composites seldom change, so they can share 64 ids that no user's type has.
+-- A table's own type changes with each ALTER TABLE, and keeps its id.
+CREATE OR REPLACE FUNCTION @name@.type_group(part oid) RETURNS oid LANGUAGE sql STABLE AS $$
+  SELECT CASE WHEN typtype = 'e' OR (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c'
+              THEN (part::bigint % 64)::oid ELSE part END FROM pg_type WHERE oid = part $$;
+
 -- Shows others which types this transaction may have brought into these relations, by an advisory
--- lock on each pair, which nobody waits for. True if it has changed the columns of one that others
--- could be bringing in as a type themselves.
+-- lock on each pair, which nobody waits for. The server has room for only so many locks, so after 32
+-- pairs it claims a type's group for all its relations. True if it has changed the columns of one
+-- that others could be bringing in as a type themselves.
 CREATE OR REPLACE FUNCTION @name@.claim_types(relations oid[]) RETURNS boolean
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off AS $$
@@ -44,23 +51,48 @@ DECLARE
   known CONSTANT oid[] := ARRAY(
     SELECT c.oid FROM pg_class c WHERE c.oid = ANY (touched) AND NOT relispartition
       AND NOT @name@.created_here(c.oid));
+  pairs text[] := string_to_array(coalesce(current_setting('@name@.claimed', true), ''), ' ');
+  claim record;
 BEGIN
-  PERFORM pg_try_advisory_xact_lock_shared(part::int, attrelid::int)
-  FROM pg_attribute a, unnest(@name@.parts(atttypid)) part
-  WHERE attrelid = ANY (known) AND attnum > 0 AND NOT attisdropped AND @name@.mine(a.xmin)
-    AND (SELECT typtype FROM pg_type WHERE oid = part) IN ('e', 'c');
+  FOR claim IN
+    SELECT part, attrelid, part || '/' || attrelid AS pair
+    FROM pg_attribute a, unnest(@name@.parts(atttypid)) part
+    WHERE attrelid = ANY (known) AND attnum > 0 AND NOT attisdropped AND @name@.mine(a.xmin)
+      AND (SELECT typtype FROM pg_type WHERE oid = part) IN ('e', 'c')
+  LOOP
+    PERFORM pg_advisory_xact_lock_shared(hashtext('@name@'), 1);
+    IF cardinality(pairs) >= 32 AND claim.pair <> ALL (pairs) THEN
+      PERFORM pg_try_advisory_xact_lock_shared(@name@.type_group(claim.part)::int, 0);
+    ELSE
+      pairs := array_remove(pairs, claim.pair) || claim.pair;
+      PERFORM pg_try_advisory_xact_lock_shared(claim.part::int, claim.attrelid::int),
+        set_config('@name@.claimed', array_to_string(pairs, ' '), true);
+    END IF;
+  END LOOP;
   RETURN known <> '{}';
 END $$;
 
 -- The relations that other open transactions have claimed each type for. Any user can take an
 -- advisory lock, so it counts only beside the lock that altering the relation takes.
-CREATE OR REPLACE FUNCTION @name@.claims() RETURNS jsonb LANGUAGE sql AS $$
-  WITH held AS MATERIALIZED (
-    SELECT * FROM pg_locks WHERE granted AND pid IS DISTINCT FROM pg_backend_pid()
-      AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
-  SELECT jsonb_agg(jsonb_build_object('part', classid, 'relation', objid)) FROM held
-  WHERE locktype = 'advisory' AND objsubid = 2 AND (virtualtransaction, objid) IN (
-    SELECT virtualtransaction, relation FROM held WHERE mode = 'AccessExclusiveLock') $$;
+-- Listing the locks is slow in a large migration. All claimants share one lock, which is tried first.
+CREATE OR REPLACE FUNCTION @name@.claims() RETURNS jsonb LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+  IF pg_try_advisory_lock(hashtext('@name@'), 1) AND pg_advisory_unlock(hashtext('@name@'), 1) THEN
+    RETURN NULL;
+  END IF;
+  RETURN (
+    WITH held AS MATERIALIZED (
+      SELECT array_agg(relation) FILTER (WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock') AS altered,
+        jsonb_agg(jsonb_build_object('part', classid, 'target', objid))
+          FILTER (WHERE locktype = 'advisory' AND objsubid = 2) AS claimed
+      FROM pg_locks WHERE granted AND pid IS DISTINCT FROM pg_backend_pid()
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      GROUP BY virtualtransaction)
+    SELECT jsonb_agg(jsonb_build_object('part', part, 'relations',
+                                        CASE target WHEN 0 THEN altered ELSE ARRAY[target] END))
+    FROM held, jsonb_to_recordset(claimed) claim (part oid, target oid)
+    WHERE target = 0 OR target = ANY (altered));
+END $$;
 
 -- The labels that this transaction has written so far.
 CREATE OR REPLACE FUNCTION @name@.own_labels() RETURNS jsonb LANGUAGE sql STABLE AS $$
