@@ -15,10 +15,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Keeps a copy of a pipeline's tables in another PostgreSQL database, duplicate rows included. It
@@ -29,6 +31,7 @@ public final class BillingMirror {
   private final Connection database;
   private final Map<String, MirrorTable> tables = new HashMap<>();
   private final Map<String, Boolean> recordedExact = new HashMap<>();
+  private final Set<String> leftOut = new HashSet<>();
 
   private BillingMirror(Connection database) {
     this.database = database;
@@ -102,8 +105,15 @@ public final class BillingMirror {
     }
     for (Map.Entry<String, TablePosition> entry : cut.tables().entrySet()) {
       TablePosition position = entry.getValue();
-      if (position.schema().isPresent()) {
-        table(position.schema().get()).conform(position.schema().get());
+      if (!isRecorded(position) && position.error().isPresent()) {
+        if (leftOut.add(entry.getKey())) {
+          System.err.println(entry.getKey() + " is not mirrored: " + position.error().get());
+        }
+      } else if (position.schema().isPresent()) {
+        MirrorTable table = table(position.schema().get());
+        if (position.exact()) {
+          table.conform(position.schema().get());
+        }
       }
       if (isRecorded(position)
           && !Objects.equals(
@@ -133,7 +143,12 @@ public final class BillingMirror {
     return position.state() != TablePosition.State.RETIRED;
   }
 
-  private MirrorTable table(Schema schema) {
-    return tables.computeIfAbsent(schema.table(), unused -> new MirrorTable(database, schema));
+  private MirrorTable table(Schema schema) throws SQLException {
+    MirrorTable table = tables.get(schema.table());
+    if (table == null) {
+      table = new MirrorTable(database, schema);
+      tables.put(schema.table(), table);
+    }
+    return table;
   }
 }

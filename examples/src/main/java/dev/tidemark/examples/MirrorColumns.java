@@ -7,14 +7,24 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Gives a table of the mirror the columns of the source's. */
+/**
+ * Gives a table of the mirror the columns of the source's.
+ *
+ * <p>Lanes pass through a change of schema one by one, a failed one much later, and a restore takes
+ * positions back. So nothing tells which of two schemas is the newer, and only that of an exact cut
+ * may take anything away from a table that has rows.
+ */
 final class MirrorColumns {
   static final String LANE = "_tidemark_lane";
   static final String FINGERPRINT = "_tidemark_row";
 
   private static final Pattern PLAIN_TYPE = Pattern.compile("[a-z0-9_ (),\\[\\]]+");
+  private static final Pattern LIMIT =
+      Pattern.compile("(?<=^character varying)\\((\\d+)\\)$|(?<=^numeric\\()(\\d+)(?=,\\d+\\)$)");
 
   private MirrorColumns() {}
 
@@ -22,8 +32,8 @@ final class MirrorColumns {
     return Sql.quote(schema.schemaName()) + "." + Sql.quote(schema.tableName());
   }
 
-  /** Rows stay valid, as a change of schema that alters them comes after a truncate. */
-  static void conform(Connection database, Schema schema) throws SQLException {
+  /** Makes the table, unless it exists. */
+  static void create(Connection database, Schema schema) throws SQLException {
     String table = nameOf(schema);
     Map<String, String> present = present(database, table);
     if (present.isEmpty()) {
@@ -31,24 +41,74 @@ final class MirrorColumns {
       Sql.run(
           database, "CREATE TABLE %s (%s integer, %s bytea)".formatted(table, LANE, FINGERPRINT));
       Sql.run(database, "CREATE INDEX ON %s (%s)".formatted(table, FINGERPRINT));
-    } else if (present.remove(LANE) == null || present.remove(FINGERPRINT) == null) {
+      conform(database, schema);
+    } else if (!present.containsKey(LANE) || !present.containsKey(FINGERPRINT)) {
       throw new SQLException(table + " exists, and this mirror did not make it");
     }
+  }
+
+  /** Makes room for rows of this schema, beside those that the table has. */
+  static void admit(Connection database, Schema schema) throws SQLException {
+    alter(database, schema, hasRows(database, nameOf(schema)));
+  }
+
+  /** For a schema that every row is known to have. */
+  static void conform(Connection database, Schema schema) throws SQLException {
+    alter(database, schema, false);
+  }
+
+  private static void alter(Connection database, Schema schema, boolean onlyWiden)
+      throws SQLException {
+    String table = nameOf(schema);
+    Map<String, String> present = present(database, table);
+    present.remove(LANE);
+    present.remove(FINGERPRINT);
     for (Schema.Column column : schema.columns()) {
       String name = Sql.quote(column.name());
       String type = isKnown(database, column.type()) ? column.type() : "text";
       String old = present.remove(column.name());
       if (old == null) {
         Sql.run(database, "ALTER TABLE %s ADD %s %s".formatted(table, name, type));
-      } else if (!old.equals(type)) {
-        // USING would rewrite the table, which then looks empty to a query that began earlier.
-        boolean casts = type.equals("text") || unsized(old).equals(unsized(type));
-        String using = casts ? "" : " USING %s::text::%s".formatted(name, type);
-        Sql.run(database, "ALTER TABLE %s ALTER %s TYPE %s%s".formatted(table, name, type, using));
+      } else {
+        retype(database, table, name, old, onlyWiden ? holdingBoth(old, type) : type);
       }
     }
-    for (String dropped : present.keySet()) {
-      Sql.run(database, "ALTER TABLE %s DROP %s".formatted(table, Sql.quote(dropped)));
+    if (!onlyWiden) {
+      for (String dropped : present.keySet()) {
+        Sql.run(database, "ALTER TABLE %s DROP %s".formatted(table, Sql.quote(dropped)));
+      }
+    }
+  }
+
+  private static void retype(
+      Connection database, String table, String column, String old, String type)
+      throws SQLException {
+    if (!old.equals(type)) {
+      // USING would rewrite the table, which then looks empty to a query that began earlier.
+      boolean casts = type.equals("text") || unsized(old).equals(unsized(type));
+      String using = casts ? "" : " USING %s::text::%s".formatted(column, type);
+      Sql.run(database, "ALTER TABLE %s ALTER %s TYPE %s%s".formatted(table, column, type, using));
+    }
+  }
+
+  private static String holdingBoth(String one, String other) {
+    if (!LIMIT.matcher(one).replaceFirst("").equals(LIMIT.matcher(other).replaceFirst(""))) {
+      return "text";
+    }
+    return limit(one) < limit(other) ? other : one;
+  }
+
+  private static long limit(String type) {
+    Matcher limit = LIMIT.matcher(type);
+    return limit.find()
+        ? Long.parseLong(Objects.requireNonNullElse(limit.group(1), limit.group(2)))
+        : Long.MAX_VALUE;
+  }
+
+  private static boolean hasRows(Connection database, String table) throws SQLException {
+    try (PreparedStatement query = database.prepareStatement("SELECT FROM " + table + " LIMIT 1");
+        ResultSet rows = query.executeQuery()) {
+      return rows.next();
     }
   }
 

@@ -16,10 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,31 +24,33 @@ import org.jspecify.annotations.Nullable;
  * SHA-256 of its text, as SQL's equality takes 1.0 for 1.00 and is not defined for every type.
  */
 final class MirrorTable {
-  private static final Pattern SIZE = Pattern.compile("\\((\\d{1,9})");
-
   private final Connection database;
   private final String name;
 
   /** Net counts since the last flush, so that deletes and inserts can each go in one batch. */
   private final Map<Row, Long> pending = new LinkedHashMap<>();
 
+  /** The table has room for rows of this schema, and the pending ones have it. */
   private @Nullable Schema schema;
 
-  /** Whether a new copy follows, whose schema has a lower position if the source was restored. */
-  private boolean startsOver;
+  /** Whether the table has just those columns, with just those types. */
+  private boolean conforms;
 
   private record Row(int lane, Map<String, Object> cells) {}
 
-  MirrorTable(Connection database, Schema first) {
+  MirrorTable(Connection database, Schema first) throws SQLException {
     this.database = database;
     name = MirrorColumns.nameOf(first);
+    MirrorColumns.create(database, first);
   }
 
   void apply(Change change) throws SQLException {
-    if (schema == null || startsOver || !isOlder(change.schema(), schema)) {
-      conform(change.schema());
+    if (change.after() != null && !hasColumnsOf(change.schema())) {
+      flush();
+      MirrorColumns.admit(database, change.schema());
+      schema = change.schema();
+      conforms = false;
     }
-    startsOver = change.op() == Change.Op.TRUNCATE && change.txid() == 0;
     if (change.op() == Change.Op.TRUNCATE) {
       pending.keySet().removeIf(row -> row.lane == change.lane());
       Sql.run(
@@ -67,32 +66,18 @@ final class MirrorTable {
     }
   }
 
-  /**
-   * Within a transaction that changes the schema, one lane can come after another's newer rows. Its
-   * schemas all have one position, and each only adds columns or widens them.
-   */
-  private static boolean isOlder(Schema one, Schema other) {
-    if (one.pos() != other.pos()) {
-      return one.pos() < other.pos();
-    }
-    List<Schema.Column> columns = other.columns();
-    return one.columns().size() != columns.size()
-        ? one.columns().size() < columns.size()
-        : IntStream.range(0, columns.size())
-            .anyMatch(index -> limit(one.columns().get(index)) < limit(columns.get(index)));
-  }
-
-  private static long limit(Schema.Column column) {
-    Matcher size = SIZE.matcher(column.type());
-    return size.find() ? Long.parseLong(size.group(1)) : Long.MAX_VALUE;
-  }
-
-  void conform(Schema next) throws SQLException {
-    if (schema == null || !next.columns().equals(schema.columns())) {
+  /** Takes the schema of a cut at which the table is exact. */
+  void conform(Schema exact) throws SQLException {
+    if (!conforms || !hasColumnsOf(exact)) {
       flush();
-      MirrorColumns.conform(database, next);
+      MirrorColumns.conform(database, exact);
+      schema = exact;
+      conforms = true;
     }
-    schema = next;
+  }
+
+  private boolean hasColumnsOf(Schema other) {
+    return schema != null && schema.columns().equals(other.columns());
   }
 
   void flush() throws SQLException {
@@ -121,6 +106,9 @@ final class MirrorTable {
   }
 
   private void insert(List<Map.Entry<Row, Long>> rows) throws SQLException {
+    if (rows.isEmpty()) {
+      return;
+    }
     List<String> columns =
         requireNonNull(schema).columns().stream().map(Schema.Column::name).toList();
     String sql =

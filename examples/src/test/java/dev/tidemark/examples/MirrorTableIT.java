@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The lanes of a table come one after another within a transaction, each through every schema. */
+/** The schemas of a table's lanes come in any order, and none may cost another lane's values. */
 class MirrorTableIT {
   private static final long POS = 10;
   private static PostgresServer server;
@@ -92,6 +92,57 @@ class MirrorTableIT {
         assertThat(rows.next()).isTrue();
       }
     }
+  }
+
+  @Test
+  void aWiderDecimalIsNotRoundedToAnotherLanesScale() throws SQLException {
+    insert(0, schema(POS, "numeric(4,2)"), "1.25");
+    insert(1, schema(POS, "numeric(9,0)"), "7");
+    truncate(1, schema(POS, "numeric(9,0)"));
+    table.conform(schema(POS, "numeric(4,2)"));
+
+    assertThat(server.query("SELECT sum(c0) FROM t")).isEqualTo("1.25");
+  }
+
+  @Test
+  void theTruncatesOfAStartOverDropNoColumn() throws SQLException {
+    insert(0, schema(POS, "integer", "integer"), "1", "20");
+    truncate(1, schema(1, "integer"));
+    truncate(2, schema(1, "integer"));
+    table.conform(schema(POS, "integer", "integer"));
+
+    assertThat(server.query("SELECT sum(c1) FROM t")).isEqualTo("20");
+  }
+
+  @Test
+  void aRestoredHistorysLowerPositionLosesNoColumn() throws SQLException {
+    table.conform(schema(POS, "integer"));
+    insert(0, schema(1, "integer", "integer"), "1", "20");
+    table.conform(schema(1, "integer", "integer"));
+
+    assertThat(server.query("SELECT sum(c1) FROM t")).isEqualTo("20");
+  }
+
+  @Test
+  void oldRowsNeedNotFitTheTypeThatFollowsTheirTruncate() throws SQLException {
+    Schema next = schema(POS, "integer");
+    for (int lane = 0; lane < 2; lane++) {
+      insert(lane, schema(1, "text", "text"), "A-17", "gone");
+    }
+    for (int lane = 0; lane < 2; lane++) {
+      truncate(lane, next);
+      insert(lane, next, "17");
+    }
+    table.conform(next);
+
+    assertThat(server.query("SELECT sum(c0) FROM t")).isEqualTo("34");
+    assertThat(server.query("SELECT bool_or(jsonb_exists(to_jsonb(t), 'c1')) FROM t")).isEqualTo("f");
+  }
+
+  private void truncate(int lane, Schema schema) throws SQLException {
+    table.apply(
+        new Change(
+            schema, lane, 1, POS, Change.Op.TRUNCATE, 1, null, null, 0, 0, Change.Origin.REPAIR));
   }
 
   private void insert(int lane, Schema schema, String... values) throws SQLException {
