@@ -88,6 +88,7 @@ public final class Bookmark {
     }
   }
 
+  @SuppressWarnings("EnumOrdinal")
   private void write(DataOutputStream out) throws IOException {
     out.writeUTF(pipelineId);
     out.writeBoolean(selection.wantsEvents());
@@ -111,7 +112,7 @@ public final class Bookmark {
       out.writeLong(saved.seq());
       out.writeLong(saved.earlySeq());
       out.writeLong(saved.jumpPos());
-      out.writeBoolean(saved.earlyMayJump());
+      out.writeByte((saved.earlyMayJump() ? 1 : 0) | saved.rows().ordinal() << 1);
       out.writeLong(saved.doubtOffset());
     }
   }
@@ -130,12 +131,22 @@ public final class Bookmark {
     }
     Map<LaneId, Cursor.Saved> lanes = new HashMap<>();
     for (int left = in.readInt(); left > 0; left--) {
-      lanes.put(
-          new LaneId(in.readUTF(), in.readInt()),
-          new Cursor.Saved(
-              in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readLong()));
+      lanes.put(new LaneId(in.readUTF(), in.readInt()), readLane(in));
     }
     return new Bookmark(pipelineId, new Selection(tables, mode), place, offsets, lanes);
+  }
+
+  private static Cursor.Saved readLane(DataInputStream in) throws IOException {
+    long seq = in.readLong();
+    long earlySeq = in.readLong();
+    long jumpPos = in.readLong();
+    int flags = in.readUnsignedByte();
+    Cursor.Rows[] rows = Cursor.Rows.values();
+    if (flags >> 1 >= rows.length) {
+      throw Json.damaged("the bookmark");
+    }
+    return new Cursor.Saved(
+        seq, earlySeq, jumpPos, (flags & 1) != 0, in.readLong(), rows[flags >> 1]);
   }
 
   private static int checksum(byte[] bytes, int length) {

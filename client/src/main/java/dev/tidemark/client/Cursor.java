@@ -16,10 +16,21 @@ final class Cursor {
    * @param doubtOffset records below this offset were deleted unread, and none of the lane's has
    *     come since to show that it lost nothing; or zero
    */
-  record Saved(long seq, long earlySeq, long jumpPos, boolean earlyMayJump, long doubtOffset) {
-    static Saved at(long seq, long earlySeq) {
-      return new Saved(seq, earlySeq, 0, false, 0);
+  record Saved(
+      long seq, long earlySeq, long jumpPos, boolean earlyMayJump, long doubtOffset, Rows rows) {
+    static Saved at(long seq, long earlySeq, Rows rows) {
+      return new Saved(seq, earlySeq, 0, false, 0, rows);
     }
+  }
+
+  /**
+   * Nothing can bring back a retired table's rows. They must not stop a consumer that began only
+   * after it was retired, and did not ask for it by name. Bookmarks store the ordinal.
+   */
+  enum Rows {
+    OWED,
+    OPTIONAL,
+    FORGONE
   }
 
   /** The seqs that the truncate before a fresh copy leaves out. No record is lost there. */
@@ -36,7 +47,7 @@ final class Cursor {
   private long jumpPos;
   private boolean earlyMayJump;
   private long doubtOffset;
-  private boolean expired;
+  private Rows rows;
 
   /** The rest of a record that has been delivered in part. */
   private Deque<Change> opened = new ArrayDeque<>(0);
@@ -53,10 +64,11 @@ final class Cursor {
     jumpPos = saved.jumpPos;
     earlyMayJump = saved.earlyMayJump;
     doubtOffset = saved.doubtOffset;
+    rows = saved.rows;
   }
 
   Saved save() {
-    return new Saved(seq, earlySeq, jumpPos, earlyMayJump, doubtOffset);
+    return new Saved(seq, earlySeq, jumpPos, earlyMayJump, doubtOffset, rows);
   }
 
   long delivered(boolean early) {
@@ -81,13 +93,18 @@ final class Cursor {
     doubtOffset = Math.max(doubtOffset, offset);
   }
 
+  /** The report is newer than every trim that is known, so it counts what those deleted. */
+  void settleDoubt() {
+    doubtOffset = owes(false) ? doubtOffset : 0;
+  }
+
   /** Takes at least one change that is new, and none after that with a seq above {@code toSeq}. */
   void take(LaneRecord laneRecord, long toSeq, List<Change> changes) {
     boolean doubtful = doubtOffset > 0 && laneRecord.offset() >= doubtOffset;
     if (!wantsEvents && laneRecord.seq() > seq + 1 && laneRecord.seq() <= laneReport.firstSeq()) {
       startOver(laneRecord.pos(), changes);
     } else if (laneRecord.seq() > seq + 1 && mayGoWithout()) {
-      goWithout(laneRecord.pos(), changes);
+      goWithout(laneRecord.pos());
     }
     if (laneRecord.lastSeq() > seq) {
       if (schemas.isReadable(laneReport.id(), laneRecord.seq())) {
@@ -112,6 +129,7 @@ final class Cursor {
         jump(change, doubtful);
       }
       seq = change.seq();
+      rows = Rows.OWED;
       if (!wantsEvents || change.isBusinessEvent()) {
         changes.add(change);
       }
@@ -135,7 +153,7 @@ final class Cursor {
       startOver(targetPos, changes);
     }
     if (seq < dueSeq && mayGoWithout()) {
-      goWithout(targetPos, changes);
+      goWithout(targetPos);
     }
     if (seq < dueSeq) {
       throw missing(false, dueSeq);
@@ -145,6 +163,8 @@ final class Cursor {
       jumpEarly(dueEarlySeq, targetPos);
     }
     earlyMayJump &= !reportIsDue;
+    // A jump of a former history would otherwise hide the gaps of this one.
+    jumpPos = Math.min(jumpPos, targetPos);
   }
 
   /**
@@ -159,7 +179,7 @@ final class Cursor {
   }
 
   Optional<String> error() {
-    return expired && laneReport.isRetired()
+    return rows == Rows.FORGONE && laneReport.isRetired()
         ? Optional.of("Kafka no longer holds all of its rows, so none was delivered")
         : laneReport.error();
   }
@@ -197,23 +217,17 @@ final class Cursor {
             0,
             Change.Origin.REPAIR));
     seq = lastSeq;
+    rows = Rows.OWED;
   }
 
-  /**
-   * Nothing can bring back a retired table's rows. They must not stop a consumer that has none of
-   * them, and did not ask for the table by name.
-   */
   private boolean mayGoWithout() {
-    return !wantsEvents && wantsAllTables && laneReport.isRetired() && seq < laneReport.firstSeq();
+    return rows == Rows.OPTIONAL && wantsAllTables && laneReport.isRetired();
   }
 
-  private void goWithout(long pos, List<Change> changes) {
-    if (seq + 1 < laneReport.firstSeq()) {
-      startOver(pos, changes);
-    }
+  private void goWithout(long pos) {
     seq = laneReport.seq();
     jumpPos = pos;
-    expired = true;
+    rows = Rows.FORGONE;
   }
 
   /** A truncate makes up for lost rows, but not for events that Kafka deleted. */

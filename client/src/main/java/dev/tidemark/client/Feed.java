@@ -26,6 +26,8 @@ final class Feed {
   /** For early only: the same records by lane. */
   private final Map<LaneId, Deque<LaneRecord>> byLane = new HashMap<>();
 
+  private final Scout scout = new Scout();
+
   private long queuedBytes;
   private long fetchedTo;
   private long trimmedTo;
@@ -35,9 +37,6 @@ final class Feed {
 
   /** The topic was made again, and a fetch has yet to find that out. */
   private boolean beyondEnd;
-
-  /** Nothing can be delivered until it has fetched more, however much it holds. */
-  boolean mustGrow;
 
   SourcePosition target = SourcePosition.START;
 
@@ -74,12 +73,33 @@ final class Feed {
       }
     }
     rewoundFrom = fetchedTo < rewoundFrom ? rewoundFrom : 0;
+    scout.queuedTo(fetchedTo);
+    return fetchedTo;
+  }
+
+  /** Begins a search beyond the queue, and returns the offset to fetch from. */
+  long seek(Cursor lane) {
+    scout.queuedTo(fetchedTo);
+    return scout.seek(lane);
+  }
+
+  void scout(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long limitBytes) {
+    List<Cursor> owed = cursors.values().stream().filter(cursor -> cursor.owes(true)).toList();
+    scout.add(records.stream().map(LaneRecord::of).toList(), nextOffset, owed, limitBytes);
+  }
+
+  boolean endsSearch() {
+    return scout.isDone(end) || beyondEnd;
+  }
+
+  long fetchedTo() {
     return fetchedTo;
   }
 
   void trimmed(long startOffset) {
     fetchedTo = startOffset;
     beyondEnd = false;
+    scout.clear();
     if (!early) {
       trimmedTo = startOffset;
       cursors.values().forEach(cursor -> cursor.doubt(startOffset));
@@ -129,12 +149,14 @@ final class Feed {
     while (!own.isEmpty() && own.element().lastSeq() <= cursor.delivered(true)) {
       own.remove();
     }
-    return own.peek();
+    return own.isEmpty() ? scout.nextOf(cursor) : own.peek();
   }
 
-  /** Whether all of its records at this place, which is its head's, are at hand. */
-  boolean hasAllAt(SourcePosition place) {
-    return isFetched() || !queue.getLast().place().equals(place);
+  /** Whether all of the lane's records at this place, which is the head's, have been at hand. */
+  boolean hasAllAt(SourcePosition place, Cursor lane) {
+    return isFetched()
+        || !queue.getLast().place().equals(place)
+        || (!beyondEnd && scout.searchedTo(lane) >= end);
   }
 
   /** Delivers one of the records at hand, or its part up to {@code toSeq}. */

@@ -28,6 +28,12 @@ final class Feeds {
   private SourcePosition deliveredTo;
   private long spareBytes;
 
+  /** Whether the consumer has yet to have a round with these tables, or with all of them. */
+  private boolean isNew;
+
+  /** The feed whose partition is being read beyond its queue, for one lane's sake. */
+  private @Nullable Feed scouting;
+
   Feeds(
       String pipeline,
       Topics topics,
@@ -40,20 +46,25 @@ final class Feeds {
     this.schemas = schemas;
     deliveredTo = bookmark == null ? SourcePosition.START : bookmark.place;
     savedLanes = new HashMap<>(bookmark == null ? Map.of() : bookmark.lanes);
+    isNew = deliveredTo.equals(SourcePosition.START) || !hasSameTables(bookmark);
     // A table that was not selected before may have records below the offsets. Seqs sort them out.
-    savedOffsets =
-        bookmark != null && bookmark.selection.tables().equals(selection.tables())
-            ? bookmark.offsets
-            : Map.of();
+    savedOffsets = bookmark != null && hasSameTables(bookmark) ? bookmark.offsets : Map.of();
+  }
+
+  private boolean hasSameTables(@Nullable Bookmark bookmark) {
+    return bookmark != null && bookmark.selection.tables().equals(selection.tables());
   }
 
   /** Has the lanes begin after what these reports name. */
   void skip(List<LaneReport> laneReports) {
-    laneReports.forEach(
-        lane -> savedLanes.put(lane.id(), Cursor.Saved.at(lane.seq(), lane.earlySeq())));
+    laneReports.forEach(lane ->
+        savedLanes.put(lane.id(), Cursor.Saved.at(lane.seq(), lane.earlySeq(), Cursor.Rows.OWED)));
   }
 
-  /** Gives each lane its report, and returns the feeds that have records to deliver. */
+  /**
+   * Gives each lane its report, and returns the feeds that have records to deliver. The reports
+   * must have been fetched after the last trim was.
+   */
   List<Feed> aim(Target target) {
     Map<TopicPartition, Long> opened = new HashMap<>();
     for (LaneReport laneReport : target.laneReports()) {
@@ -66,14 +77,16 @@ final class Feeds {
       Cursor cursor = cursors.computeIfAbsent(laneReport.id(), unused -> newCursor(laneReport));
       cursor.laneReport = laneReport;
       // A topic may not exist before its first record.
-      if (laneReport.seq() > 0) {
+      if (laneReport.seq() > 0 || feeds.containsKey(laneReport.partition())) {
         open(laneReport.partition(), false, opened).join(cursor);
       }
+      cursor.settleDoubt();
       if (selection.wantsEvents() && laneReport.earlySeq() > 0) {
         int shard = laneReport.shards().get(laneReport.id().lane());
         open(new TopicPartition(earlyTopic, shard), true, opened).join(cursor);
       }
     }
+    isNew = false;
     if (!opened.isEmpty()) {
       topics.read(opened);
     }
@@ -91,6 +104,14 @@ final class Feeds {
   void search(Feed feed) {
     feed.rewind(deliveredTo);
     topics.read(Map.of(feed.partition, 0L));
+  }
+
+  /** Has the next fetches look for the lane's next early record. */
+  void scout(Feed early, Cursor lane) {
+    if (scouting == null) {
+      scouting = early;
+      topics.read(Map.of(early.partition, early.seek(lane)));
+    }
   }
 
   void delivering(SourcePosition place) {
@@ -111,6 +132,10 @@ final class Feeds {
     try {
       topics.poll(wait, full(), receiver);
     } finally {
+      if (scouting != null && scouting.endsSearch()) {
+        rewinds.put(scouting.partition, scouting.fetchedTo());
+        scouting = null;
+      }
       if (!rewinds.isEmpty()) {
         topics.read(rewinds);
         rewinds.clear();
@@ -125,13 +150,12 @@ final class Feeds {
   void add(
       TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
     Feed feed = of(partition);
+    if (feed.equals(scouting)) {
+      feed.scout(records, nextOffset, BUFFER_BYTES / 2);
+      return;
+    }
     long before = feed.queuedBytes();
-    long next =
-        feed.add(
-            records,
-            nextOffset,
-            feed.mustGrow ? Long.MAX_VALUE : Math.max(shareBytes(), before + spareBytes));
-    feed.mustGrow = false;
+    long next = feed.add(records, nextOffset, Math.max(shareBytes(), before + spareBytes));
     spareBytes -= feed.queuedBytes() - before;
     if (next < nextOffset) {
       rewinds.put(partition, next);
@@ -146,7 +170,7 @@ final class Feeds {
   }
 
   boolean isFull(Feed feed) {
-    return feed.queuedBytes() > shareBytes() && !feed.mustGrow;
+    return feed.queuedBytes() > shareBytes() && !feed.equals(scouting);
   }
 
   private long shareBytes() {
@@ -166,8 +190,16 @@ final class Feeds {
   }
 
   private Cursor newCursor(LaneReport laneReport) {
+    boolean optional =
+        isNew
+            && !selection.wantsEvents()
+            && laneReport.isRetired()
+            && laneReport.seq() >= laneReport.firstSeq();
     Cursor.Saved start =
-        Cursor.Saved.at(selection.wantsEvents() ? 0 : laneReport.firstSeq() - 1, 0);
+        Cursor.Saved.at(
+            selection.wantsEvents() ? 0 : laneReport.firstSeq() - 1,
+            0,
+            optional ? Cursor.Rows.OPTIONAL : Cursor.Rows.OWED);
     return new Cursor(
         laneReport, savedLanes.getOrDefault(laneReport.id(), start), schemas, selection);
   }

@@ -61,6 +61,30 @@ record LaneReport(
         lane.has("error") ? Optional.of(lane.text("error")) : Optional.empty());
   }
 
+  /**
+   * The later of this and a dropped table's last report. A lane that was forgotten is in no epoch's
+   * first report, so only its last one tells which of its records are of a former history.
+   */
+  LaneReport with(LaneReport ended) {
+    LaneReport later = seq >= ended.seq && earlySeq >= ended.earlySeq ? this : ended;
+    return new LaneReport(
+        id,
+        later.partition,
+        later.shards,
+        later.state,
+        later.generation,
+        later.seq,
+        later.earlySeq,
+        later.firstSeq,
+        later.sincePos,
+        later.stateSincePos,
+        Math.min(later.seq, Math.max(settledSeq, ended.settledSeq)),
+        Math.min(later.earlySeq, Math.max(settledEarlySeq, ended.settledEarlySeq)),
+        later.gapPos,
+        later.readable,
+        later.error);
+  }
+
   /** Takes a lane's report or its schema. */
   static boolean isReadable(Json lane) {
     return !lane.has("format") || !lane.text("format").equals("debezium");

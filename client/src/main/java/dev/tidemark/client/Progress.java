@@ -20,11 +20,13 @@ final class Progress {
   private final Selection selection;
   private final List<Shard> shards;
 
+  private record End(LaneId lane, long epoch) {}
+
   private static final class Shard {
     Map<LaneId, LaneReport> laneReports = new HashMap<>();
 
     /** The last reports of lanes that the pipeline has forgotten, from the schemas topic. */
-    final Map<LaneId, Json> lastReports = new HashMap<>();
+    final Map<End, Json> lastReports = new HashMap<>();
 
     boolean whole;
     int epoch = -1;
@@ -76,7 +78,10 @@ final class Progress {
   void ended(Json report) {
     LaneId id = idOf(report.objects("lanes").get(0));
     if (selection.includes(id.table())) {
-      shards.get((int) report.number("shard")).lastReports.put(id, report);
+      shards
+          .get((int) report.number("shard"))
+          .lastReports
+          .put(new End(id, report.number("epoch")), report);
     }
   }
 
@@ -90,11 +95,7 @@ final class Progress {
         LaneReport last =
             LaneReport.of(
                 idOf(lane), lane, settled ? shard.epochSeenPos : end.pos(), settled, null);
-        shard.laneReports.merge(
-            last.id(),
-            last,
-            (known, ended) ->
-                known.seq() >= ended.seq() && known.earlySeq() >= ended.earlySeq() ? known : ended);
+        shard.laneReports.merge(last.id(), last, LaneReport::with);
       }
     }
   }
@@ -106,6 +107,10 @@ final class Progress {
   /** Reports were missed. What was known stays true of its own position. */
   void trimmed(int index) {
     shards.get(index).whole = false;
+  }
+
+  int epoch(int index) {
+    return shards.get(index).epoch;
   }
 
   boolean isWhole(int index) {

@@ -103,8 +103,8 @@ final class Round {
     Cursor lane = feeds.of(table.laneRecord.lane());
     SourcePosition place = table.laneRecord.place();
     LaneRecord next = early.nextOf(lane);
-    if (next == null && lane.owes(true) && !early.hasAllAt(place)) {
-      early.mustGrow = true;
+    if (next == null && lane.owes(true) && !early.hasAllAt(place, lane)) {
+      feeds.scout(early, lane);
       awaitsEarly = true;
     } else if (next == null || !next.place().equals(place)) {
       table.feed.take(table.laneRecord, Long.MAX_VALUE, changes);
@@ -216,7 +216,11 @@ final class Round {
         pos,
         !unsure && allLanes && lanes.stream().allMatch(lane -> lane.isExactAt(pos, next.get(lane))),
         unsure && unstarted ? TablePosition.State.PENDING : state,
-        lanes.stream().flatMap(lane -> lane.schemaAt(pos).stream()).findFirst(),
+        // A failed lane hears of no change of schema.
+        lanes.stream()
+            .sorted(Comparator.comparing((Cursor lane) -> lane.laneReport.state()).reversed())
+            .flatMap(lane -> lane.schemaAt(pos).stream())
+            .findFirst(),
         lanes.stream().mapToLong(Cursor::gapPos).filter(gapPos -> gapPos > 0).max(),
         lanes.stream().flatMap(lane -> lane.error().stream()).findFirst());
   }

@@ -57,6 +57,9 @@ public final class Subscription implements AutoCloseable {
   /** Tables may have come and gone meanwhile, of which only the schemas topic tells. */
   private boolean missedReports = true;
 
+  /** Only a report that is fetched after a trim can show that it took nothing of a lane. */
+  private boolean trimmedSinceReports;
+
   /** Whether something was fetched since Kafka last confirmed that this is the same pipeline. */
   private boolean unverified;
 
@@ -155,6 +158,10 @@ public final class Subscription implements AutoCloseable {
   }
 
   private boolean hasReports() {
+    if (trimmedSinceReports && hasAwaited()) {
+      awaited = topics.ends(progressPartitions);
+      trimmedSinceReports = false;
+    }
     if (missedReports && hasAwaited()) {
       awaited = topics.ends(schemaPartitions);
       missedReports = false;
@@ -244,7 +251,9 @@ public final class Subscription implements AutoCloseable {
       if (fetchedTo.replace(partition, nextOffset) == null) {
         feeds.add(partition, records, nextOffset);
       } else if (progressPartitions.contains(partition)) {
+        int epoch = progress.epoch(partition.partition());
         records.forEach(record -> progress.add(partition.partition(), record.value()));
+        missedReports |= progress.epoch(partition.partition()) != epoch;
       } else {
         records.forEach(record -> describe(record.value()));
       }
@@ -264,6 +273,7 @@ public final class Subscription implements AutoCloseable {
       unverified = true;
       if (fetchedTo.replace(partition, startOffset) == null) {
         feeds.of(partition).trimmed(startOffset);
+        trimmedSinceReports = true;
       } else if (progressPartitions.contains(partition)) {
         progress.trimmed(partition.partition());
         missedReports = true;

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.client.Script.Table;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a consumer of events gets, and in which order. */
@@ -136,5 +140,100 @@ class EventsTest {
     script.drain();
     assertThat(script.values()).containsExactly(1L);
     assertThat(script.position("s.t").gapPos()).hasValue(10);
+  }
+
+  @Test
+  void aJumpOfAnIdleTableWhoseOldRecordsExpiredIsAGap() {
+    Table table = script.table("s.t");
+    table.insert(1);
+    script.topics.trim(table.partition, 1);
+    script.report();
+    script.open(wanted().eventsFromNow());
+    script.drain();
+    script.report();
+    script.drain();
+    table.truncate(1_000_000);
+    table.insert(2);
+    script.report();
+    script.drain();
+    assertThat(script.values()).containsExactly(2L);
+    assertThat(script.position("s.t").gapPos()).hasValue(12);
+  }
+
+  @Test
+  void aJumpBeforeARestoreHidesNoLaterGap() {
+    Table table = script.table("s.t");
+    script.pos = 500;
+    table.truncate(1_000_000);
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    script.epoch = 2;
+    script.pos = 20;
+    script.report();
+    script.drain();
+    table.gapPos = 21;
+    script.report();
+    script.drain();
+    assertThat(script.position("s.t").gapPos()).hasValue(21);
+  }
+
+  /** What it has not kept, it cannot deliver once Kafka stops answering. */
+  @Test
+  void aLaneThatWaitsForAnotherLanesRecordIsNotHeldWhole() {
+    script.shared = true;
+    Table small = script.table("s.a");
+    Table backfilled = script.table("s.b");
+    small.insert(-3);
+    backfilled.insert(1);
+    backfilled.padding = " ".repeat(1 << 20);
+    LongStream.rangeClosed(2, 150).forEach(backfilled::early);
+    small.early(-2);
+    script.report();
+    script.open(wanted().events());
+    for (int poll = 0; poll < 300 && script.changes.isEmpty(); poll++) {
+      script.changes.addAll(script.subscription.poll(Duration.ZERO).changes());
+    }
+    script.topics.stalled.add(Script.EARLY);
+    script.drain();
+    assertThat(script.changes).hasSizeBetween(1, 100);
+
+    script.topics.stalled.clear();
+    script.drain();
+    assertThat(script.values().stream().filter(value -> value < 0)).containsExactly(-3L, -2L);
+    assertThat(script.values().stream().filter(value -> value > 0)).hasSize(150).isSorted();
+  }
+
+  /** Each lane's record is held back until its next one, or the commit, as a merger does it. */
+  @Test
+  void lanesKeepTheirOrderHoweverTheirRecordsAreSpread() {
+    for (int seed = 0; seed < 12; seed++) {
+      Random random = new Random(seed);
+      Script run = new Script();
+      run.shared = true;
+      List<Table> tables = Stream.of("s.a", "s.b", "s.c").map(run::table).toList();
+      tables.forEach(table -> table.padding = " ".repeat(random.nextInt(1 << 20)));
+      for (int value = 1; value <= 120; value++) {
+        Table table = tables.get(random.nextInt(value < 60 ? 2 : 3));
+        if (random.nextInt(8) == 0) {
+          table.insertHeldBack(value);
+        } else {
+          table.early(value);
+        }
+      }
+      tables.reversed().forEach(Table::release);
+      run.report();
+      run.open(wanted().events());
+      run.drain();
+      run.drain();
+      assertThat(run.values()).hasSize(120).doesNotHaveDuplicates();
+      for (Table table : tables) {
+        assertThat(
+                run.changes.stream()
+                    .filter(change -> change.table().equals(table.name))
+                    .map(change -> (Long) change.after().get("n")))
+            .isSorted();
+      }
+    }
   }
 }

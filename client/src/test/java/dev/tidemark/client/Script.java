@@ -32,6 +32,9 @@ final class Script {
     long seq;
     long earlySeq;
     long firstSeq = 1;
+    long gapPos;
+    private Runnable held = () -> {};
+    String padding = "";
 
     Table(String name) {
       this.name = name;
@@ -50,6 +53,17 @@ final class Script {
 
     void insert(long value) {
       topics.append(partition, inserted(++seq, value), headers(seq));
+    }
+
+    void insertHeldBack(long value) {
+      release();
+      long id = ++seq;
+      held = () -> topics.append(partition, inserted(id, value), headers(id));
+    }
+
+    void release() {
+      held.run();
+      held = () -> {};
     }
 
     void early(long value) {
@@ -72,18 +86,37 @@ final class Script {
       return new HashMap<>(Map.of("table", name, "seq", id, "pos", pos, "epoch", epoch));
     }
 
+    /** As the pipeline forgets a dropped table. */
+    void forget() {
+      state = "retired";
+      topics.append(
+          new TopicPartition("p.schemas", 0),
+          json(
+              "{'version':1,'last_report':{'shard':0,'epoch':%d,'pos':%d,'lanes':[%s]}}",
+              epoch, pos, report()),
+          Map.of());
+      loseReports();
+    }
+
+    void revive() {
+      state = "live";
+      tables.put(name, this);
+    }
+
     void loseReports() {
       tables.remove(name);
     }
 
     private String inserted(long id, long value) {
-      return json("{'seq':%d,'pos':%d,'op':'insert','count':1,'after':{'n':%d}}", id, pos, value);
+      return json(
+          "{%s'seq':%d,'pos':%d,'op':'insert','count':1,'after':{'n':%d}}",
+          padding, id, pos, value);
     }
 
     private String report() {
       return json(
-          "{'table':'%s','lane':0,'topic':'%s','partition':0,'shards':[0],'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d}",
-          name, partition.topic(), state, firstSeq, seq, firstSeq, earlySeq);
+          "{'table':'%s','lane':0,'topic':'%s','partition':0,'shards':[0],'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
+          name, partition.topic(), state, firstSeq, seq, firstSeq, earlySeq, gapPos);
     }
   }
 

@@ -101,4 +101,65 @@ class SeemingLossTest {
     script.open(wanted().tables(List.of("s.kept")));
     assertThatThrownBy(script::drain).isInstanceOf(MissingRecordsException.class);
   }
+
+  @Test
+  void onlyAConsumerThatBeganAfterItsRetirementGoesWithoutATable() {
+    script.table("s.t").insert(1);
+    Table kept = script.table("s.kept");
+    script.report();
+    script.open(wanted());
+    script.drain();
+    Table unseen = script.table("s.unseen");
+    for (Table table : List.of(kept, unseen)) {
+      LongStream.of(2, 3).forEach(table::insert);
+      table.state = "retired";
+    }
+    script.report();
+    Bookmark before = script.subscription.bookmark();
+    script.topics.trim(unseen.partition, 1);
+    script.open(wanted().resumeFrom(before));
+    assertThatThrownBy(script::drain).hasMessageContaining("1 to 1 of s.unseen");
+    script.topics.trim(kept.partition, 1);
+    script.open(wanted().resumeFrom(before));
+    assertThatThrownBy(script::drain).hasMessageContaining("1 to 1 of s.kept");
+  }
+
+  @Test
+  void aBookmarkRemembersThatATableCameWithoutItsRows() {
+    Table kept = script.table("s.kept");
+    LongStream.of(2, 3).forEach(kept::insert);
+    kept.state = "retired";
+    script.topics.trim(kept.partition, 1);
+    script.report();
+    script.open(wanted());
+    script.drain();
+    script.resume(wanted());
+    script.drain();
+    assertThat(script.cuts).hasSize(2);
+    assertThat(script.position("s.kept").error()).isPresent();
+  }
+
+  @Test
+  void aDroppedTableThatARestoreBringsBackDoesNotBlockItsPartition() {
+    script.shared = true;
+    Table depots = script.table("s.depots");
+    Table ledger = script.table("s.ledger");
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    script.pos = 500;
+    depots.insert(1);
+    depots.forget();
+    script.report();
+    ledger.insert(2);
+    script.epoch = 2;
+    script.pos = 20;
+    script.report();
+    depots.revive();
+    depots.insert(3);
+    script.report();
+    script.resume(wanted().events());
+    script.drain();
+    assertThat(script.values()).containsExactly(1L, 2L, 3L);
+  }
 }

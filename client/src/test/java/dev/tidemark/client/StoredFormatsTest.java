@@ -89,7 +89,8 @@ class StoredFormatsTest {
     Bookmark bookmark = Bookmark.fromBytes(bytes);
     assertThat(bookmark.place).isEqualTo(new SourcePosition(1, 2));
     assertThat(bookmark.offsets).isEqualTo(Map.of(new TopicPartition("p", 3), 4L));
-    assertThat(bookmark.lanes).isEqualTo(Map.of(LANE, new Cursor.Saved(5, 6, 7, true, 8)));
+    assertThat(bookmark.lanes)
+        .isEqualTo(Map.of(LANE, new Cursor.Saved(5, 6, 7, true, 8, Cursor.Rows.OWED)));
     assertThat(bookmark.toBytes()).isEqualTo(bytes);
     for (int index = 0; index < bytes.length; index++) {
       byte[] flipped = bytes.clone();

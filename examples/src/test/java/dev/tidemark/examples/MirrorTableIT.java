@@ -136,7 +136,8 @@ class MirrorTableIT {
     table.conform(next);
 
     assertThat(server.query("SELECT sum(c0) FROM t")).isEqualTo("34");
-    assertThat(server.query("SELECT bool_or(jsonb_exists(to_jsonb(t), 'c1')) FROM t")).isEqualTo("f");
+    assertThat(server.query("SELECT bool_or(jsonb_exists(to_jsonb(t), 'c1')) FROM t"))
+        .isEqualTo("f");
   }
 
   private void truncate(int lane, Schema schema) throws SQLException {
