@@ -36,7 +36,7 @@ final class EventOracle {
     /** Where the lane's events began, and in which of its shard's epochs it was last reported. */
     long firstPos;
 
-    int epoch;
+    int epoch = 1;
 
     /** That of its shard's last report. */
     int history;
@@ -87,7 +87,7 @@ final class EventOracle {
       Account account = account(id);
       boolean newGap =
           account.progress == null || !Objects.equals(account.progress.gap(), lane.gap());
-      if (account.progress != null && !Epochs.shareHistory(account.epoch, report.epoch())) {
+      if (!Epochs.shareHistory(account.epoch, report.epoch())) {
         // Positions begin anew, and that says that the events of other histories are undone.
         account.events.keySet().removeIf(commit -> isUndone(commit, history));
         newGap |= lane.gap() != null && lane.gap().from() == 0;
@@ -127,7 +127,11 @@ final class EventOracle {
   void healed() {
     accounts.forEach((id, account) -> {
       for (Commit commit : account.events.keySet()) {
-        if (isUndone(commit, database.histories.size() - 1) && !isInGap(account, commit.pos)) {
+        Long eventsTo = account.progress == null ? null : account.progress.eventsTo();
+        boolean disclaimed = eventsTo != null && commit.pos > eventsTo;
+        if (isUndone(commit, database.histories.size() - 1)
+            && !disclaimed
+            && !isInGap(account, commit.pos)) {
           throw new AssertionError(
               "the event of %s at %d was undone, and is in none of %s"
                   .formatted(id, commit.pos, account.gaps));

@@ -32,6 +32,7 @@ final class Excuses {
   private final List<Loss> losses = new ArrayList<>();
   private final Set<Integer> shardsThatLost = new HashSet<>();
   private final Set<TableName> askedForRepair = new HashSet<>();
+  private final Set<Long> journalStarts = new HashSet<>();
   private boolean bindingWasLost;
 
   Excuses(Database database) {
@@ -43,12 +44,23 @@ final class Excuses {
     shardsThatLost.add(shard);
   }
 
+  /** If shards begin at different places, one can miss a first start, and all must start again. */
+  void beginJournal(long pos) {
+    journalStarts.add(pos);
+  }
+
   void loseBinding() {
     bindingWasLost = true;
   }
 
   void askForRepair(TableName table) {
     askedForRepair.add(table);
+  }
+
+  /** Returns what opens the losses again that are open now, as a restored Kafka has them too. */
+  Runnable backUp() {
+    List<Loss> open = List.copyOf(losses);
+    return () -> open.forEach(loss -> lose(loss.shard, loss.what));
   }
 
   boolean anyLoss() {
@@ -68,14 +80,17 @@ final class Excuses {
   }
 
   /** A table is copied again in all its lanes, even if only one of them has lost something. */
-  boolean allowsGap(Placement table, long fromPos) {
+  boolean allowsGap(Placement table, long fromPos, long livePos) {
     return isDisturbed(table.table(), fromPos)
+        // A start can bring a description from before the DDL, which only a later row shows.
+        || livePos <= database.alteredAt.getOrDefault(table.table(), -1L)
         || table.shards().stream().anyMatch(this::hasEverLost);
   }
 
   /** A format with no truncate gets its deletes from a repair. */
   boolean allowsRepair(TableName table) {
-    return database.truncated.contains(table)
+    return journalStarts.size() > 1
+        || database.truncated.contains(table)
         || askedForRepair.contains(table)
         || anyLoss()
         || isDisturbed(table, 0);
@@ -103,7 +118,8 @@ final class Excuses {
    */
   void saved(int shard, long commitMicros, boolean allLive) {
     losses.stream()
-        .filter(loss -> loss.shard == shard)
+        // Late marks of lost chunks can have the first ones of the new topic trimmed.
+        .filter(loss -> loss.shard == shard && loss.what != Lost.STAGING)
         .forEach(loss -> loss.saved.addAll(loss.jumped));
     losses.removeIf(loss ->
         allLive

@@ -42,11 +42,15 @@ final class Oracle {
     /** Early's seq jumps along with the table's, but that shows only at its next record. */
     boolean earlyMayJump;
 
+    /** Where a report last named it as live. */
+    long livePos;
+
     Mirror copy() {
       Mirror copy = new Mirror();
       records.forEach(copy::apply);
       copy.progress = progress;
       copy.falls = falls;
+      copy.livePos = livePos;
       copy.earlyMayJump = earlyMayJump;
       return copy;
     }
@@ -209,7 +213,7 @@ final class Oracle {
                     && (earlier.gap() == null
                         ? earlier.eventsTo() != null
                         : earlier.gap().from() == 0))
-                || excuses.allowsGap(lane.placement(), lane.gap().from()),
+                || excuses.allowsGap(lane.placement(), lane.gap().from(), mirror.livePos),
             "a gap that no fault explains: %s",
             lane);
         require(
@@ -219,6 +223,7 @@ final class Oracle {
             "a second copy that no fault explains: %s",
             lane);
       }
+      mirror.livePos = lane.state() == TableState.LIVE ? report.pos() : mirror.livePos;
       while (next(id) != null && next(id).row().seq() <= lane.seq()) {
         mirror.apply(next(id));
       }
@@ -279,7 +284,8 @@ final class Oracle {
             Backups.of(counted, Mirror::copy),
             Backups.of(earlySeqs, seq -> seq),
             Backups.of(histories, history -> history),
-            events.backUp());
+            events.backUp(),
+            excuses.backUp());
     return () -> steps.forEach(Runnable::run);
   }
 

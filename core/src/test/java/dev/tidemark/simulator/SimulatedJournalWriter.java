@@ -1,6 +1,8 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Batch;
+import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.JournalWriter;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -41,7 +43,13 @@ final class SimulatedJournalWriter implements JournalWriter {
         landsAt[shard] - world.now(),
         () -> {
           if (broker.reachable(host) && !world.glitch()) {
-            broker.shards.get(shard).journal.append(batch);
+            Partition<byte[]> journal = broker.shards.get(shard).journal;
+            if (journal.end() == 0) {
+              Batch first = BatchParser.parse(Slice.of(batch));
+              broker.oracle.excuses.beginJournal(
+                  Math.max(first.from().pos(), first.lineage().openedPos()));
+            }
+            journal.append(batch);
             broker.journaled.fire();
             inFlight.remove(number);
           } else {

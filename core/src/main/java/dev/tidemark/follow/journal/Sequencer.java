@@ -69,8 +69,10 @@ public final class Sequencer {
       return;
     }
     boolean unseenFork = lineage.epoch() == epoch && mayHaveMissedAFork(lineage, restarted);
+    // What landed after the new run's relay had looked at the journal may have been undone.
+    long vouchedPos = unseenFork ? 0 : restarted ? lineage.headPos() : Long.MAX_VALUE;
     if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
-      if (!skipTo(batch, unseenFork, listener)) {
+      if (!skipTo(batch, vouchedPos, listener)) {
         return;
       }
     } else if (unseenFork || (restarted && !agreesWith(batch))) {
@@ -133,7 +135,7 @@ public final class Sequencer {
    * know what was made of the log before also passes over all that is older than the relay, as that
    * may have been emitted, or hold marks that go by a catalog which is gone.
    */
-  private boolean skipTo(Batch batch, boolean unseenFork, Listener listener) {
+  private boolean skipTo(Batch batch, long vouchedPos, Listener listener) {
     Batch.Lineage lineage = batch.lineage();
     boolean restarts = lineage.epoch() > epoch;
     boolean lost = lacksBatches(lineage);
@@ -148,7 +150,7 @@ public final class Sequencer {
       long reached = cursor.betweenTransactions() ? cursor.pos() : cursor.pos() - 1;
       long forkPos = lineage.forkPos();
       long soundPos = forkPos == 0 ? reached : Math.min(reached, forkPos);
-      listener.gap(unseenFork ? 0 : soundPos, resumePos);
+      listener.gap(Math.min(vouchedPos, soundPos), resumePos);
     } else {
       return false;
     }

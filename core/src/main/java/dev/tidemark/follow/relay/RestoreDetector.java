@@ -95,6 +95,9 @@ final class RestoreDetector {
     }
     // What was read may be out of date by now, and must then not begin an epoch.
     bound.ifPresent(this::bind);
+    if (binding == null && catalog.binding().isPresent()) {
+      throw new SourceException("another node bound the source first");
+    }
     if (binding == null || !mayContinue(binding, tail)) {
       return beginEpoch(address, tail, epoch());
     }

@@ -42,10 +42,14 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
    */
   static Checkpoint salvaged(ShardProgress report, ShardLog log) {
     ShardProgress last = report.epoch() == 0 ? fromJournal(report, log) : report;
-    Cursor emitted = Cursor.after(emittedPos(last, log));
+    List<ShardLog.LastRecord> unreported = unreported(last, log);
+    Cursor emitted =
+        Cursor.after(
+            unreported.stream().mapToLong(ShardLog.LastRecord::pos).reduce(last.pos(), Math::max));
     JournalPosition at =
         journalEnd(log, new JournalPosition(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted));
-    return new Checkpoint(at, at, MergerState.salvaged(last, soundPos(last, log)));
+    return new Checkpoint(
+        at, at, MergerState.salvaged(counting(last, unreported), soundPos(last, log)));
   }
 
   /**
@@ -113,20 +117,40 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
    * Not every commit has a report. Records that the last one counts are passed over, as they may be
    * from before a restore of the source.
    */
-  private static long emittedPos(ShardProgress last, ShardLog log) {
+  private static List<ShardLog.LastRecord> unreported(ShardProgress last, ShardLog log) {
     Map<String, LaneProgress> started =
         last.lanes().stream()
             .filter(lane -> lane.settings() != null)
             .collect(toMap(lane -> lane.placement().table().toString(), lane -> lane));
-    long pos = last.pos();
-    for (ShardLog.LastRecord record :
-        log.lastRecords(started.values().stream().map(LaneProgress::placement).toList())) {
-      LaneProgress lane = started.get(record.table());
-      if (lane != null && record.seq() > (record.early() ? lane.earlySeq() : lane.seq())) {
-        pos = Math.max(pos, record.pos());
-      }
-    }
-    return pos;
+    return log.lastRecords(started.values().stream().map(LaneProgress::placement).toList()).stream()
+        .filter(record -> {
+          LaneProgress lane = started.get(record.table());
+          return lane != null && record.seq() > (record.early() ? lane.earlySeq() : lane.seq());
+        })
+        .toList();
+  }
+
+  /** Those records may begin with a jump, which the next one must clear. */
+  private static ShardProgress counting(ShardProgress last, List<ShardLog.LastRecord> unreported) {
+    Map<String, Long> seqs =
+        unreported.stream()
+            .filter(record -> !record.early())
+            .collect(toMap(ShardLog.LastRecord::table, ShardLog.LastRecord::seq, Math::max));
+    List<LaneProgress> lanes =
+        last.lanes().stream()
+            .map(lane ->
+                lane.withSeq(seqs.getOrDefault(lane.placement().table().toString(), lane.seq())))
+            .toList();
+    return new ShardProgress(
+        last.shard(),
+        last.epoch(),
+        last.pos(),
+        last.commitMicros(),
+        last.changes(),
+        last.full(),
+        lanes,
+        last.paused(),
+        last.rollCall());
   }
 
   private static JournalPosition endOf(Batch batch) {

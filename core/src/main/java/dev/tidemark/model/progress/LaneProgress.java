@@ -49,6 +49,33 @@ public record LaneProgress(
     String map,
     int scanPercent) {
 
+  public LaneProgress withSeq(long lastSeq) {
+    return new LaneProgress(
+        placement,
+        lane,
+        state,
+        relation,
+        layout,
+        settings,
+        generation,
+        lastSeq,
+        earlySeq,
+        firstSeq,
+        digest,
+        frozen,
+        copiedRows,
+        copiedBytes,
+        estimatedRows,
+        paused,
+        waiting,
+        error,
+        retry,
+        gap,
+        eventsTo,
+        map,
+        scanPercent);
+  }
+
   /** Whether the lane is deleting what it has emitted, row by row. */
   public boolean retracting() {
     return state == TableState.REPAIRING && relation == 0;

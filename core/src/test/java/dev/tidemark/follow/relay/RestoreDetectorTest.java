@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
@@ -30,6 +31,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   private static final long HEAD_POS = 200;
   private static final long HEAD_TXID = 7;
 
+  private int shards = 1;
   private Binding binding = new Binding("address", "identity", 1);
   private Batch.Lineage last = new Batch.Lineage(1, 1, 0, 0, 0);
 
@@ -206,6 +208,26 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
+  @KnownIssue("a restart of the source passes for a restore until each shard has had a batch")
+  void aRestartIsNoRestoreThoughAShardHasHadNoBatchYet() {
+    shards = 2;
+
+    assertThat(relay(new Tail(100, HEAD_TXID)).epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void aFirstRelayThatAnotherHasOvertakenBeginsNoEpoch() {
+    Binding others = binding;
+    binding = null;
+    RestoreDetector overtaken = new RestoreDetector(this, this);
+    binding = others;
+
+    assertThatThrownBy(() -> overtaken.open("address", new Tail(100, HEAD_TXID)))
+        .hasMessageContaining("another node");
+    assertThat(binding).isEqualTo(others);
+  }
+
+  @Test
   void aLateRepeatOfTheFirstRelayIsNoGapAfterARestart() {
     last = null;
     binding = new Binding("address", "identity", 1, 0, 0, "", 1, 0);
@@ -255,7 +277,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Override
   public Optional<Slice> last(int shard) {
-    if (last == null) {
+    if (last == null || shard > 0) {
       return Optional.empty();
     }
     Cursor head = Cursor.after(HEAD_POS);
@@ -272,7 +294,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Override
   public Optional<Binding> binding() {
-    return Optional.of(binding);
+    return Optional.ofNullable(binding);
   }
 
   @Override
@@ -301,7 +323,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Override
   public int shards() {
-    return 1;
+    return shards;
   }
 
   @Override

@@ -161,6 +161,41 @@ class OtherHistoryTest {
     assertThat(shard.lane().gap().from()).isEqualTo(forkPos);
   }
 
+  @Test
+  void aJumpAfterAFastClockClearsOneThatNoReportHasCounted() {
+    table.goLive();
+    shard.clockErrorMillis = 7_200_000;
+    table.loseABatch();
+    shard.settle();
+    shard.clockErrorMillis = 0;
+    shard.patienceMillis = 5000;
+    for (int loss = 0; loss < 2; loss++) {
+      shard.loseCheckpoints();
+      shard.takeOver();
+      shard.insertAndOpenAnother("a");
+      shard.settle();
+      shard.commitTransaction();
+    }
+
+    assertThat(shard.committed).hasSize(3);
+    assertThat(shard.committed.get(2).seq() - shard.committed.get(1).seq())
+        .isGreaterThan(1_000_000);
+  }
+
+  /** The relay found the shard's head below the fork, and passes over the log for another shard. */
+  @Test
+  void theGapOfAFailoverCoversAWriteThatLandedAfterItsRelayHadLooked() {
+    table.goLive();
+    long headPos = shard.cursor.pos();
+    shard.insert("late, and undone");
+    shard.lineage = new Batch.Lineage(1, 2, 0, headPos, 0, 2, 0);
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(shard.lane().gap().from()).isEqualTo(headPos);
+  }
+
   private void relayFrom(long pos, int epoch, long journaledPos) {
     shard.lineage = new Batch.Lineage(epoch, epoch, 0, 0, 0, 0, 0, OPENED_POS, journaledPos);
     shard.cursor = Cursor.after(pos);

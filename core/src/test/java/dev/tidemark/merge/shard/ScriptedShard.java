@@ -5,6 +5,7 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.WindowStore;
@@ -45,6 +46,7 @@ final class ScriptedShard implements ShardLog, Output {
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
+  Tails tails = Tails.none();
   int gapMillis;
   long commitMicros = 1;
   long clockErrorMillis;
@@ -168,6 +170,10 @@ final class ScriptedShard implements ShardLog, Output {
     chunks.clear();
   }
 
+  long journalEnd() {
+    return journal.size();
+  }
+
   void loseJournal() {
     start = journal.size();
   }
@@ -238,6 +244,11 @@ final class ScriptedShard implements ShardLog, Output {
   @Override
   public void scanJournal(Consumer<Slice> batches) {
     journal.stream().skip(start).map(Slice::of).forEach(batches);
+  }
+
+  @Override
+  public Tails readTails(List<Placement> started) {
+    return tails;
   }
 
   @Override
