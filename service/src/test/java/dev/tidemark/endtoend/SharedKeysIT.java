@@ -106,8 +106,8 @@ class SharedKeysIT {
     server.execute(
         """
         ALTER TABLE scans DETACH PARTITION scans_old;
-        CREATE TABLE scans_new PARTITION OF scans DEFAULT; ALTER TABLE scans_new REPLICA IDENTITY FULL;
-        INSERT INTO scans_new VALUES (1, 'b')
+        CREATE TABLE scans_new (LIKE scans INCLUDING ALL); ALTER TABLE scans_new REPLICA IDENTITY FULL;
+        INSERT INTO scans_new VALUES (1, 'b'); ALTER TABLE scans ATTACH PARTITION scans_new DEFAULT
         """);
     awaitLive();
     server.execute("DROP TABLE scans_old");

@@ -52,6 +52,14 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     TableName name = table.shape().name();
     List<Integer> lanes = ShardChooser.byName(name, config.table(name).partitions(), shards);
     return new Route(
-        table.shape().relation(), ShardChooser.place(config, name, table.parents(), lanes, shards));
+        table.shape().relation(),
+        ShardChooser.place(
+            config,
+            name,
+            table.parents(),
+            lanes,
+            shards,
+            () -> catalog.routes().stream().map(Route::placement).toList(),
+            () -> !table.shape().key().isEmpty()));
   }
 }

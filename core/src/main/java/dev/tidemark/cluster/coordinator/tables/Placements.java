@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's placements, and new ones for tables that have none. */
@@ -78,7 +79,7 @@ final class Placements {
    *
    * @param routed whether their rows may reach the journal even before they are started
    */
-  void place(Collection<Listing> tables, Config config, boolean routed) {
+  void place(Collection<Listing> tables, Config config, boolean routed, Predicate<Listing> keyed) {
     List<Listing> homeless = new ArrayList<>(tables);
     homeless.removeIf(table -> placed.containsKey(table.name()));
     homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
@@ -88,12 +89,19 @@ final class Placements {
     ShardChooser placer = new ShardChooser(shards, tables, placed);
     homeless.sort(Comparator.comparingDouble(table -> -placer.weight(table)));
     List<Route> added = new ArrayList<>();
+    List<Placement> known = new ArrayList<>(placed.values());
     for (Listing table : homeless) {
       List<Integer> lanes = placer.place(table, config.table(table.name()).partitions());
-      added.add(
-          new Route(
-              routed ? table.relation() : 0,
-              ShardChooser.place(config, table.name(), table.parents(), lanes, shards)));
+      known.add(
+          ShardChooser.place(
+              config,
+              table.name(),
+              table.parents(),
+              lanes,
+              shards,
+              () -> known,
+              () -> keyed.test(table)));
+      added.add(new Route(routed ? table.relation() : 0, known.getLast()));
     }
     route(added);
   }

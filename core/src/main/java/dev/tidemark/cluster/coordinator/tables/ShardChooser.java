@@ -9,6 +9,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -44,16 +46,34 @@ final class ShardChooser {
   /**
    * Places a table on the {@code chosen} shards, unless it shares a debezium topic with the other
    * partitions of its table. A row can move between those, and a consumer that goes by key needs
-   * its delete and its return in one Kafka partition, which in a shared topic is the shard.
+   * its delete and its return in one Kafka partition, which in a shared topic is the shard. So it
+   * joins a sibling among those {@code placed}. If none has as many lanes as its config asks for, a
+   * {@code keyed} partition still does, and is then refused until that config agrees.
    */
   static Placement place(
-      Config config, TableName table, List<TableName> parents, List<Integer> chosen, int shards) {
+      Config config,
+      TableName table,
+      List<TableName> parents,
+      List<Integer> chosen,
+      int shards,
+      Supplier<Collection<Placement>> placed,
+      BooleanSupplier keyed) {
     Placement placement = config.topics().place(table, parents, chosen);
-    return placement.shared()
-            && !parents.isEmpty()
-            && config.table(table).format() == Format.DEBEZIUM
-        ? config.topics().place(table, parents, byName(parents.getLast(), chosen.size(), shards))
-        : placement;
+    if (!placement.mayHaveSiblings() || config.table(table).format() != Format.DEBEZIUM) {
+      return placement;
+    }
+    List<Integer> lanes =
+        placed.get().stream()
+            .filter(placement::isSiblingOf)
+            .min(
+                Comparator.comparing((Placement sibling) -> sibling.parents().isEmpty())
+                    .thenComparing(sibling -> sibling.lanes() != chosen.size()))
+            .filter(sibling ->
+                sibling.lanes() == chosen.size()
+                    || (!parents.isEmpty() && !sibling.parents().isEmpty() && keyed.getAsBoolean()))
+            .map(Placement::shards)
+            .orElse(parents.isEmpty() ? chosen : byName(parents.getLast(), chosen.size(), shards));
+    return config.topics().place(table, parents, lanes);
   }
 
   double weight(Listing table) {

@@ -124,7 +124,7 @@ public final class TableReconciler implements AutoCloseable {
     }
     boolean firstTables = placements.isNew();
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
-    placements.place(included.values(), config, exclusions.trusts(firstTables));
+    placements.place(included.values(), config, exclusions.trusts(firstTables), this::mayHaveKey);
     retire(listed, nowMillis);
     releaseRenamed(listed);
     hear(inOrder(pendingTables()), betweenBatches, nowMillis);
@@ -132,6 +132,11 @@ public final class TableReconciler implements AutoCloseable {
     if (forgetsDroppedTables) {
       droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
     }
+  }
+
+  private boolean mayHaveKey(Listing table) {
+    return session.shapes(List.of(table.relation())).stream()
+        .noneMatch(shape -> shape.key().isEmpty());
   }
 
   /** Until the relay has met a replaced source, the catalog's ids are those of another database. */

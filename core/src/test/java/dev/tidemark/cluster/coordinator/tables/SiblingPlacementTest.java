@@ -2,17 +2,21 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.config.Config;
+import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Session.Listing;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A row can move between the partitions of a table, and keep its key. */
 class SiblingPlacementTest {
   private static final TableName ROOT = new TableName("public", "events");
+  private static final String TOPIC = "n.public.events";
 
   @Test
   void debeziumPartitionsInOneTopicGiveAKeyTheSameKafkaPartition() {
@@ -25,7 +29,49 @@ class SiblingPlacementTest {
     assertThat(place("debezium", "n.{table}")).map(Placement::shards).doesNotHaveDuplicates();
   }
 
+  @Test
+  void aNewPartitionJoinsOneThatAnEarlierReleasePlaced() {
+    for (int shard = 0; shard < 4; shard++) {
+      assertThat(place("debezium", "n.{root}", List.of(ROOT), earlier("old", shard)))
+          .map(Placement::shards)
+          .containsOnly(List.of(shard));
+    }
+  }
+
+  @Test
+  void soDoesATableThatIsYetToBeAttached() {
+    assertThat(place("debezium", TOPIC, List.of(), earlier("old", 2)))
+        .map(Placement::shards)
+        .containsOnly(List.of(2));
+  }
+
+  @Test
+  void aPartitionGetsNoOtherNumberOfLanesThanItsSiblings() {
+    assertThat(place("debezium", "n.{root}", List.of(ROOT), earlier("old", 3, 1)))
+        .map(Placement::shards)
+        .containsOnly(List.of(3, 1));
+  }
+
+  @Test
+  @KnownIssue("partitions that 0.4.0 placed on different shards stay apart")
+  void partitionsThatAnEarlierReleasePlacedApartAreBroughtTogether() {
+    List<Placement> all =
+        place("debezium", "n.{root}", List.of(ROOT), earlier("one", 0), earlier("other", 1));
+
+    assertThat(all.stream().map(Placement::shards).distinct()).hasSize(1);
+  }
+
+  private static Placement earlier(String table, Integer... shards) {
+    return new Placement(
+        new TableName("public", table), TOPIC, true, List.of(shards), List.of(ROOT));
+  }
+
   private static List<Placement> place(String format, String topic) {
+    return place(format, topic, List.of(ROOT));
+  }
+
+  private static List<Placement> place(
+      String format, String topic, List<TableName> parents, Placement... earlier) {
     Config config =
         Config.parse(
             """
@@ -36,14 +82,15 @@ class SiblingPlacementTest {
             """
                 .formatted(format, topic));
     Placements placements = new Placements(new FakeWorld(), 4);
+    placements.route(Stream.of(earlier).map(placed -> new Route(0, placed)).toList());
     placements.place(
         IntStream.range(1, 5)
             .mapToObj(day ->
-                new Listing(
-                    new TableName("public", "day" + day), day, 1, 1, 0, false, List.of(ROOT)))
+                new Listing(new TableName("public", "day" + day), day, 1, 1, 0, false, parents))
             .toList(),
         config,
-        true);
+        true,
+        _ -> true);
     return List.copyOf(placements.all());
   }
 }
