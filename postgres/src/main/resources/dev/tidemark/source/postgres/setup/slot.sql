@@ -91,4 +91,3 @@ EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
   -- Another's event trigger forbids DDL, which must stop neither the request nor the relay.
   PERFORM @name@.mark(marks);
 END $$;
-GRANT EXECUTE ON FUNCTION @name@.request TO @role@;
