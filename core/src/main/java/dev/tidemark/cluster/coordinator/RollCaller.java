@@ -58,13 +58,12 @@ public final class RollCaller {
         .toList();
   }
 
-  /** Reports trail the log, so a pending lane may have been retired since. */
-  private static boolean accountsFor(@Nullable LaneProgress lane, Listing table) {
+  /** Reports trail the log, so a pending or failed lane may have been retired since. */
+  static boolean accountsFor(@Nullable LaneProgress lane, Listing table) {
     return lane != null
         && switch (lane.state()) {
           case PENDING, RETIRED -> false;
-          case FAILED -> true;
-          case COPYING, REPAIRING, LIVE -> lane.relation() == table.relation();
+          case FAILED, COPYING, REPAIRING, LIVE -> lane.relation() == table.relation();
         };
   }
 }
