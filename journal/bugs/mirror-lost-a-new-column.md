@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Later.** That guess [was replaced](mirror-obeyed-stale-schemas.md).
+
 **Test.** `MirrorTableIT`.
