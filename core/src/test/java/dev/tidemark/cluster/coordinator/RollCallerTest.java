@@ -23,6 +23,29 @@ class RollCallerTest {
   }
 
   private static LaneProgress failed(long relation) {
-    return new LaneProgress(PLACEMENT, 0, TableState.FAILED, relation, 0, null, 5, 0, 0, 1, Digest.EMPTY, null, 0, 0, 0, false, false, "refused", true, null, null, "", 0);
+    return new LaneProgress(
+        PLACEMENT,
+        0,
+        TableState.FAILED,
+        relation,
+        0,
+        null,
+        5,
+        0,
+        0,
+        1,
+        Digest.EMPTY,
+        null,
+        0,
+        0,
+        0,
+        false,
+        false,
+        "refused",
+        true,
+        null,
+        null,
+        "",
+        0);
   }
 }
