@@ -8,4 +8,4 @@
 
 **Cost.** If a label is renamed or a composite is changed while such a migration is open, all the migration's tables may be copied again. A migration that overlaps another one's claims still reads `pg_locks` for each command.
 
-**Test.** `WideMigrationIT`. Before the fix, its 300 tables took 900 locks and 300 reads.
+**Test.** `WideMigrationIT`. Before the fix, its 300 tables took 900 locks and 300 reads. Adding three enum columns to each of 1,000 captured tables now takes 2.5 s, and to 4,000 takes 11 s.
