@@ -54,7 +54,9 @@ enum RequiredAction {
           if (lane.relation() != listing.relation() || !settings.equals(lane.settings())) {
             return START;
           }
-          need = lane.generation() == first.generation() ? need : REALIGN;
+          // The first lane plans the copy, so none can finish once that one has.
+          boolean stranded = first.state() == TableState.LIVE && lane.state() != TableState.LIVE;
+          need = lane.generation() == first.generation() && !stranded ? need : REALIGN;
         }
       }
     }

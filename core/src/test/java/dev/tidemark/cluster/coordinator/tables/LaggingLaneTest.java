@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** One of a table's two shards has not reached its start when another coordinator takes over. */
+/** A table's two lanes disagree, and a new coordinator must tell whether one is only behind. */
 class LaggingLaneTest implements ProgressView {
   private static final Config CONFIG =
       Config.parse(
@@ -42,6 +42,18 @@ class LaggingLaneTest implements ProgressView {
     assertThat(marksOfANewCoordinator()).isEmpty();
 
     stalledShard = -1;
+    assertThat(marksOfANewCoordinator()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  /** As when only one lane took a start, and a TRUNCATE then gave both the same generation. */
+  @Test
+  void aLaneThatIsStillCopyingWhenThePlanningOneIsLiveStartsAgain() {
+    TableName name = world.create("t", 1);
+    Capture capture = ((Mark.Start) marksOfANewCoordinator().getFirst()).capture();
+    LaneProgress live = world.lanes.get(name).getFirst();
+    world.lanes.put(
+        name, List.of(live, FakeWorld.lane(capture, 1, TableState.COPYING, live.generation())));
+
     assertThat(marksOfANewCoordinator()).singleElement().isInstanceOf(Mark.Start.class);
   }
 
