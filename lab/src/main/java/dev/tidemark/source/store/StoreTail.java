@@ -1,5 +1,6 @@
 package dev.tidemark.source.store;
 
+import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Shape;
@@ -24,6 +25,7 @@ final class StoreTail implements LogTail {
   private final SourceOptions options;
   private final LogExclusions exclusions;
   private final long start;
+  private final long confirmedBefore;
   private final long end;
   private final long boot;
   private final LogReader reader;
@@ -34,7 +36,9 @@ final class StoreTail implements LogTail {
 
   StoreTail(StoreClient client, SourceOptions options) {
     this.client = client;
-    start = client.takeCursor(options.pipeline());
+    Reply.Position cursor = client.resumeCursor(options.pipeline());
+    start = cursor.pos();
+    confirmedBefore = cursor.confirmed();
     options.exclusions().refresh();
     List<Long> listed =
         client.list().stream()
@@ -60,6 +64,11 @@ final class StoreTail implements LogTail {
   @Override
   public long start() {
     return start;
+  }
+
+  @Override
+  public long confirmedBefore() {
+    return confirmedBefore;
   }
 
   @Override

@@ -125,7 +125,12 @@ public final class StoreClient implements AutoCloseable {
    * missing or has expired starts at the log's end.
    */
   public long takeCursor(String name) {
-    return connection.call(new Request.OpenCursor(name, true), Reply.Position.class).pos();
+    return resumeCursor(name).pos();
+  }
+
+  /** As {@link #takeCursor}, and also tells what its earlier holders confirmed. */
+  public Reply.Position resumeCursor(String name) {
+    return connection.call(new Request.OpenCursor(name, true), Reply.Position.class);
   }
 
   /** Moves on the cursor that this connection took. A crash of the store may move it back. */

@@ -1,5 +1,8 @@
 package dev.tidemark.store.log;
 
+import dev.tidemark.store.protocol.Reply;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.store.protocol.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,20 +18,28 @@ public final class Cursors {
   private static final int MAX_CURSORS = 1_000;
   private static final int MAX_NAME_LENGTH = 200;
 
-  private record Saved(Map<String, Long> positions) {}
+  /** {@code confirmed} is null in a file from before 0.5.0. */
+  private record Saved(Map<String, Long> positions, @Nullable Map<String, Long> confirmed) {}
 
   private final Path file;
   private final ChangeLog log;
   private final Map<String, Long> positions = new TreeMap<>();
+
+  /** Only readers move these, so they stay when a cursor that has expired goes to the log's end. */
+  private final Map<String, Long> confirmed = new TreeMap<>();
+
   private final Map<String, Runnable> holders = new HashMap<>();
   private final Object saving = new Object();
-  private Map<String, Long> saved;
+  private Saved saved;
 
   public Cursors(Path file, ChangeLog log) throws IOException {
     this.file = file;
     this.log = log;
-    saved = DurableFiles.readJson(file, Saved.class).map(Saved::positions).orElse(Map.of());
-    positions.putAll(saved);
+    saved = DurableFiles.readJson(file, Saved.class).orElse(new Saved(Map.of(), Map.of()));
+    positions.putAll(saved.positions());
+    confirmed.putAll(Objects.requireNonNullElse(saved.confirmed(), Map.of()));
+    // The files of a backup may have been copied one after the other.
+    confirmed.values().removeIf(pos -> pos > log.end());
   }
 
   public synchronized Map<String, Long> positions() {
@@ -45,15 +56,15 @@ public final class Cursors {
   }
 
   /** Ends the cursor's holder. {@code holder} is run in turn when another takes or drops it. */
-  public synchronized long take(String name, Runnable holder) {
-    long confirmed = create(name);
+  public synchronized Reply.Position take(String name, Runnable holder) {
+    long last = create(name);
     Runnable previous = holders.put(name, holder);
     if (previous != null && !previous.equals(holder)) {
       previous.run();
     }
-    long pos = confirmed < log.floor() || confirmed > log.end() ? log.end() : confirmed;
+    long pos = last < log.floor() || last > log.end() ? log.end() : last;
     positions.put(name, pos);
-    return pos;
+    return new Reply.Position(pos, confirmed.getOrDefault(name, 0L));
   }
 
   public synchronized void confirm(String name, Runnable holder, long pos) {
@@ -61,21 +72,27 @@ public final class Cursors {
       throw StoreException.invalid("the cursor is not held, or the position is not in the log");
     }
     positions.merge(name, pos, Math::max);
+    confirmed.merge(name, pos, Math::max);
   }
 
   public synchronized void drop(String name) {
     positions.remove(name);
+    confirmed.remove(name);
     Runnable holder = holders.remove(name);
     if (holder != null) {
       holder.run();
     }
   }
 
+  private synchronized Saved state() {
+    return new Saved(positions(), new TreeMap<>(confirmed));
+  }
+
   public void save() {
     synchronized (saving) {
-      Map<String, Long> now = positions();
+      Saved now = state();
       if (!now.equals(saved)) {
-        DurableFiles.writeJson(file, new Saved(now));
+        DurableFiles.writeJson(file, now);
         saved = now;
       }
     }

@@ -51,7 +51,8 @@ public final class Reply {
       Map<String, Long> cursors,
       int writers) {}
 
-  public record Position(long pos) {}
+  /** {@code confirmed} is what a holder of the cursor last confirmed, or zero. */
+  public record Position(long pos, long confirmed) {}
 
   /** {@code table} is null for a snapshot that was opened for no table in particular. */
   public record Opened(

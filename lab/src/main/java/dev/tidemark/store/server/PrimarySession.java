@@ -103,10 +103,10 @@ final class PrimarySession implements AutoCloseable {
         answers.json(DONE);
       }
       case Request.OpenCursor(String name, boolean take) -> {
-        long pos = take ? primary.cursors().take(name, disconnect) : primary.cursors().create(name);
+        Reply.Position position = take ? primary.cursors().take(name, disconnect) : new Reply.Position(primary.cursors().create(name), 0);
         cursor = take ? name : cursor;
         primary.cursors().save();
-        answers.json(new Reply.Position(pos));
+        answers.json(position);
       }
       case Request.Confirm(long pos) -> {
         primary.cursors().confirm(cursor, disconnect, pos);

@@ -150,6 +150,32 @@ class StoreSourceTest {
     }
   }
 
+  @Test
+  void aTailKnowsWhatWasLastConfirmedThoughTheLogHasExpiredAndTheStoreRestarted() {
+    try (StoreFixture database = new StoreFixture(directory, 0)) {
+      long table = database.store().create(EmbeddedStore.keyedSpec("orders"));
+      long confirmed;
+      try (LogTail first = database.source().tail("node")) {
+        assertThat(first.confirmedBefore()).isZero();
+        confirmed = database.store().commit(new Transaction().insert(table, row(1))).pos();
+        first.confirm(confirmed);
+      }
+      long lost = database.store().commit(new Transaction().insert(table, row(2))).pos();
+      database.expireLog();
+      for (int restarts = 0; restarts < 2; restarts++) {
+        database.store().restart();
+        try (LogTail tail = database.source().tail("node")) {
+          assertThat(tail.start()).isEqualTo(lost);
+          assertThat(tail.confirmedBefore()).isEqualTo(confirmed);
+        }
+      }
+      database.source().admin().destroy(true);
+      try (LogTail anew = database.source().tail("node")) {
+        assertThat(anew.confirmedBefore()).isZero();
+      }
+    }
+  }
+
   private static Shape shape(Session session) {
     return ((Description.Usable) session.capture(List.of(ORDERS)).getFirst()).shape();
   }
