@@ -145,7 +145,7 @@ public final class ControlTopics implements AutoCloseable {
           LivingBrokers living = pipeline.livingBrokers(lead.topic());
           if (!living.brokers().isEmpty()) {
             unheededBrokers.set(living);
-            if (writer.usesOtherThan(living)) {
+            if (writer.usesOtherThan(living) || writer.isSilenced()) {
               replaceWriter(living);
             }
           }

@@ -22,11 +22,13 @@ import org.slf4j.LoggerFactory;
 final class ControlWriter implements AutoCloseable {
   static final int LARGEST_MESSAGE_BYTES = 2 << 20;
 
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(ControlWriter.class);
 
   private final List<String> topics;
   private final KafkaProducer<byte[], byte[]> producer;
   private final Metric throttleMillis;
+  private final long madeNanos = System.nanoTime();
 
   ControlWriter(Map<String, Object> settings, List<String> topics) {
     this.topics = topics;
@@ -66,7 +68,20 @@ final class ControlWriter implements AutoCloseable {
 
   /** Whether a quota has lately held it back. */
   boolean isThrottled() {
-    return throttleMillis.metricValue() instanceof Double millis && millis > 0;
+    return isThrottledBeyond(Duration.ZERO);
+  }
+
+  /**
+   * Whether it should give way to a new one. A broker tells a producer to be silent until the whole
+   * excess is paid off, which can take hours, and does not tell it when the quota is raised.
+   */
+  boolean isSilenced() {
+    return System.nanoTime() - madeNanos > LONGEST_SILENCE.toNanos()
+        && isThrottledBeyond(LONGEST_SILENCE);
+  }
+
+  private boolean isThrottledBeyond(Duration limit) {
+    return throttleMillis.metricValue() instanceof Double millis && millis > limit.toMillis();
   }
 
   void send(ProducerRecord<byte[], byte[]> record, Runnable ifLost) {

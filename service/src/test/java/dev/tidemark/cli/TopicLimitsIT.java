@@ -150,6 +150,27 @@ class TopicLimitsIT extends OnGuardedKafka {
     }
   }
 
+  @Test
+  void outputGoesOnOnceATinyQuotaIsLifted() throws Exception {
+    table("people", 10);
+    configure(NODE);
+    up();
+    operator.ok("status", "--wait-live=60");
+
+    // Kafka tells each client to be silent until the excess is paid off, which here takes hours.
+    limitWrites(10.0);
+    try {
+      sql("INSERT INTO people SELECT id, md5(id::text) FROM generate_series(11, 10000) id");
+      Thread.sleep(5000);
+    } finally {
+      limitWrites(null);
+    }
+    sql("INSERT INTO people VALUES (0)");
+
+    operator.ok("status", "--wait-live=75");
+    assertThat(kafka.read(topic("people"))).hasSize(10_001);
+  }
+
   private static void limitWrites(Double bytesPerSecond) {
     var user = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, NODE));
     var rate = new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond);
