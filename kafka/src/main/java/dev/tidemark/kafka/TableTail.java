@@ -1,5 +1,6 @@
 package dev.tidemark.kafka;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.bytes.Slice;
@@ -31,16 +32,13 @@ public final class TableTail {
   TableTail(CommittedReads reads, Topics topics, List<Placement> placements) {
     this.reads = reads;
     this.topics = topics;
-    for (Placement placement : placements) {
+    // One partition of a table may have no topic yet, or none any more.
+    Predicate<Placement> hasTopic = placements.size() > 1 ? topics.hasTopic() : _ -> true;
+    for (Placement placement : placements.stream().filter(hasTopic).toList()) {
       tables.add(placement.table().toString());
       for (int lane = 0; lane < placement.lanes(); lane++) {
         nextOffsets.put(new TopicPartition(placement.topic(), placement.partition(lane)), 0L);
       }
-    }
-    if (placements.size() > 1) {
-      // One partition of a table may have no topic yet, or none any more.
-      Set<String> present = topics.list();
-      nextOffsets.keySet().removeIf(partition -> !present.contains(partition.topic()));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.node;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.shard.ShardRunner;
@@ -20,12 +22,12 @@ final class RefusedWrites {
   /** At most this much of the time between two denials counts, as the right may have been back. */
   private static final long STEP_MILLIS = 5_000;
 
-  private static final long FORGET_MILLIS = 600_000;
+  /** It is over once the shard has stored all that it had {@code emitted} when it was refused. */
+  private record Denial(long emitted, long lastMillis, long waitedMillis) {}
 
   private final String pipeline;
   private final List<Merger.Refusal> known = new ArrayList<>();
-  private long deniedMillis = Long.MIN_VALUE / 2;
-  private long waitedMillis;
+  private final Map<String, Denial> denials = new HashMap<>();
 
   RefusedWrites(String pipeline) {
     this.pipeline = pipeline;
@@ -44,10 +46,11 @@ final class RefusedWrites {
         nowMillis -> {
           try {
             sound.set(false);
+            denials.values().removeIf(denial -> denial.emitted() <= runner.storedEmitted());
             runner.step(nowMillis);
             sound.set(true);
           } catch (RefusedWriteException e) {
-            if (!e.concernsAll(pipeline) && (!e.isDenial() || hasLasted(nowMillis))) {
+            if (!e.concernsAll(pipeline) && (!e.isDenial() || hasLasted(e.topic(), runner.emitted(), nowMillis))) {
               known.addAll(runner.refusals(e::concerns, String.valueOf(e.getMessage())));
             }
             throw e;
@@ -62,11 +65,10 @@ final class RefusedWrites {
         });
   }
 
-  private boolean hasLasted(long nowMillis) {
-    long sinceMillis = nowMillis - deniedMillis;
-    deniedMillis = nowMillis;
-    waitedMillis =
-        sinceMillis > FORGET_MILLIS ? 0 : waitedMillis + Math.min(sinceMillis, STEP_MILLIS);
+  private boolean hasLasted(String topic, long emitted, long nowMillis) {
+    Denial last = denials.getOrDefault(topic, new Denial(emitted, nowMillis, 0));
+    long waitedMillis = last.waitedMillis() + Math.min(nowMillis - last.lastMillis(), STEP_MILLIS);
+    denials.put(topic, new Denial(Math.max(emitted, last.emitted()), nowMillis, waitedMillis));
     return waitedMillis >= PATIENCE_MILLIS;
   }
 }

@@ -49,6 +49,7 @@ public final class ShardRunner implements AutoCloseable {
   private final Merger merger;
 
   private volatile Consumer<TableEvent> listener = _ -> {};
+  private volatile long storedEmitted = -1;
   private JournalPosition reported;
   private long committedEmitted;
   private long sentEmitted;
@@ -197,6 +198,11 @@ public final class ShardRunner implements AutoCloseable {
     return merger.emitted();
   }
 
+  /** As {@link #emitted}, at this run's last complete commit; negative before its first. */
+  public long storedEmitted() {
+    return storedEmitted;
+  }
+
   /** The bytes of windows that this run has spilled to disk. */
   public long spilledBytes() {
     return merger.spilledBytes();
@@ -270,6 +276,8 @@ public final class ShardRunner implements AutoCloseable {
     }
     Checkpoint checkpoint = save ? replayer.checkpoint() : null;
     merger.takeEvents().forEach(event -> log.afterNextCommit(() -> listener.accept(event)));
+    long emitted = merger.emitted();
+    log.afterNextCommit(() -> storedEmitted = emitted);
     log.commit(
         new Checkpoint.Place(here, merger.emitted()).encode(),
         checkpoint == null ? null : checkpoint.encode(),

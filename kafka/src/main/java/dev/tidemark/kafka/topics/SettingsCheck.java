@@ -62,7 +62,7 @@ public final class SettingsCheck {
     List<Problem> problems = new ArrayList<>();
     List<String> names = new ArrayList<>(kept);
     names.add(TRANSACTION_LOG);
-    Map<String, TopicDescription> found = topics.maker().describe(names);
+    Map<String, TopicDescription> found = topics.maker().visible(names);
     checkBroker(found.containsKey(TRANSACTION_LOG), problems);
     Map<Flaw, List<String>> flawed = new LinkedHashMap<>();
     Map<String, Config> configs = new TreeMap<>(topics.maker().configs(found.keySet()));

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.follow.journal.Catalog;
@@ -110,9 +111,7 @@ public final class TableTopicSet {
 
   /** Makes anew those that have been deleted. Throws if one of them must not be written to. */
   public void recreate(List<Placement> placements) {
-    Set<String> present = topics.list();
-    List<Placement> missing =
-        placements.stream().filter(one -> !present.contains(one.topic())).toList();
+    List<Placement> missing = placements.stream().filter(topics.hasTopic().negate()).toList();
     awaitLeaders(create(missing, Map.of()));
     missing.stream()
         .flatMap(one -> refusal(one.topic()).stream())
@@ -151,10 +150,10 @@ public final class TableTopicSet {
         });
   }
 
-  /** A problem if any of these topics is another program's, or is denied to this user. */
+  /** A problem if any of these topics is another program's, or it or a fixed one is denied. */
   public List<Problem> check(Collection<String> names) {
     Map<Boolean, List<TopicDescription>> byFixed =
-        topics.maker().describe(names).values().stream()
+        topics.maker().visible(names).values().stream()
             .collect(Collectors.partitioningBy(topic -> topics.names().isFixed(topic.name())));
     Set<String> foreign =
         new TreeSet<>(
@@ -167,7 +166,8 @@ public final class TableTopicSet {
               SettingsCheck.listed(List.copyOf(foreign)) + ": written to by another program",
               REMEDY));
     }
-    List<String> denied = topics.maker().denied(names);
+    List<String> denied =
+        topics.maker().denied(Stream.concat(names.stream(), topics.names().fixed().stream()).distinct().toList());
     if (!denied.isEmpty()) {
       problems.add(
           new Problem(
@@ -178,14 +178,20 @@ public final class TableTopicSet {
   }
 
   /**
-   * Those of these topics that hold no record of another program. It reads them whole.
+   * Those of these topics that hold no record of another program. It reads them whole, and throws if one that may be the pipeline's is denied.
    *
    * @param written topics that the pipeline has written to, though the catalog may not know that
    */
   public Set<String> exclusive(Collection<String> names, Set<String> written) {
-    Map<String, TopicDescription> found = topics.maker().describe(names);
     Set<String> used = new HashSet<>(written);
     used.addAll(archivedTopics());
+    Map<String, Uuid> owned = hasCatalog() ? ownedTopics() : Map.of();
+    Set<String> sought = new HashSet<>(names);
+    // One that was denied all along was never taken, and its owner need not grant anything.
+    topics.maker().denied(names).stream()
+        .filter(name -> !topics.names().isFixed(name) && !used.contains(name) && !owned.containsKey(name))
+        .forEach(sought::remove);
+    Map<String, TopicDescription> found = topics.maker().describe(sought);
     found
         .keySet()
         .removeAll(
@@ -194,7 +200,7 @@ public final class TableTopicSet {
                     .filter(topic -> !topics.names().isFixed(topic.name()))
                     .toList(),
                 used,
-                hasCatalog() ? this::ownedTopics : Map::of));
+                () -> owned));
     found.keySet().removeAll(foreignTopicCheck.writtenByOthers(found.values()));
     return found.keySet();
   }
@@ -205,7 +211,7 @@ public final class TableTopicSet {
 
   private Map<String, String> review(List<Placement> placements) {
     List<NewTopic> wanted = topics.wantedFor(placements);
-    Map<String, TopicDescription> found = topics.maker().describe(TopicMaker.names(wanted));
+    Map<String, TopicDescription> found = topics.maker().visible(TopicMaker.names(wanted));
     return vet(wanted.stream().filter(topic -> found.containsKey(topic.name())).toList(), found);
   }
 
@@ -222,7 +228,7 @@ public final class TableTopicSet {
     Map<String, Uuid> ids = new TreeMap<>();
     topics
         .maker()
-        .describe(TopicMaker.names(unfit))
+        .visible(TopicMaker.names(unfit))
         .forEach((name, topic) -> ids.put(name, topic.topicId()));
     ids.keySet().removeAll(unmended.keySet());
     catalog.recordOwned(ids);

@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -121,7 +122,7 @@ final class TopicAdopter {
 
   private void configure(List<NewTopic> wanted, Map<String, String> refusals) {
     Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
-    changes(wanted).forEach((name, some) -> changes.put(TopicMaker.resource(name), some));
+    changes(wanted, name -> refusals.put(name, TopicMaker.denial(name))).forEach((name, some) -> changes.put(TopicMaker.resource(name), some));
     TopicMaker.inRequests(changes, some -> clients.admin().incrementalAlterConfigs(some).values())
         .forEach((topic, result) ->
             Futures.refusal("set up " + topic.name(), result)
@@ -130,8 +131,8 @@ final class TopicAdopter {
   }
 
   /** What must be altered, for each topic whose settings are not right. */
-  Map<String, List<AlterConfigOp>> changes(List<NewTopic> wanted) {
-    var configs = topics.maker().configs(wanted.stream().map(NewTopic::name).toList());
+  Map<String, List<AlterConfigOp>> changes(List<NewTopic> wanted, Consumer<String> denied) {
+    var configs = topics.maker().configs(TopicMaker.names(wanted), denied);
     Map<String, List<AlterConfigOp>> changes = new HashMap<>();
     for (NewTopic topic : wanted) {
       // A broker that has yet to hear of the topic knows no settings, but then it is a node's work.

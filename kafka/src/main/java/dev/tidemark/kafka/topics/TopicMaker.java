@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
@@ -111,44 +112,50 @@ public final class TopicMaker {
     return awaitAll(names(topics), topic -> !ids.contains(topic.topicId()));
   }
 
-  /** Leaves out the topics that the broker does not know, or does not let this client see. */
+  /** Leaves out the topics that the broker does not know. Throws if one is denied. */
   public Map<String, TopicDescription> describe(Collection<String> names) {
-    return known(admin.describeTopics(names).topicNameValues(), name -> name);
+    return known(
+        admin.describeTopics(names).topicNameValues(),
+        name -> name,
+        name -> {
+          throw new PipelineException(denial(name));
+        });
+  }
+
+  /** Also leaves out the denied ones, so it says nothing of a topic that it leaves out. */
+  Map<String, TopicDescription> visible(Collection<String> names) {
+    return known(admin.describeTopics(names).topicNameValues(), name -> name, _ -> {});
   }
 
   /** The topics that this client may not see, whether or not they exist. */
   List<String> denied(Collection<String> names) {
     List<String> denied = new ArrayList<>();
-    new TreeMap<>(admin.describeTopics(names).topicNameValues())
-        .forEach((name, result) -> {
-          if (result
-              .toCompletionStage()
-              .handle((_, failure) -> failure instanceof TopicAuthorizationException)
-              .toCompletableFuture()
-              .join()) {
-            denied.add(name);
-          }
-        });
+    known(new TreeMap<>(admin.describeTopics(names).topicNameValues()), name -> name, denied::add);
     return denied;
   }
 
-  /** Leaves out what {@link #describe} does. */
+  /** Leaves out what {@link #visible} does. */
   Map<String, Config> configs(Collection<String> names) {
+    return configs(names, _ -> {});
+  }
+
+  Map<String, Config> configs(Collection<String> names, Consumer<String> denied) {
     return known(
         admin.describeConfigs(names.stream().map(TopicMaker::resource).toList()).values(),
-        ConfigResource::name);
+        ConfigResource::name, denied);
   }
 
   private static <K, T> Map<String, T> known(
-      Map<K, KafkaFuture<T>> results, Function<K, String> naming) {
+      Map<K, KafkaFuture<T>> results, Function<K, String> naming, Consumer<String> denied) {
     Map<String, T> found = new HashMap<>();
     results.forEach((key, result) -> {
       String what = "look up " + naming.apply(key);
       try {
         found.put(naming.apply(key), Futures.await(what, result));
       } catch (PipelineException e) {
-        if (!(e.getCause() instanceof UnknownTopicOrPartitionException
-            || e.getCause() instanceof TopicAuthorizationException)) {
+        if (e.getCause() instanceof TopicAuthorizationException) {
+          denied.accept(naming.apply(key));
+        } else if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
           throw e;
         }
       }
@@ -167,7 +174,7 @@ public final class TopicMaker {
 
   private Map<String, TopicDescription> await(
       List<String> names, Predicate<Map<String, TopicDescription>> done) {
-    return awaitBrokers(() -> Optional.of(describe(names)).filter(done))
+    return awaitBrokers(() -> Optional.of(visible(names)).filter(done))
         .orElseThrow(
             () -> new PipelineException("Kafka does not show the change to " + names.getFirst()));
   }
@@ -189,6 +196,10 @@ public final class TopicMaker {
         throw PipelineException.of("wait for topics", e);
       }
     }
+  }
+
+  static String denial(String topic) {
+    return "the topic " + topic + " is denied to this Kafka user; grant all operations on it";
   }
 
   static String words(String action, String topic, ApiException refusal) {

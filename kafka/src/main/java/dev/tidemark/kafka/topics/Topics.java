@@ -1,5 +1,6 @@
 package dev.tidemark.kafka.topics;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -86,6 +87,7 @@ public final class Topics {
     return findLayout().map(Layout::shards).orElse(options.shards());
   }
 
+  /** True also of a topic that is denied, as it may exist. */
   public boolean exists(String topic) {
     return clients.brokerClients().use(brokerClient -> TopicMetadata.exists(brokerClient, topic));
   }
@@ -117,7 +119,7 @@ public final class Topics {
   public void review() {
     int running = Math.min(TopicSettings.REPLICAS, brokers().size());
     possibleReplicas = Math.max(layout().replicas(), running);
-    maker().describe(names.fixed()).values().stream()
+    maker().visible(names.fixed()).values().stream()
         .filter(
             topic -> Replicas.of(topic) < running || !topic.topicId().equals(ids.get(topic.name())))
         .map(topic -> makers.get(topic.name()))
@@ -128,7 +130,7 @@ public final class Topics {
 
   /** Whether any of these has too few replicas, as one that a broker made by itself may have. */
   public boolean lackReplicas(Set<String> topics) {
-    return maker().describe(topics).values().stream()
+    return maker().visible(topics).values().stream()
         .anyMatch(one -> Replicas.of(one) < replicas());
   }
 
@@ -170,7 +172,7 @@ public final class Topics {
     Map<String, TopicDescription> found = maker().awaitAll(TopicMaker.names(existing), _ -> true);
     TopicAdopter adopter = new TopicAdopter(clients, this);
     List<TopicDescription> strange =
-        adopter.changes(existing).keySet().stream().map(found::get).toList();
+        adopter.changes(existing, name -> outcome.refusals().put(name, TopicMaker.denial(name))).keySet().stream().map(found::get).toList();
     for (String name : new ForeignTopicCheck(clients).begunByOthers(strange)) {
       outcome.refusals().put(name, TableTopicSet.foreignness(name) + "; " + TableTopicSet.REMEDY);
     }
@@ -266,6 +268,13 @@ public final class Topics {
     Futures.await("empty " + partition, clients.admin().deleteRecords(everything).all());
   }
 
+  /** As {@link #exists}, for many tables at once. */
+  public Predicate<Placement> hasTopic() {
+    Set<String> listed = list();
+    return table -> listed.contains(table.topic()) || exists(table.topic());
+  }
+
+  /** Leaves out the topics that are denied. */
   public Set<String> list() {
     return Futures.await(
         "list topics at " + options.bootstrap(), clients.admin().listTopics().names());

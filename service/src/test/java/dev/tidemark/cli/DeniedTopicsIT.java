@@ -1,0 +1,75 @@
+package dev.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.testing.Programs;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A denial passes neither for a missing topic, nor for the rest of an earlier denial. */
+class DeniedTopicsIT extends OnGuardedKafka {
+  @BeforeAll
+  static void startKafka(@TempDir Path directory) {
+    kafka = new GuardedKafka(directory, 1, Map.of());
+  }
+
+  @Test
+  void shortDenialsDoNotAddUp() throws Exception {
+    table("people", 10);
+    configure(GuardedKafka.NODE);
+    up();
+    operator.ok("status", "--wait-live=60");
+
+    for (int id = 11; id <= 12; id++) {
+      AclBinding denial = kafka.deny(topic("people"), AclOperation.WRITE);
+      sql("INSERT INTO people VALUES (%d)".formatted(id));
+      Thread.sleep(17_000);
+      assertThat(kafka.read(topic("people"))).hasSize(id - 1);
+      kafka.revoke(denial);
+
+      int rows = id;
+      Programs.await(
+          "the insert has arrived, or is given up",
+          () ->
+              kafka.read(topic("people")).size() == rows
+                  || operator.ok("status").contains("resnapshot"));
+      assertThat(kafka.read(topic("people"))).hasSize(id);
+      await("people", "live");
+    }
+  }
+
+  @Test
+  void commandsNameATopicThatTheyMayNotSee() throws Exception {
+    sql(
+        """
+        CREATE TABLE calls (id int) PARTITION BY LIST (id);
+        CREATE TABLE calls_1 PARTITION OF calls FOR VALUES IN (1);
+        CREATE TABLE calls_2 PARTITION OF calls FOR VALUES IN (2);
+        ALTER TABLE calls_1 REPLICA IDENTITY FULL;
+        ALTER TABLE calls_2 REPLICA IDENTITY FULL;
+        INSERT INTO calls VALUES (1), (2)
+        """);
+    configure(GuardedKafka.NODE);
+    up();
+    operator.ok("status", "--wait-live=60");
+    operator.ok("down");
+
+    AclBinding denial = kafka.deny(name + "._staging", AclOperation.ALL);
+    assertThat(operator.run("check").out()).contains(name + "._staging: denied");
+    kafka.revoke(denial);
+
+    denial = kafka.deny(topic("calls_2"), AclOperation.ALL);
+    assertThat(operator.fails(1, "tail", "calls")).contains(topic("calls_2"));
+    assertThat(operator.fails(1, "destroy", "--yes")).contains(topic("calls_2"), "denied");
+    kafka.revoke(denial);
+
+    assertThat(operator.ok("destroy", "--yes")).contains(topic("calls_2"));
+    Programs.await(
+        "all are gone", () -> kafka.topics().stream().noneMatch(one -> one.startsWith(name + ".")));
+  }
+}
