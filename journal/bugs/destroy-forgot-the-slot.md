@@ -8,7 +8,7 @@
 
 **Fix.** It makes the comparison that `check` makes, and refuses before it removes anything. The advice now says to use the old `source.url`.
 
-**Still open.** With the embedded broker down, `destroy` cannot see running nodes, and drops the slot under them. Their connections to the source might show them; that was not tried.
+**A second case.** With the broker down, `destroy` could not hear running nodes, and dropped the slot under them. It now looks for their connections in the source. A node without Kafka opens no new one, so it also looks among its machine's processes for a node whose config has the same name and brokers. A node on another machine that has lost both Kafka and its connections cannot be told from a stopped one.
 
 **Cost.** None.
 

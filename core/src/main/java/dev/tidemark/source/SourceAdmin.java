@@ -20,6 +20,11 @@ public interface SourceAdmin {
   /** A script that sets the source up by hand, followed by its undo. */
   String setUpScript();
 
+  /** Whether a node is connected. False if the source cannot tell. */
+  default boolean hasNodes() {
+    return false;
+  }
+
   /** Lists what Tidemark made in the source and, if {@code remove}, removes it. */
   List<String> destroy(boolean remove);
 

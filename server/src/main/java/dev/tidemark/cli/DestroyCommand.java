@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.local.LocalNodes;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.control.Checks;
@@ -36,12 +37,17 @@ final class DestroyCommand implements Callable<Integer> {
     Config config = configOption.load();
     PrintWriter out = spec.commandLine().getOut();
     boolean complete = true;
-    if (Checks.embeddedBrokerIsDown(config)) {
+    // A node that has been without Kafka for a while shows neither there nor in the source.
+    if (remove && LocalNodes.anyRuns(config)) {
+      throw nodesAreRunning();
+    }
+    boolean brokerIsDown = Checks.embeddedBrokerIsDown(config);
+    if (brokerIsDown) {
       out.println("Kafka is not running. Its topics are in the folder given to up: delete that.");
     } else {
       complete = report("Kafka", () -> destroyTopics(config));
     }
-    complete &= report("the source", () -> Sources.open(config).admin().destroy(remove));
+    complete &= report("the source", () -> destroySource(config, brokerIsDown));
     if (!remove) {
       out.println("Nothing was changed. To remove these, add --yes.");
     }
@@ -52,9 +58,7 @@ final class DestroyCommand implements Callable<Integer> {
     try (Pipeline pipeline = Pipeline.open(config);
         ClusterWatch watch = ClusterWatch.open(pipeline)) {
       if (remove && !watch.view().nodes().isEmpty()) {
-        throw new IllegalStateException(
-            "nodes are running, and would make it all again; stop them first, as with"
-                + " tidemark down --keep-broker");
+        throw nodesAreRunning();
       }
       // The topics hold the only record of which database has the slot.
       Optional<SourceAdmin.Problem> other = Checks.otherSource(config, pipeline);
@@ -64,6 +68,20 @@ final class DestroyCommand implements Callable<Integer> {
       }
       return pipeline.destroy(remove);
     }
+  }
+
+  private List<String> destroySource(Config config, boolean brokerIsDown) {
+    SourceAdmin source = Sources.open(config).admin();
+    if (remove && brokerIsDown && source.hasNodes()) {
+      throw nodesAreRunning();
+    }
+    return source.destroy(remove);
+  }
+
+  private static IllegalStateException nodesAreRunning() {
+    return new IllegalStateException(
+        "nodes are running, and would make it all again; stop them first, as with"
+            + " tidemark down --keep-broker");
   }
 
   private boolean report(String place, Supplier<List<String>> action) {

@@ -1,8 +1,11 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.local.Ports;
+import dev.tidemark.cluster.Membership;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
@@ -30,7 +33,6 @@ class DestroyIT {
   }
 
   @Test
-  @KnownIssue("destroy cannot see nodes while the embedded broker is down")
   void itIsRefusedUnderRunningNodesThoughTheirBrokerIsDown() {
     try (Rig rig = running()) {
       rig.brokers().getFirst().close();
@@ -38,6 +40,30 @@ class DestroyIT {
       CommandResult destroyed = rig.run("destroy", "--yes");
 
       assertThat(destroyed.out()).doesNotContain("Removed from the source");
+      assertThat(destroyed.err()).contains("nodes are running");
+
+      rig.nodes().getFirst().stop();
+      assertThat(rig.run("destroy", "--yes").succeeded().out()).contains("replication slot");
+    }
+  }
+
+  @Test
+  void itIsRefusedUnderALocalNodeThatHasNoConnectionLeft(@TempDir Path directory) throws Exception {
+    try (PostgresServer server = PostgresServer.start();
+        Operator operator = new Operator(directory)) {
+      operator.configure(
+          "name = 'orders'\nsource.url = '%s'\nkafka.embedded = true\nkafka.bootstrap = '%s'"
+              .formatted(server.url("postgres"), Ports.freeAddress()));
+      operator.ok("up", "--nodes=1", "--heap-mb=512", "--jvm-option=-XX:TieredStopAtLevel=1");
+      operator.ok("status", "--wait-live=60");
+      operator.cluster().broker().orElseThrow().kill();
+      Thread.sleep(2 * Membership.LEASE_MILLIS);
+      server.execute(
+          "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name ~ '^tidemark_orders '");
+
+      assertThat(operator.fails(1, "destroy", "--yes")).contains("nodes are running");
+      operator.ok("down");
+      assertThat(operator.ok("destroy", "--yes")).contains("replication slot");
     }
   }
 

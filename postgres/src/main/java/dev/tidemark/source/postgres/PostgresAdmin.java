@@ -1,5 +1,6 @@
 package dev.tidemark.source.postgres;
 
+import dev.tidemark.source.postgres.connection.Backends;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
@@ -104,6 +105,13 @@ final class PostgresAdmin implements SourceAdmin {
     try (Database database = connector.openCommand()) {
       return SetUpScript.write(
           checks(database), installation, Inventory.take(database, options, role));
+    }
+  }
+
+  @Override
+  public boolean hasNodes() {
+    try (Database database = connector.openCommand()) {
+      return new Backends(database, names, options.maxConnections()).hasNodes();
     }
   }
 

@@ -68,6 +68,16 @@ public record Backends(Database database, Names names, int maxConnections) {
     }
   }
 
+  /** Waits a little for those of a node that has just stopped to end. */
+  public boolean hasNodes() {
+    String none =
+        """
+        SELECT count(*) = 0 FROM pg_stat_activity
+        WHERE @ours@ AND application_name NOT IN (?, '@name@ watchdog', '@name@ leaving')
+        """;
+    return !await(EXIT, () -> database.test(expand(none), names.application(Source.COMMAND)));
+  }
+
   /** Waits a little for their places to be free. */
   public void end(String owner) {
     var _ = await(EXIT, () -> noneLeft("application_name = ?", names.application(owner)));
