@@ -39,6 +39,7 @@ final class Feed {
   private boolean beyondEnd;
 
   SourcePosition target = SourcePosition.START;
+  int unnamedEpoch;
 
   Feed(TopicPartition partition, boolean early, Selection selection, long offset) {
     this.partition = partition;
@@ -62,7 +63,7 @@ final class Feed {
         fetchedTo = record.offset();
         break;
       }
-      LaneRecord laneRecord = LaneRecord.of(record);
+      LaneRecord laneRecord = LaneRecord.of(record, unnamedEpoch);
       boolean late = record.offset() < rewoundFrom && laneRecord.place().compareTo(rewoundAt) < 0;
       if (!late && selection.includes(laneRecord.lane().table())) {
         queue.add(laneRecord);
@@ -85,7 +86,7 @@ final class Feed {
 
   void scout(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long limitBytes) {
     List<Cursor> owed = cursors.values().stream().filter(cursor -> cursor.owes(true)).toList();
-    scout.add(records.stream().map(LaneRecord::of).toList(), nextOffset, owed, limitBytes);
+    scout.add(records.stream().map(record -> LaneRecord.of(record, unnamedEpoch)).toList(), nextOffset, owed, limitBytes);
   }
 
   boolean endsSearch() {

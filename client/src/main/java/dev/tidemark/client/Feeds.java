@@ -93,6 +93,7 @@ final class Feeds {
     // Asking for the head drops resends, which would otherwise keep an idle feed full.
     for (Feed feed : feeds.values()) {
       feed.target = target.place();
+      feed.unnamedEpoch = target.unnamedEpoch();
       feed.head();
     }
     return feeds.values().stream().filter(Feed::owes).toList();

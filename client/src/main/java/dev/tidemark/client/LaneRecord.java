@@ -11,7 +11,6 @@ import org.apache.kafka.common.header.Header;
 /**
  * One Kafka record of a lane. Its headers place it, so its value is decoded only on delivery.
  *
- * @param place a record that names no epoch counts as one of the first
  * @param afterSeq for an early record, the lane's last record in its own topic before this one
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -28,7 +27,8 @@ record LaneRecord(
 
   private static final int OVERHEAD_BYTES = 128;
 
-  static LaneRecord of(ConsumerRecord<byte[], byte[]> record) {
+  /** A record that names no epoch counts as one of {@code unnamedEpoch}. */
+  static LaneRecord of(ConsumerRecord<byte[], byte[]> record, int unnamedEpoch) {
     String table = header(record, "table");
     String lane = header(record, "lane");
     String seq = header(record, "seq");
@@ -42,7 +42,7 @@ record LaneRecord(
           Long.parseLong(seq),
           Long.parseLong(lastSeq.isEmpty() ? seq : lastSeq),
           new SourcePosition(
-              epoch.isEmpty() ? 1 : Integer.parseInt(epoch), Long.parseLong(header(record, "pos"))),
+              epoch.isEmpty() ? unnamedEpoch : Integer.parseInt(epoch), Long.parseLong(header(record, "pos"))),
           afterSeq.isEmpty() ? UNORDERED : Long.parseLong(afterSeq),
           Objects.requireNonNullElse(record.value(), new byte[0]));
     } catch (NumberFormatException e) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 final class Progress {
   private final Selection selection;
   private final List<Shard> shards;
+  private int unnamedEpoch = 1;
 
   private record End(LaneId lane, long epoch) {}
 
@@ -47,6 +48,9 @@ final class Progress {
     Shard shard = shards.get(index);
     boolean full = report.flag("full");
     int epoch = (int) report.number("epoch");
+    if (report.has("unnamed_epoch")) {
+      unnamedEpoch = Math.max(unnamedEpoch, (int) report.number("unnamed_epoch"));
+    }
     boolean opensEpoch = epoch != shard.epoch;
     shard.whole = full || (shard.whole && !opensEpoch);
     if (!shard.whole) {
@@ -137,7 +141,7 @@ final class Progress {
     }
     if (!needsRollCall(laneReports)) {
       SourcePosition place = new SourcePosition(last.epoch, last.pos);
-      return Optional.of(new Target(place, last.commitMicros, needed, laneReports, Set.of()));
+      return Optional.of(new Target(place, unnamedEpoch, last.commitMicros, needed, laneReports, Set.of()));
     }
     List<RollCall> calls = counted.stream().map(shard -> shard.rollCall).toList();
     RollCall call = Collections.min(calls, Comparator.comparingLong(RollCall::pos));
@@ -146,11 +150,11 @@ final class Progress {
       SourcePosition place = new SourcePosition(last.epoch, latest.epochSeenPos);
       return Optional.of(
           new Target(
-              place, latest.epochSeenMicros, needed, laneReports, names(laneReports.stream())));
+              place, unnamedEpoch, latest.epochSeenMicros, needed, laneReports, names(laneReports.stream())));
     }
     SourcePosition place = new SourcePosition(last.epoch, call.pos());
     return Optional.of(
-        new Target(place, call.commitMicros(), needed, laneReports, unsure(calls, laneReports)));
+        new Target(place, unnamedEpoch, call.commitMicros(), needed, laneReports, unsure(calls, laneReports)));
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import org.apache.kafka.common.TopicPartition;
+import java.util.Map;
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +92,29 @@ class ExactCutTest {
     script.report();
     script.drain();
     assertThat(script.values()).containsExactly(1L, 2L, 0L, 3L, 0L);
+  }
+
+  @Test
+  void recordsFromBeforeAnUpgradeKeepTheirPlaceInALaterEpoch() {
+    script.epoch = 2;
+    Table first = script.table("s.a");
+    Table second = script.table("s.b");
+    script.pos = 100;
+    second.insert(1);
+    script.topics.append(
+        first.partition,
+        "{'seq':1,'pos':200,'op':'insert','count':1,'after':{'n':2}}".replace('\'', '"'),
+        Map.of("table", first.name, "seq", ++first.seq, "pos", 200));
+    script.pos = 300;
+    first.insert(3);
+    script.topics.append(
+        new TopicPartition("p.progress", 0),
+        "{'version':1,'epoch':2,'unnamed_epoch':2,'full':false}".replace('\'', '"'),
+        Map.of());
+    script.report();
+    script.open(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(1L, 2L, 3L);
   }
 
   @Test

@@ -36,7 +36,7 @@ final class LaneEmitter {
     private final Change change;
 
     HeldChange(Lane lane, Change change) {
-      this.lane = lane.inEpoch(shard.epoch);
+      this.lane = shard.stamp(lane);
       this.change = change;
     }
 
@@ -92,8 +92,8 @@ final class LaneEmitter {
 
   void early(Lane lane, @Nullable Slice before, @Nullable Slice after) {
     shard.emitted++;
-    shard.output.early(
-        lane.inEpoch(shard.epoch), inTransaction(++earlySeq, before, after, null).following(seq));
+    Change change = inTransaction(++earlySeq, before, after, null);
+    shard.output.early(shard.stamp(lane), shard.journalIsCurrent ? change.following(seq) : change);
   }
 
   void rows(Lane lane, Segment rows, boolean repair) {
@@ -101,7 +101,7 @@ final class LaneEmitter {
     boolean counts = lane.capture().settings().format().hasCounts();
     long first = take(counts ? rows.entries() : rows.copies());
     long pos = shard.pos();
-    Lane present = lane.inEpoch(shard.epoch);
+    Lane present = shard.stamp(lane);
     hold(ending -> shard.output.rows(present, first, pos, rows, repair, ending));
   }
 

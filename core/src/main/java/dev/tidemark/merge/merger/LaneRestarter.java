@@ -128,7 +128,7 @@ final class LaneRestarter {
     lane.abandonOutput();
     Shape shape = lane.capture().shape();
     // A salvaged lane does not know its columns.
-    if (lane.shard.tendsKeys && (!shape.key().isEmpty() || shape.columns().isEmpty())) {
+    if (lane.shard.journalIsCurrent && (!shape.key().isEmpty() || shape.columns().isEmpty())) {
       lane.debts = lane.debts.withAbandonedSeq(fromSeq);
       lane.noteWritten();
     }

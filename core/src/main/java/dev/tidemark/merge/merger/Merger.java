@@ -67,10 +67,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
             new SpillManager(budgetBytes, spillDirectory),
             output,
             wallMillis);
-    shard.transaction = state.transaction();
-    shard.emitted = state.emitted();
-    shard.epoch = state.epoch();
-    shard.paused = state.paused();
+    shard.resume(state);
     lanes = new Lanes(shard, state.lanes());
     events = new TableEvents(shard);
     changes = state.changes();
@@ -91,8 +88,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.replaysUnpairedRepairs = !pairedRepairs;
   }
 
-  public void tendKeys(boolean tends) {
-    shard.tendsKeys = tends;
+  public void setJournalIsCurrent(boolean current) {
+    shard.journalIsCurrent = current;
   }
 
   /** An earlier owner has committed the events up to this position, whatever is lost since. */
@@ -242,8 +239,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.resumed = false;
     replayable = true;
     List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
-    return new MergerState(
-        shard.epoch, shard.transaction, changes, shard.emitted, shard.paused, orphaned, saved);
+    return shard.state(changes, orphaned, saved);
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -258,6 +254,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     return new ShardProgress(
         shard.index,
         shard.epoch,
+        shard.unnamedEpoch,
         pos,
         commitMicros,
         changes,

@@ -15,11 +15,13 @@ import java.util.List;
  * A merger between two transactions, less its windows' changes, which are read from the journal
  * again or from a {@link WindowArchive}.
  *
+ * @param unnamedEpoch as {@link ShardProgress#unnamedEpoch}
  * @param orphaned whether state or journal was once lost, so that a new table's topic may hold
  *     records
  */
 public record MergerState(
     int epoch,
+    int unnamedEpoch,
     Entry.Begin transaction,
     long changes,
     long emitted,
@@ -28,7 +30,12 @@ public record MergerState(
     List<LaneState.Saved> lanes) {
 
   public static final MergerState EMPTY =
-      new MergerState(0, new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
+      new MergerState(0, 1, new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
+
+  /** A state from before 0.5.0 has no {@code unnamedEpoch}, as no record named its epoch then. */
+  public MergerState {
+    unnamedEpoch = unnamedEpoch == 0 ? Math.max(1, epoch) : unnamedEpoch;
+  }
 
   /** Output may have gone beyond the last report, so each lane must be emptied and copied again. */
   public static MergerState salvaged(ShardProgress last) {
@@ -39,6 +46,7 @@ public record MergerState(
   public static MergerState salvaged(ShardProgress last, long soundPos) {
     return new MergerState(
         last.epoch(),
+        last.unnamedEpoch(),
         new Entry.Begin(last.pos(), 0, last.commitMicros()),
         last.changes(),
         0,

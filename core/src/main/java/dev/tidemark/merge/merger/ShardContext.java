@@ -1,5 +1,7 @@
 package dev.tidemark.merge.merger;
 
+import dev.tidemark.output.Lane;
+import java.util.List;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.table.TableName;
@@ -52,7 +54,10 @@ final class ShardContext {
   boolean replaysUnpairedRepairs;
 
   /** False for journal from before 0.5.0, which must give the records that it gave then. */
-  boolean tendsKeys;
+  boolean journalIsCurrent;
+
+  /** The latest epoch that has records which do not name it. */
+  int unnamedEpoch;
 
   ShardContext(
       int index,
@@ -67,6 +72,27 @@ final class ShardContext {
     this.windowStore = windowStore;
     this.spills = spills;
     this.output = output;
+  }
+
+  void resume(MergerState state) {
+    transaction = state.transaction();
+    emitted = state.emitted();
+    epoch = state.epoch();
+    unnamedEpoch = state.unnamedEpoch();
+    paused = state.paused();
+  }
+
+  MergerState state(long changes, boolean orphaned, List<LaneState.Saved> lanes) {
+    return new MergerState(epoch, unnamedEpoch, transaction, changes, emitted, paused, orphaned, lanes);
+  }
+
+  /** The lane as the headers of a record that is emitted now describe it. */
+  Lane stamp(Lane lane) {
+    if (journalIsCurrent) {
+      return lane.inEpoch(epoch);
+    }
+    unnamedEpoch = Math.max(unnamedEpoch, epoch);
+    return lane;
   }
 
   /** How many seqs are committed that no replay has made again. Any lane may have used them. */

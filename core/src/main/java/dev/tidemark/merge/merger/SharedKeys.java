@@ -119,6 +119,6 @@ final class SharedKeys {
   }
 
   private static boolean applies(LaneState lane) {
-    return lane.shard.tendsKeys && lane.capture().mayShareKeys();
+    return lane.shard.journalIsCurrent && lane.capture().mayShareKeys();
   }
 }

@@ -34,7 +34,7 @@ final class JournalReplayer implements AutoCloseable {
   private static final long MAX_TAIL_SEQS = 200_000_000;
 
   /** The version of the batches of 0.5.0. */
-  private static final int FIRST_TENDING_KEYS = 4;
+  private static final int FIRST_CURRENT = 4;
 
   private enum Phase {
     REFILL,
@@ -138,7 +138,7 @@ final class JournalReplayer implements AutoCloseable {
     while (!waiting.isEmpty() && !slow && !awaitsSave()) {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
-      merger.tendKeys(next.version() >= FIRST_TENDING_KEYS);
+      merger.setJournalIsCurrent(next.version() >= FIRST_CURRENT);
       sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
       if (!sequencer.cursor().betweenTransactions()) {
         merger.parkHeldChanges();

@@ -47,7 +47,7 @@ public final class LatestProgress implements ProgressView {
     return Optional.of(
         new ShardProgress(
             shard,
-            latest.epoch(),
+            latest.epoch(), latest.unnamedEpoch(),
             latest.pos(),
             latest.commitMicros(),
             latest.changes(),

@@ -41,7 +41,7 @@ public final class ProgressJson {
         new Report(
             VERSION,
             progress.shard(),
-            progress.epoch(),
+            progress.epoch(), progress.unnamedEpoch() > 1 ? progress.unnamedEpoch() : 0,
             progress.pos(),
             progress.commitMicros(),
             progress.changes(),
@@ -61,7 +61,7 @@ public final class ProgressJson {
       }
       return new ShardProgress(
           report.shard(),
-          report.epoch(),
+          report.epoch(), Math.max(1, report.unnamedEpoch()),
           report.pos(),
           report.ts(),
           report.changes(),
@@ -85,6 +85,7 @@ public final class ProgressJson {
       int version,
       int shard,
       int epoch,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int unnamedEpoch,
       long pos,
       long ts,
       long changes,

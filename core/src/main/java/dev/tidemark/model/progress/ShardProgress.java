@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * Every lane of a shard has emitted all its records up to {@code pos}.
  *
  * @param epoch rises when the source is restored or replaced, and positions start anew
+ * @param unnamedEpoch the latest one that has records which do not name it: the first, or that in
+ *     which the pipeline was upgraded to 0.5.0
  * @param commitMicros the source's time at {@code pos}
  * @param changes a running count of the source changes that the shard has merged
  * @param full whether {@code lanes} has every lane, or only those that differ from the last report
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record ShardProgress(
     int shard,
     int epoch,
+    int unnamedEpoch,
     long pos,
     long commitMicros,
     long changes,
@@ -32,7 +35,7 @@ public record ShardProgress(
       long changes,
       boolean full,
       List<LaneProgress> lanes) {
-    this(shard, epoch, pos, commitMicros, changes, full, lanes, false, null);
+    this(shard, epoch, 1, pos, commitMicros, changes, full, lanes, false, null);
   }
 
   /** Says nothing of any lane. */

@@ -49,6 +49,7 @@ class ConsumerFactsTest implements Output {
             1 << 20,
             spills,
             () -> 0);
+    merger.setJournalIsCurrent(true);
     mark(new Mark.Start(CAPTURE, 0, 0, false, 0, 0));
   }
 
@@ -85,6 +86,23 @@ class ConsumerFactsTest implements Output {
             "record 1 in epoch 2",
             "schema from early 2",
             "early 2 after 1 in epoch 2");
+  }
+
+  @Test
+  void theJournalOfAnEarlierReleaseGivesItsHeadersAndReportsNameItsEpoch() {
+    merger.setJournalIsCurrent(false);
+    merger.restart(2, 50);
+    pos = 50;
+    mark(new Mark.Heartbeat(new Token(1, List.of()), 0));
+    mark(new Mark.Start(CAPTURE, 2, pos, false, 0, 0));
+    insert();
+    merger.setJournalIsCurrent(true);
+    insert();
+    assertThat(told).endsWith("early 1 after null in epoch 0", "early 2 after 1 in epoch 2");
+
+    merger.restart(3, 20);
+    assertThat(new String(ProgressJson.encode(merger.report(20, false)), StandardCharsets.UTF_8))
+        .contains("\"epoch\":3,\"unnamed_epoch\":2");
   }
 
   @Test

@@ -137,7 +137,7 @@ class SharedKeysTest {
 
   @Test
   void anEarlierReleasesJournalGivesNoFurtherRecord() {
-    merger.tendKeys(false);
+    merger.setJournalIsCurrent(false);
     commit(change(null, row("k", 0, 0)));
     commit(join(change(row("k", 0, 0), row("k", 1, 0)), change(null, row("last", 1, 0))));
     start(0);
@@ -226,7 +226,7 @@ class SharedKeysTest {
             1 << 20,
             spills,
             () -> 0);
-    merger.tendKeys(true);
+    merger.setJournalIsCurrent(true);
     journal.forEach(transaction -> transaction.forEach(merger::restore));
   }
 
