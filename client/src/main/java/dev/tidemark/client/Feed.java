@@ -86,7 +86,11 @@ final class Feed {
 
   void scout(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long limitBytes) {
     List<Cursor> owed = cursors.values().stream().filter(cursor -> cursor.owes(true)).toList();
-    scout.add(records.stream().map(record -> LaneRecord.of(record, unnamedEpoch)).toList(), nextOffset, owed, limitBytes);
+    scout.add(
+        records.stream().map(record -> LaneRecord.of(record, unnamedEpoch)).toList(),
+        nextOffset,
+        owed,
+        limitBytes);
   }
 
   boolean endsSearch() {

@@ -42,7 +42,8 @@ record LaneRecord(
           Long.parseLong(seq),
           Long.parseLong(lastSeq.isEmpty() ? seq : lastSeq),
           new SourcePosition(
-              epoch.isEmpty() ? unnamedEpoch : Integer.parseInt(epoch), Long.parseLong(header(record, "pos"))),
+              epoch.isEmpty() ? unnamedEpoch : Integer.parseInt(epoch),
+              Long.parseLong(header(record, "pos"))),
           afterSeq.isEmpty() ? UNORDERED : Long.parseLong(afterSeq),
           Objects.requireNonNullElse(record.value(), new byte[0]));
     } catch (NumberFormatException e) {

@@ -141,7 +141,8 @@ final class Progress {
     }
     if (!needsRollCall(laneReports)) {
       SourcePosition place = new SourcePosition(last.epoch, last.pos);
-      return Optional.of(new Target(place, unnamedEpoch, last.commitMicros, needed, laneReports, Set.of()));
+      return Optional.of(
+          new Target(place, unnamedEpoch, last.commitMicros, needed, laneReports, Set.of()));
     }
     List<RollCall> calls = counted.stream().map(shard -> shard.rollCall).toList();
     RollCall call = Collections.min(calls, Comparator.comparingLong(RollCall::pos));
@@ -150,11 +151,22 @@ final class Progress {
       SourcePosition place = new SourcePosition(last.epoch, latest.epochSeenPos);
       return Optional.of(
           new Target(
-              place, unnamedEpoch, latest.epochSeenMicros, needed, laneReports, names(laneReports.stream())));
+              place,
+              unnamedEpoch,
+              latest.epochSeenMicros,
+              needed,
+              laneReports,
+              names(laneReports.stream())));
     }
     SourcePosition place = new SourcePosition(last.epoch, call.pos());
     return Optional.of(
-        new Target(place, unnamedEpoch, call.commitMicros(), needed, laneReports, unsure(calls, laneReports)));
+        new Target(
+            place,
+            unnamedEpoch,
+            call.commitMicros(),
+            needed,
+            laneReports,
+            unsure(calls, laneReports)));
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.tidemark.client;
 
-import org.apache.kafka.common.TopicPartition;
-import java.util.Map;
 import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** When a cut may call itself exact. */

@@ -1,12 +1,12 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.local.LocalNodes;
 import dev.tidemark.config.Config;
 import dev.tidemark.config.Sources;
 import dev.tidemark.control.Checks;
 import dev.tidemark.kafka.ClusterWatch;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.kafka.common.PipelineException;
+import dev.tidemark.local.LocalNodes;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.status.Units;

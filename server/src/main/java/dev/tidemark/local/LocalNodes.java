@@ -33,7 +33,8 @@ public final class LocalNodes {
       // On Linux the JDK gives only the first page of a command line.
       List<String> words =
           Files.isDirectory(folder)
-              ? List.of(new String(Files.readAllBytes(folder.resolve("cmdline")), UTF_8).split("\0"))
+              ? List.of(
+                  new String(Files.readAllBytes(folder.resolve("cmdline")), UTF_8).split("\0"))
               : process.info().arguments().map(List::of).orElse(List.of());
       return configOption(words)
           .map(folder.resolve("cwd")::resolve)
@@ -50,7 +51,9 @@ public final class LocalNodes {
       String word = words.get(index);
       String attached = word.replaceFirst("^(--config|-c)=?", "");
       if (!attached.equals(word)) {
-        return attached.isEmpty() ? words.stream().skip(index + 1L).findFirst() : Optional.of(attached);
+        return attached.isEmpty()
+            ? words.stream().skip(index + 1L).findFirst()
+            : Optional.of(attached);
       }
     }
     return Optional.empty();

@@ -1,12 +1,12 @@
 package dev.tidemark.node;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.shard.ShardRunner;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
@@ -50,7 +50,8 @@ final class RefusedWrites {
             runner.step(nowMillis);
             sound.set(true);
           } catch (RefusedWriteException e) {
-            if (!e.concernsAll(pipeline) && (!e.isDenial() || hasLasted(e.topic(), runner.emitted(), nowMillis))) {
+            if (!e.concernsAll(pipeline)
+                && (!e.isDenial() || hasLasted(e.topic(), runner.emitted(), nowMillis))) {
               known.addAll(runner.refusals(e::concerns, String.valueOf(e.getMessage())));
             }
             throw e;

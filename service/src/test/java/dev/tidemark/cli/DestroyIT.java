@@ -1,18 +1,18 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.local.Ports;
-import dev.tidemark.cluster.Membership;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.cluster.Membership;
+import dev.tidemark.local.Ports;
 import dev.tidemark.testing.CommandResult;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DestroyIT {
   @Test

@@ -1,12 +1,12 @@
 package dev.tidemark.merge.merger;
 
-import dev.tidemark.output.Lane;
-import java.util.List;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -83,7 +83,8 @@ final class ShardContext {
   }
 
   MergerState state(long changes, boolean orphaned, List<LaneState.Saved> lanes) {
-    return new MergerState(epoch, unnamedEpoch, transaction, changes, emitted, paused, orphaned, lanes);
+    return new MergerState(
+        epoch, unnamedEpoch, transaction, changes, emitted, paused, orphaned, lanes);
   }
 
   /** The lane as the headers of a record that is emitted now describe it. */

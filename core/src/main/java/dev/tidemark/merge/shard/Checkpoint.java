@@ -143,7 +143,8 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
             .toList();
     return new ShardProgress(
         last.shard(),
-        last.epoch(), last.unnamedEpoch(),
+        last.epoch(),
+        last.unnamedEpoch(),
         last.pos(),
         last.commitMicros(),
         last.changes(),

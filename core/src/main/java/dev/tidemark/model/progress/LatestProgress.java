@@ -47,7 +47,8 @@ public final class LatestProgress implements ProgressView {
     return Optional.of(
         new ShardProgress(
             shard,
-            latest.epoch(), latest.unnamedEpoch(),
+            latest.epoch(),
+            latest.unnamedEpoch(),
             latest.pos(),
             latest.commitMicros(),
             latest.changes(),

@@ -41,7 +41,8 @@ public final class ProgressJson {
         new Report(
             VERSION,
             progress.shard(),
-            progress.epoch(), progress.unnamedEpoch() > 1 ? progress.unnamedEpoch() : 0,
+            progress.epoch(),
+            progress.unnamedEpoch() > 1 ? progress.unnamedEpoch() : 0,
             progress.pos(),
             progress.commitMicros(),
             progress.changes(),
@@ -61,7 +62,8 @@ public final class ProgressJson {
       }
       return new ShardProgress(
           report.shard(),
-          report.epoch(), Math.max(1, report.unnamedEpoch()),
+          report.epoch(),
+          Math.max(1, report.unnamedEpoch()),
           report.pos(),
           report.ts(),
           report.changes(),

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.follow.journal.Catalog;
@@ -26,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
@@ -167,7 +167,10 @@ public final class TableTopicSet {
               REMEDY));
     }
     List<String> denied =
-        topics.maker().denied(Stream.concat(names.stream(), topics.names().fixed().stream()).distinct().toList());
+        topics
+            .maker()
+            .denied(
+                Stream.concat(names.stream(), topics.names().fixed().stream()).distinct().toList());
     if (!denied.isEmpty()) {
       problems.add(
           new Problem(
@@ -178,7 +181,8 @@ public final class TableTopicSet {
   }
 
   /**
-   * Those of these topics that hold no record of another program. It reads them whole, and throws if one that may be the pipeline's is denied.
+   * Those of these topics that hold no record of another program. It reads them whole, and throws
+   * if one that may be the pipeline's is denied.
    *
    * @param written topics that the pipeline has written to, though the catalog may not know that
    */
@@ -189,7 +193,8 @@ public final class TableTopicSet {
     Set<String> sought = new HashSet<>(names);
     // One that was denied all along was never taken, and its owner need not grant anything.
     topics.maker().denied(names).stream()
-        .filter(name -> !topics.names().isFixed(name) && !used.contains(name) && !owned.containsKey(name))
+        .filter(name ->
+            !topics.names().isFixed(name) && !used.contains(name) && !owned.containsKey(name))
         .forEach(sought::remove);
     Map<String, TopicDescription> found = topics.maker().describe(sought);
     found

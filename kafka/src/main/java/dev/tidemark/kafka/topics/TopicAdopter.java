@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.protocol.connection.Clients;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -122,7 +122,8 @@ final class TopicAdopter {
 
   private void configure(List<NewTopic> wanted, Map<String, String> refusals) {
     Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
-    changes(wanted, name -> refusals.put(name, TopicMaker.denial(name))).forEach((name, some) -> changes.put(TopicMaker.resource(name), some));
+    changes(wanted, name -> refusals.put(name, TopicMaker.denial(name)))
+        .forEach((name, some) -> changes.put(TopicMaker.resource(name), some));
     TopicMaker.inRequests(changes, some -> clients.admin().incrementalAlterConfigs(some).values())
         .forEach((topic, result) ->
             Futures.refusal("set up " + topic.name(), result)

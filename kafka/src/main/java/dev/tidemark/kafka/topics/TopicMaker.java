@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.kafka.common.PipelineException;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -142,7 +142,8 @@ public final class TopicMaker {
   Map<String, Config> configs(Collection<String> names, Consumer<String> denied) {
     return known(
         admin.describeConfigs(names.stream().map(TopicMaker::resource).toList()).values(),
-        ConfigResource::name, denied);
+        ConfigResource::name,
+        denied);
   }
 
   private static <K, T> Map<String, T> known(

@@ -1,6 +1,5 @@
 package dev.tidemark.kafka.topics;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.bytes.Slice;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.DeleteTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -130,8 +130,7 @@ public final class Topics {
 
   /** Whether any of these has too few replicas, as one that a broker made by itself may have. */
   public boolean lackReplicas(Set<String> topics) {
-    return maker().visible(topics).values().stream()
-        .anyMatch(one -> Replicas.of(one) < replicas());
+    return maker().visible(topics).values().stream().anyMatch(one -> Replicas.of(one) < replicas());
   }
 
   /** Makes a topic that this process has created before again, if it has been deleted. */
@@ -172,7 +171,12 @@ public final class Topics {
     Map<String, TopicDescription> found = maker().awaitAll(TopicMaker.names(existing), _ -> true);
     TopicAdopter adopter = new TopicAdopter(clients, this);
     List<TopicDescription> strange =
-        adopter.changes(existing, name -> outcome.refusals().put(name, TopicMaker.denial(name))).keySet().stream().map(found::get).toList();
+        adopter
+            .changes(existing, name -> outcome.refusals().put(name, TopicMaker.denial(name)))
+            .keySet()
+            .stream()
+            .map(found::get)
+            .toList();
     for (String name : new ForeignTopicCheck(clients).begunByOthers(strange)) {
       outcome.refusals().put(name, TableTopicSet.foreignness(name) + "; " + TableTopicSet.REMEDY);
     }

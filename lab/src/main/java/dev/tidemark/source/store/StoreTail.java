@@ -1,6 +1,5 @@
 package dev.tidemark.source.store;
 
-import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Shape;
@@ -13,6 +12,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.store.client.LogHandler;
 import dev.tidemark.store.client.LogReader;
 import dev.tidemark.store.client.StoreClient;
+import dev.tidemark.store.protocol.Reply;
 import dev.tidemark.store.protocol.TableDefinition;
 import java.util.HashMap;
 import java.util.List;

@@ -1,14 +1,14 @@
 package dev.tidemark.store.log;
 
 import dev.tidemark.store.protocol.Reply;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.store.protocol.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Named positions in the log, kept for its readers. They hold no log back. Confirmed positions are

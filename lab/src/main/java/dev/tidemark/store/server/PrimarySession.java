@@ -103,7 +103,10 @@ final class PrimarySession implements AutoCloseable {
         answers.json(DONE);
       }
       case Request.OpenCursor(String name, boolean take) -> {
-        Reply.Position position = take ? primary.cursors().take(name, disconnect) : new Reply.Position(primary.cursors().create(name), 0);
+        Reply.Position position =
+            take
+                ? primary.cursors().take(name, disconnect)
+                : new Reply.Position(primary.cursors().create(name), 0);
         cursor = take ? name : cursor;
         primary.cursors().save();
         answers.json(position);

@@ -1,11 +1,11 @@
 package dev.tidemark.source.postgres;
 
-import dev.tidemark.source.postgres.connection.Backends;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.SourceAdmin;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.connection.Backends;
 import dev.tidemark.source.postgres.connection.Connector;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
