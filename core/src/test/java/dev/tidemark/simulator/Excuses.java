@@ -34,6 +34,7 @@ final class Excuses {
   private final Set<TableName> askedForRepair = new HashSet<>();
   private final Set<Long> journalStarts = new HashSet<>();
   private boolean bindingWasLost;
+  private boolean journalWasLost;
 
   Excuses(Database database) {
     this.database = database;
@@ -42,6 +43,7 @@ final class Excuses {
   void lose(int shard, Lost what) {
     losses.add(new Loss(shard, what, database.micros(), new HashSet<>(), new HashSet<>()));
     shardsThatLost.add(shard);
+    journalWasLost |= what == Lost.JOURNAL;
   }
 
   /** If shards begin at different places, one can miss a first start, and all must start again. */
@@ -99,6 +101,8 @@ final class Excuses {
   /** A cut in the log, or DDL, explains only what began no later. */
   private boolean isDisturbed(TableName table, long fromPos) {
     return bindingWasLost
+        // Nothing may be left to show that a source which has restarted was not restored.
+        || (journalWasLost && database.crashes > 0)
         || fromPos <= Math.max(database.brokenAt, database.alteredAt.getOrDefault(table, -1L));
   }
 

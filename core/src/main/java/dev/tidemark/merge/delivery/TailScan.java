@@ -36,6 +36,10 @@ public final class TailScan implements Scan {
   public void begin(long offset) {
     begun = true;
     whole &= offset == next;
+    if (offset != next) {
+      // What has been deleted since an earlier read came after all that was read then.
+      tables.clear();
+    }
     next = offset;
   }
 
@@ -79,6 +83,7 @@ public final class TailScan implements Scan {
     if (topicId != 0 && presentId != 0 && presentId != topicId) {
       whole = false;
       next = 0;
+      tables.clear();
     }
     topicId = presentId;
     begun = false;

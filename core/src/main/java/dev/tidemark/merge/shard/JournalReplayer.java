@@ -247,7 +247,9 @@ final class JournalReplayer implements AutoCloseable {
     phase = Phase.EMIT;
     // A record that is held back is not known to be the last at its position, so it is dropped.
     merger.setOutput(log.output().muted(), true);
-    merger.outputBroken(tails.broken(), committed.at().cursor().pos() - 1);
+    JournalPosition last = committed.at();
+    boolean sameHistory = Epochs.shareHistory(sequencer.epoch(), last.epoch());
+    merger.outputBroken(tails.broken(), sameHistory ? last.cursor().pos() - 1 : 0);
     merger.outputBroken(tails.lost(), 0);
     tails.close();
   }
@@ -281,6 +283,12 @@ final class JournalReplayer implements AutoCloseable {
     long tailsPos =
         Epochs.shareHistory(from.epoch(), last.epoch()) ? Math.max(tails.lastPos(), deletedPos) : 0;
     Cursor furthest = Cursor.after(Math.max(from.cursor().pos(), tailsPos));
+    if (checkpoint.epoch() != 0
+        && !Epochs.shareHistory(from.epoch(), Math.max(sequencer.epoch(), checkpoint.epoch()))) {
+      // A commit inside a transaction has gone past a restore that the saved state knows nothing
+      // of.
+      merger.restart(from.epoch(), furthest.pos());
+    }
     sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null);
     merger.journalLost(sequencer.epoch());
     merger.recall(log::lastReport);

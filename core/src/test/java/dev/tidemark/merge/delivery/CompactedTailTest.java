@@ -36,6 +36,17 @@ class CompactedTailTest {
     assertThat(tails.broken()).containsExactly("public.t");
   }
 
+  /** A lost marker let the earlier owner write on, and that was deleted before the second read. */
+  @Test
+  void aRecordThatWasReadBeforeADeletionIsNotTakenForTheLast() {
+    scan.begin(10);
+    scan.record(10, 1, "public.t", 5, 50, 0);
+    scan.begin(13);
+    Tails tails = fence();
+    assertThat(replay(tails)).containsOnly(false);
+    assertThat(tails.broken()).containsExactly("public.t");
+  }
+
   private Tails fence() {
     scan.marker(13, 1, 2, true);
     return new Tails(Map.of(TOPIC, scan), Set.of(), 100);
