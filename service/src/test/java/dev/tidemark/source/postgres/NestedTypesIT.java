@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.testing.PostgresServer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,21 @@ class NestedTypesIT {
     assertThat(database.describe("nested").toString()).contains("money_scale");
     assertThat(database.source().admin().check().toString()).contains("column v of public.nested");
     assertThat(database.alterations(shape).getLast().now().toString()).contains("money_scale");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ADD ATTRIBUTE zip int", "DROP ATTRIBUTE street"})
+  void aChangeReachesAColumnThroughTheChildOfATypedTable(String change) {
+    database.execute(
+        "CREATE TYPE address AS (street text, town text)",
+        "CREATE TABLE sites OF address",
+        "CREATE TABLE depots () INHERITS (sites)",
+        "CREATE TABLE t (site depots)");
+    Shape shape = database.capture("t");
+
+    database.execute("ALTER TYPE address " + change + " CASCADE");
+
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
   }
 
   @Test

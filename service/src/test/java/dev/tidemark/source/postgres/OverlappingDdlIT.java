@@ -180,6 +180,42 @@ class OverlappingDdlIT {
         .isEqualTo(changes);
   }
 
+  @ParameterizedTest(name = "{0} / {1}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CREATE TABLE p (LIKE t) PARTITION BY LIST (n) | ALTER TABLE p ATTACH PARTITION t DEFAULT
+          CREATE TABLE p ()                             | ALTER TABLE t INHERIT p
+          CREATE TABLE p (); CREATE TABLE q ()          | ALTER TABLE t INHERIT q; ALTER TABLE q INHERIT p
+          CREATE TABLE p (); CREATE TABLE q (); ALTER TABLE t INHERIT q | ALTER TABLE q INHERIT p
+          SELECT 1 | CREATE TABLE p (LIKE t) PARTITION BY LIST (n); ALTER TABLE p ATTACH PARTITION t DEFAULT
+          SELECT 1 | CREATE TABLE p (); CREATE TABLE q () INHERITS (p); ALTER TABLE t INHERIT q
+          SELECT 1 | CREATE TABLE p (); DO 'BEGIN FOR i IN 1..40 LOOP EXECUTE format(''CREATE TABLE c%s () INHERITS (p)'', i); END LOOP; END'; ALTER TABLE t INHERIT p
+          DO 'BEGIN FOR i IN 1..40 LOOP EXECUTE format(''CREATE TABLE c%s ()'', i); END LOOP; END' | CREATE TABLE p (); DO 'BEGIN FOR i IN 1..40 LOOP EXECUTE format(''ALTER TABLE c%s INHERIT p'', i); END LOOP; END'; ALTER TABLE t INHERIT p
+          """)
+  void aTypeThatJoinsThroughANewParentIsNotMissed(String before, String attach) {
+    database.execute(before);
+    Client joining = database.client().execute("BEGIN", attach, "ALTER TABLE p ADD s state");
+    database.execute("ALTER TYPE state RENAME VALUE 'new' TO 'old'");
+
+    joining.execute("COMMIT");
+
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
+  @Test
+  void aRowTypeThatIsChangedThroughANewParentIsNotMissed() {
+    Client joining = database.client().execute("BEGIN", "ALTER TABLE t ADD r template[]");
+    database.execute(
+        "BEGIN; CREATE TABLE p (); ALTER TABLE template INHERIT p; ALTER TABLE p ADD y int; COMMIT");
+
+    joining.execute("COMMIT");
+
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
   @Test
   void aNewTableIsNotStartedWhileALabelOfItsIsBeingRenamed() {
     Client renaming =

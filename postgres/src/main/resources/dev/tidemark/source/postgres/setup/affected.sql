@@ -155,6 +155,7 @@ DECLARE
   undefaulted oid[] := @name@.take_notes('default');
   described oid[] := ARRAY(SELECT unnest(named) EXCEPT SELECT unnest(altered));
   differing oid[];
+  heirs oid[];
   given record;
 BEGIN
   -- A forged note must not have somebody else's table read again, so it counts only if that was altered.
@@ -176,8 +177,10 @@ BEGIN
     PERFORM @name@.announce_at_commit(given.classid, given.objid);
   END LOOP;
   IF tag = 'ALTER TYPE' THEN
-    -- It alters the tables that are of the type, and those that inherit from them.
-    differing := @name@.family(differing);
+    -- It alters the tables that are of the type, and those that inherit from them. Nothing records
+    -- that the latter depend on it, so what has their row types is still to be found.
+    heirs := ARRAY(SELECT unnest(@name@.family(differing)) EXCEPT SELECT unnest(differing));
+    differing := differing || heirs || @name@.dependants(types, @name@.row_types(heirs), claims);
     altered := altered || @name@.touched(@name@.family(described));
   END IF;
   altered := @name@.followed(altered);

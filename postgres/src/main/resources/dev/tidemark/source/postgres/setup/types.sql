@@ -39,6 +39,23 @@ CREATE OR REPLACE FUNCTION @name@.type_group(part oid) RETURNS oid LANGUAGE sql 
   SELECT CASE WHEN typtype = 'e' OR (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c'
               THEN (part::bigint % 64)::oid ELSE part END FROM pg_type WHERE oid = part $$;
 
+-- The relation, and those below it that others cannot tell to be so, as this transaction has attached
+-- them. Others know of none that it has created. Any 33 are enough for claim_types() to claim them all.
+CREATE OR REPLACE FUNCTION @name@.claimants(relation oid) RETURNS oid[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
+SET enable_seqscan = off AS $$
+DECLARE
+  members CONSTANT oid[] := @name@.family(ARRAY[relation]);
+BEGIN
+  RETURN ARRAY(
+    SELECT member FROM (
+      SELECT relation
+      UNION
+      SELECT inhrelid FROM pg_inherits WHERE inhparent = ANY (members) AND @name@.mine(xmin)
+      OFFSET 0) line (member)
+    WHERE NOT @name@.created_here(member) LIMIT 33);
+END $$;
+
 -- Shows others which types this transaction may have brought into these relations, by an advisory
 -- lock on each pair, which nobody waits for. The server has room for only so many locks, so after 32
 -- pairs it claims a type's group for all its relations. True if it has changed the columns of one
@@ -48,28 +65,34 @@ LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off
 SET enable_seqscan = off AS $$
 DECLARE
   touched CONSTANT oid[] := @name@.touched(relations);
-  known CONSTANT oid[] := ARRAY(
-    SELECT c.oid FROM pg_class c WHERE c.oid = ANY (touched) AND NOT relispartition
-      AND NOT @name@.created_here(c.oid));
+  known boolean := false;
+  relation oid;
+  targets oid[];
   pairs text[] := string_to_array(coalesce(current_setting('@name@.claimed', true), ''), ' ');
   claim record;
 BEGIN
-  FOR claim IN
-    SELECT part, attrelid, part || '/' || attrelid AS pair
-    FROM pg_attribute a, unnest(@name@.parts(atttypid)) part
-    WHERE attrelid = ANY (known) AND attnum > 0 AND NOT attisdropped AND @name@.mine(a.xmin)
-      AND (SELECT typtype FROM pg_type WHERE oid = part) IN ('e', 'c')
+  FOR relation, targets IN
+    SELECT oid, @name@.claimants(oid) FROM pg_class WHERE oid = ANY (touched) AND NOT relispartition
   LOOP
-    PERFORM pg_advisory_xact_lock_shared(hashtext('@name@'), 1);
-    IF cardinality(pairs) >= 32 AND claim.pair <> ALL (pairs) THEN
-      PERFORM pg_try_advisory_xact_lock_shared(@name@.type_group(claim.part)::int, 0);
-    ELSE
-      pairs := array_remove(pairs, claim.pair) || claim.pair;
-      PERFORM pg_try_advisory_xact_lock_shared(claim.part::int, claim.attrelid::int),
-        set_config('@name@.claimed', array_to_string(pairs, ' '), true);
-    END IF;
+    CONTINUE WHEN targets = '{}';
+    known := true;
+    FOR claim IN
+      SELECT part, target, part || '/' || target AS pair FROM (
+        SELECT DISTINCT part FROM pg_attribute a, unnest(@name@.parts(atttypid)) part
+        WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND @name@.mine(a.xmin)
+          AND (SELECT typtype FROM pg_type WHERE oid = part) IN ('e', 'c')) brought, unnest(targets) target
+    LOOP
+      PERFORM pg_advisory_xact_lock_shared(hashtext('@name@'), 1);
+      IF cardinality(pairs) >= 32 AND claim.pair <> ALL (pairs) THEN
+        PERFORM pg_try_advisory_xact_lock_shared(@name@.type_group(claim.part)::int, 0);
+      ELSE
+        pairs := array_remove(pairs, claim.pair) || claim.pair;
+        PERFORM pg_try_advisory_xact_lock_shared(claim.part::int, claim.target::int),
+          set_config('@name@.claimed', array_to_string(pairs, ' '), true);
+      END IF;
+    END LOOP;
   END LOOP;
-  RETURN known <> '{}';
+  RETURN known;
 END $$;
 
 -- The relations that other open transactions have claimed each type for. Any user can take an
