@@ -15,6 +15,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -239,6 +240,16 @@ public final class PostgresServer implements AutoCloseable {
   public void restart() {
     stop();
     resume();
+  }
+
+  /** Restarts with a wall clock that {@link FakeClock} sets through this file. */
+  public void restartOn(Path clock) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("FAKETIME_DISABLE_SHM=1", "NO_FAKE_STAT=1"));
+    FakeClock.environment(clock).forEach((name, value) -> command.add(name + "=" + value));
+    String program = PostgresBinaries.directory().resolve("pg_ctl").toAbsolutePath().toString();
+    command.addAll(List.of(program, "start", "-l", folder.log().toString()));
+    stop();
+    run("/usr/bin/env", command.toArray(String[]::new));
   }
 
   public String log() {

@@ -19,6 +19,9 @@ import java.util.function.Supplier;
  * hangs up. It never writes to its socket, so it does not notice, and it runs until the pipeline's
  * last connection to that server has closed. No read begins without it.
  *
+ * <p>SQL can sleep only until a time on the wall clock, so a clock that is set back stops the loop
+ * for as long. Each nap is a transaction, whose start then lies ahead. Such a loop is replaced.
+ *
  * <p>It is recognised by its role and its name. An advisory lock would not do, as any user can take
  * one.
  */
@@ -28,6 +31,11 @@ public final class Watchdog {
 
   /** The loop outlasts this connection, unless an administrator ends it. */
   private static final long TRUST_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final String LOOPS =
+      " FROM pg_stat_get_activity(NULL) WHERE application_name = '@watchdog@' AND @ours@";
+
+  private static final String OVERSLEEPS = "coalesce(xact_start > clock_timestamp(), false)";
 
   private final Database database;
   private final Names names;
@@ -60,10 +68,20 @@ public final class Watchdog {
     seenNanos = System.nanoTime();
   }
 
+  /** As {@link #ensure}, for one who does not read: it starts no loop where there was none. */
+  public void wake() {
+    if (anyLoop(OVERSLEEPS)) {
+      ensure();
+    }
+  }
+
   private void start() {
     if (isRunning()) {
       return;
     }
+    // One that oversleeps must be gone first: it holds the one place, and outranks a new loop.
+    String end = "SELECT count(pg_terminate_backend(pid, 2000)), pg_stat_clear_snapshot()";
+    database.execute(expand(end + LOOPS + " AND " + OVERSLEEPS));
     try (Database own = connect.get()) {
       own.execute("SET client_connection_check_interval = 0; SET lock_timeout = 0");
       own.wire().sendQuery(expand(LOOP));
@@ -73,17 +91,17 @@ public final class Watchdog {
     }
   }
 
+  private boolean isRunning() {
+    return anyLoop("NOT " + OVERSLEEPS);
+  }
+
   /**
    * A transaction keeps its first view of the connections, unless that is cleared. It would also
    * keep the locks on shared catalogs that the view pg_stat_activity takes.
    */
-  private boolean isRunning() {
+  private boolean anyLoop(String condition) {
     return database.test(
-        expand(
-            """
-            SELECT count(*) > 0, pg_stat_clear_snapshot() FROM pg_stat_get_activity(NULL)
-            WHERE application_name = '@watchdog@' AND @ours@
-            """));
+        expand("SELECT count(*) > 0, pg_stat_clear_snapshot()" + LOOPS + " AND " + condition));
   }
 
   private String expand(String sql) {

@@ -4,19 +4,19 @@ import dev.tidemark.source.StandbyWatch;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.LoadSampler;
 import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.source.postgres.connection.Watchdog;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 
 /**
- * Times a standby's replay against what it has received, on its own clock. The time of the last
- * commit that it replayed would count the network, and the difference between two servers' clocks.
+ * Times a standby's replay against what it has received, on this node's steady clock. The time of
+ * the last commit that it replayed would count the network, and the difference between two servers'
+ * clocks.
  */
 final class ReplayWatch implements StandbyWatch {
   private static final String SQL =
-      """
-      SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint,
-        pg_last_wal_receive_lsn() - '0/0', pg_last_wal_replay_lsn() - '0/0'
-      """;
+      "SELECT pg_last_wal_receive_lsn() - '0/0', pg_last_wal_replay_lsn() - '0/0'";
 
   /** A standby that is further behind than these reach gets no new read, so they are enough. */
   private static final int MOST_SAMPLES = 1000;
@@ -25,18 +25,22 @@ final class ReplayWatch implements StandbyWatch {
 
   private final Database database;
   private final LoadSampler load;
+  private final Watchdog watchdog;
   private final Deque<Sample> unreplayed = new ArrayDeque<>();
 
-  ReplayWatch(Database database, Names names) {
+  ReplayWatch(Database database, Names names, Supplier<Database> connect) {
     this.database = database;
+    watchdog = new Watchdog(database, names, connect);
     load = new LoadSampler(database, names);
   }
 
   @Override
   public long replayLagMicros() {
+    // A reader looks to the watchdog only between its statements.
+    watchdog.wake();
     Sample now =
         database
-            .query(SQL, row -> new Sample(row.getLong(1), row.getLong(2), row.getLong(3)))
+            .query(SQL, row -> new Sample(System.nanoTime() / 1000, row.getLong(1), row.getLong(2)))
             .getFirst();
     if (unreplayed.size() < MOST_SAMPLES) {
       unreplayed.add(now);

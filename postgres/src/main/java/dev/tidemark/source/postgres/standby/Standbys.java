@@ -78,8 +78,8 @@ public final class Standbys {
   public Map<String, Supplier<StandbyWatch>> watches(String owner) {
     Map<String, Supplier<StandbyWatch>> watches = new TreeMap<>();
     for (Standby standby : all) {
-      watches.put(
-          standby.url().address(), () -> new ReplayWatch(open(standby.url(), owner), names));
+      Supplier<Database> connect = () -> open(standby.url(), owner);
+      watches.put(standby.url().address(), () -> new ReplayWatch(connect.get(), names, connect));
     }
     return watches;
   }

@@ -1,6 +1,7 @@
 -- Tidemark's watchdog. It ends Tidemark's own reads when the application waits for them, and stops
 -- by itself once the pipeline's other connections have closed. It calls functions and reads no
--- view or catalog, so that it never queues for a lock itself.
+-- view or catalog, so that it never queues for a lock itself. The wall clock may be set back, so a
+-- time that lies ahead counts as long past.
 DO $$
 DECLARE
   others int;
@@ -10,7 +11,7 @@ DECLARE
   sending text[];
   were_sending text[];
   stuck int[];
-  hurry_until timestamptz := '-infinity';
+  ended_at timestamptz;
   standby bool;
   replayed pg_lsn;
   replayed_at timestamptz;
@@ -22,7 +23,8 @@ BEGIN
     SELECT count(*) FILTER (WHERE application_name <> '@watchdog@'),
       bool_or(application_name = '@watchdog@' AND pid < pg_backend_pid()),
       array_agg(pid) FILTER (WHERE application_name <> '@watchdog@'
-        AND (xact_start < clock_timestamp() - interval '50ms' OR state = 'disabled'))
+        AND (xact_start NOT BETWEEN clock_timestamp() - interval '50ms' AND clock_timestamp()
+             OR state = 'disabled'))
     INTO others, outranked, readers
     FROM pg_stat_get_activity(NULL) WHERE @ours@ AND backend_type = 'client backend';
 
@@ -58,7 +60,8 @@ BEGIN
         SELECT CASE
           WHEN EXISTS (TABLE wanted) THEN (SELECT array_agg(pid) FROM locks
             JOIN wanted USING (database, relation) WHERE granted AND pid = ANY (readers))
-          WHEN clock_timestamp() > replayed_at + interval '350ms' THEN readers END
+          WHEN clock_timestamp() NOT BETWEEN replayed_at AND replayed_at + interval '350ms'
+          THEN readers END
         INTO in_the_way;
       END IF;
     ELSIF readers IS NOT NULL THEN
@@ -104,13 +107,13 @@ BEGIN
       -- A backend that is writing to a frozen reader ignores a cancel.
       PERFORM pg_terminate_backend(pid) FROM unnest(in_the_way) pid;
       -- An index build waits for one snapshot after another, and a scan has many.
-      hurry_until := clock_timestamp() + interval '200ms';
+      ended_at := clock_timestamp();
     END IF;
 
     -- Even a sleep holds a snapshot, which index builds and a standby's replay wait for.
     FOR nap IN 1..CASE WHEN standby THEN 20 ELSE 1 END LOOP
       COMMIT;
-      PERFORM pg_sleep(CASE WHEN clock_timestamp() < hurry_until THEN 0.002
+      PERFORM pg_sleep(CASE WHEN clock_timestamp() BETWEEN ended_at AND ended_at + interval '200ms' THEN 0.002
                             WHEN standby THEN 0.004 ELSE 0.1 END);
     END LOOP;
     COMMIT;
