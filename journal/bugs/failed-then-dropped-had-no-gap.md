@@ -10,6 +10,6 @@
 
 **Turned down.** Reading `events_to` in the client. Every dropped table has one.
 
-**Cost.** A table that still had its events while it was failed gets a short gap from its drop to its retirement.
+**Cost.** None.
 
 **Test.** `ConsumerFactsTest`.

@@ -12,7 +12,7 @@ final class Schemas {
   private final Map<LaneId, Deque<Version>> newestFirst = new HashMap<>();
 
   /** {@code earlySeq} is zero in a record from before 0.5.0. */
-  private record Version(long seq, long earlySeq, boolean readable, Schema schema) {
+  private record Version(long seq, long earlySeq, boolean readable, Schema schema, Schema early) {
     boolean hasBegun(long lastSeq, long pos) {
       return seq <= lastSeq || (seq == lastSeq + 1 && schema.pos() <= pos);
     }
@@ -20,17 +20,7 @@ final class Schemas {
 
   void add(byte[] value) {
     Json json = Json.versioned(value, "a schema");
-    Schema schema =
-        new Schema(
-            json.text("table"),
-            json.text("schema"),
-            json.text("name"),
-            json.number("pos"),
-            json.objects("columns").stream()
-                .map(one ->
-                    new Schema.Column(one.text("name"), one.text("type"), one.flag("nullable")))
-                .toList(),
-            json.list("key", String.class));
+    Schema schema = schema(json, json);
     newestFirst
         .computeIfAbsent(
             new LaneId(schema.table(), (int) json.number("lane")), unused -> new ArrayDeque<>())
@@ -39,7 +29,20 @@ final class Schemas {
                 json.number("seq"),
                 json.has("early_seq") ? json.number("early_seq") : 0,
                 LaneReport.isReadable(json),
-                schema));
+                schema,
+                json.has("early") ? schema(json, json.object("early")) : schema));
+  }
+
+  private static Schema schema(Json json, Json shape) {
+    return new Schema(
+        json.text("table"),
+        json.text("schema"),
+        json.text("name"),
+        json.number("pos"),
+        shape.objects("columns").stream()
+            .map(one -> new Schema.Column(one.text("name"), one.text("type"), one.flag("nullable")))
+            .toList(),
+        shape.list("key", String.class));
   }
 
   /** The schema at a position, for a lane whose last record up to there has this seq. */
@@ -60,7 +63,7 @@ final class Schemas {
                 version.earlySeq > 0
                     ? version.earlySeq <= early.seq()
                     : version.hasBegun(seq, early.pos()))
-        .schema;
+        .early;
   }
 
   /** False if the table had the debezium format at this record. */

@@ -98,6 +98,20 @@ class EventsTest {
   }
 
   @Test
+  void anEarlyEventMayHaveOtherColumnsThanTheTablesTopic() {
+    Table table = script.table("s.t");
+    table.describeEarly("renamed");
+    table.early(1);
+    table.insert(2);
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    assertThat(script.changes)
+        .extracting(change -> change.schema().columns().getFirst().name())
+        .containsExactly("renamed", "n");
+  }
+
+  @Test
   void aFreshCopyIsNoGapAndExcusesNoLostEarlyRecord() {
     Table table = script.table("s.t");
     table.truncate(400_000);

@@ -51,6 +51,16 @@ final class Script {
           Map.of());
     }
 
+    /** The table's topic keeps the column "n". */
+    void describeEarly(String column) {
+      topics.append(
+          new TopicPartition("p.schemas", 0),
+          json(
+              "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'json','key':[],'columns':[{'name':'n','type':'bigint'}],'early':{'key':[],'columns':[{'name':'%s','type':'bigint'}]}}",
+              name, seq + 1, earlySeq + 1, pos, column),
+          Map.of());
+    }
+
     void insert(long value) {
       topics.append(partition, inserted(++seq, value), headers(seq));
     }

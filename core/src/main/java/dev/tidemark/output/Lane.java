@@ -2,6 +2,7 @@ package dev.tidemark.output;
 
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastReport only in the schema record with which a forgotten lane ends
  * @param epoch of the records' positions; zero for the first, which records do not name
  * @param earlySeq only in a schema record: the first early record that it describes
+ * @param earlyShape only in a schema record: that of early records, if it is not the capture's
  */
 public record Lane(
     Capture capture,
@@ -19,9 +21,10 @@ public record Lane(
     long freshSeq,
     @Nullable ShardProgress lastReport,
     int epoch,
-    long earlySeq) {
+    long earlySeq,
+    @Nullable Shape earlyShape) {
   public Lane(Capture capture, int index, long freshSeq, @Nullable ShardProgress lastReport) {
-    this(capture, index, freshSeq, lastReport, 0, 0);
+    this(capture, index, freshSeq, lastReport, 0, 0, null);
   }
 
   public Lane(Capture capture, int index, long freshSeq) {
@@ -33,10 +36,12 @@ public record Lane(
   }
 
   public Lane inEpoch(int present) {
-    return present <= 1 ? this : new Lane(capture, index, freshSeq, lastReport, present, earlySeq);
+    return present <= 1
+        ? this
+        : new Lane(capture, index, freshSeq, lastReport, present, earlySeq, earlyShape);
   }
 
-  public Lane describingEarly(long fromSeq) {
-    return new Lane(capture, index, freshSeq, lastReport, epoch, fromSeq);
+  public Lane describingEarly(long fromSeq, @Nullable Shape shape) {
+    return new Lane(capture, index, freshSeq, lastReport, epoch, fromSeq, shape);
   }
 }

@@ -5,7 +5,7 @@ import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
-import java.util.List;
+import dev.tidemark.model.table.Shape;
 import java.util.Locale;
 import java.util.Optional;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,7 +21,6 @@ public final class SchemaJson {
 
   public static void write(Lane lane, long seq, long pos, RecordSink sink) {
     Capture capture = lane.capture();
-    List<Column> columns = capture.shape().columns();
     ObjectNode json = JsonMapper.shared().createObjectNode();
     json.put("version", VERSION)
         .put("table", capture.name().toString())
@@ -40,21 +39,10 @@ public final class SchemaJson {
     if (lane.freshSeq() > 0) {
       json.put("fresh_seq", lane.freshSeq());
     }
-    ArrayNode described = json.putArray("columns");
-    for (Column column : columns) {
-      ObjectNode one =
-          described
-              .addObject()
-              .put("name", column.name())
-              .put("type", column.type())
-              .put("kind", lowerCase(column.kind()))
-              .put("nullable", column.nullable());
-      if (!column.labels().isEmpty()) {
-        column.labels().forEach(one.putArray("labels")::add);
-      }
+    describe(capture.shape(), json);
+    if (lane.earlyShape() != null) {
+      describe(lane.earlyShape(), json.putObject("early"));
     }
-    ArrayNode key = json.putArray("key");
-    capture.shape().key().forEach(column -> key.add(columns.get(column).name()));
     if (lane.lastReport() != null) {
       json.set(LAST_REPORT, JsonMapper.shared().readTree(ProgressJson.encode(lane.lastReport())));
     }
@@ -69,6 +57,24 @@ public final class SchemaJson {
         .readTree(value.toArray())
         .optional(LAST_REPORT)
         .map(report -> ProgressJson.decode(JsonMapper.shared().writeValueAsBytes(report)));
+  }
+
+  private static void describe(Shape shape, ObjectNode json) {
+    ArrayNode described = json.putArray("columns");
+    for (Column column : shape.columns()) {
+      ObjectNode one =
+          described
+              .addObject()
+              .put("name", column.name())
+              .put("type", column.type())
+              .put("kind", lowerCase(column.kind()))
+              .put("nullable", column.nullable());
+      if (!column.labels().isEmpty()) {
+        column.labels().forEach(one.putArray("labels")::add);
+      }
+    }
+    ArrayNode key = json.putArray("key");
+    shape.key().forEach(column -> key.add(shape.columns().get(column).name()));
   }
 
   private static String lowerCase(Enum<?> value) {

@@ -22,7 +22,7 @@ class OrderingHeadersIT extends OnOneBroker {
   void recordsCarryTheirEpochAndEarlyOnesTheirPlace() {
     Lane lane = lane("orders", Format.JSON).inEpoch(2);
     try (ShardLog log = pipeline.openShard(0, "a")) {
-      log.output().schema(lane.describingEarly(1), 1, 40);
+      log.output().schema(lane.describingEarly(1, null), 1, 40);
       log.output().change(lane, insert(1, 40, image("7")), RecordFlags.LAST);
       log.output().early(lane, insert(1, 40, image("8")).following(1));
       commit(pipeline, log, 40, Samples.live(lane.capture(), 1));

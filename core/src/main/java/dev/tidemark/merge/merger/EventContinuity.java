@@ -32,10 +32,14 @@ final class EventContinuity {
   private @Nullable Gap gap;
   private boolean gapIsUnreported;
 
+  /** Whether no table is known to have had the name since it stopped, so that nothing is missed. */
+  private boolean vacant;
+
   EventContinuity(LaneState.Saved saved) {
     phase = !saved.following() ? Phase.STOPPED : saved.joining() ? Phase.JOINING : Phase.STEADY;
     eventsTo = saved.followedToPos();
     gap = saved.gap();
+    vacant = saved.vacant();
   }
 
   /** Whether the relation's changes belong to this table. */
@@ -65,6 +69,23 @@ final class EventContinuity {
   void stop(long pos) {
     eventsTo = phase == Phase.STEADY ? pos : Math.min(eventsTo, pos);
     phase = Phase.STOPPED;
+    vacant = false;
+  }
+
+  /** As {@link #stop}, because the table has left its name or is no longer wanted. */
+  void vacate(long pos) {
+    boolean missesNothing = vacant || phase == Phase.STEADY;
+    stop(pos);
+    vacant = missesNothing;
+  }
+
+  /** Some table may have had the name after all. */
+  void doubtVacancy() {
+    vacant = false;
+  }
+
+  boolean isVacant() {
+    return vacant;
   }
 
   void resume(long pos) {
@@ -76,7 +97,7 @@ final class EventContinuity {
 
   /** The lane ends at {@code pos}, so no later start will announce what it has missed. */
   void abandon(long pos) {
-    if (eventsTo < pos - 1) {
+    if (!vacant && eventsTo < pos - 1) {
       announce(eventsTo, pos);
     }
   }

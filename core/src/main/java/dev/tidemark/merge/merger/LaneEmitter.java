@@ -5,6 +5,7 @@ import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.RecordFlags;
@@ -122,8 +123,13 @@ final class LaneEmitter {
 
   /** A consumer must be able to find the schema of any record that it gets. */
   void schema(Lane lane) {
+    schema(lane, null);
+  }
+
+  /** As above, where early records have another shape than those of the table's topic. */
+  void schema(Lane lane, @Nullable Shape early) {
     shard.output.withhold();
-    shard.output.schema(lane.describingEarly(earlySeq + 1), seq + 1, shard.pos());
+    shard.output.schema(lane.describingEarly(earlySeq + 1, early), seq + 1, shard.pos());
   }
 
   /**

@@ -107,6 +107,25 @@ final class LaneLifecycle {
     }
   }
 
+  /** Every lane hears of DDL first, also one that has failed or follows another relation. */
+  static void overhear(LaneState lane, Entry.Altered altered) {
+    if (altered.now() instanceof Description.Dropped
+        && lane.isWritten()
+        && lane.capture().shape().relation() == altered.relation()
+        && lane.capture().settings().keepOnDrop()
+        && !lane.canTruncate()
+        && (lane.isFollowing() || hasStoppedUnderItsName(lane))) {
+      // Otherwise a table that took the name would be repaired against these rows.
+      lane.abandonOutput();
+    }
+    lane.unwatch(altered.relation());
+  }
+
+  private static boolean hasStoppedUnderItsName(LaneState lane) {
+    return (lane.state() == TableState.FAILED || lane.state() == TableState.PENDING)
+        && !lane.isVacant();
+  }
+
   static void altered(LaneState lane, Entry.Altered altered) {
     switch (altered.now()) {
       case Description.Usable(Shape shape)
@@ -124,17 +143,14 @@ final class LaneLifecycle {
       }
       case Description.Usable _, Description.Refused _ -> {
         invalidate(lane);
-        lane.unfollow();
+        lane.vacate();
       }
       case Description.Dropped _ -> {
         if (!lane.capture().settings().keepOnDrop()) {
           lane.tryToEmpty();
-        } else if (lane.isWritten() && !lane.canTruncate()) {
-          // Otherwise a table that took the name would be repaired against these rows.
-          lane.abandonOutput();
         }
         lane.freeze();
-        lane.unfollow();
+        lane.vacate();
       }
     }
   }
@@ -158,9 +174,9 @@ final class LaneLifecycle {
       Tombstones.revive(lane, created.namesake());
     }
     if (lane.isFollowing()) {
-      lane.unfollow();
       lane.freeze();
     }
+    lane.unfollow();
     if (!lane.isWritten() && lane.copy() == null && !lane.awaitsOperator()) {
       lane.followCreated(created.capture(), !created.late());
       lane.emitter.schema(lane.lane());
@@ -200,7 +216,7 @@ final class LaneLifecycle {
               || Codecs.changesKeys(old, next);
       if (outdated && sameRows && lane.follows(start.relation()) && lane.next() == null) {
         // While the old records are deleted one by one, changes go on as early events.
-        lane.setNext(next.shape());
+        goOnEarlyIn(lane, next.shape());
       }
       if (outdated && (hadRows || lane.canTruncate()) && !empty(lane)) {
         return;
@@ -225,7 +241,7 @@ final class LaneLifecycle {
       return;
     }
     lane.agreeOnWritten(retire.written());
-    lane.unfollow();
+    lane.vacate();
     if (!retire.dropped() || LaneRestarter.isKeptThroughALoss(lane) || empty(lane)) {
       lane.move(Transition.RETIRE);
     }
@@ -255,16 +271,25 @@ final class LaneLifecycle {
       lane.freeze();
     }
     // With no rows in the old shape, the new one can serve early changes until the next start.
+    boolean hadNext = lane.next() != null;
     lane.clearNext();
     if (!sameRows && lane.isWritten()) {
-      lane.setNext(shape);
-    } else if (!shape.equals(old.shape())) {
+      goOnEarlyIn(lane, shape);
+    } else if (hadNext || !shape.equals(old.shape())) {
       List<Integer> chunkColumns = lane.copy() == null ? List.of() : old.chunkColumns();
       lane.setCapture(new Capture(shape, lane.placement, old.settings(), chunkColumns));
-      if (!shape.columns().equals(old.shape().columns())) {
+      if (hadNext
+          || !shape.columns().equals(old.shape().columns())
+          || !shape.key().equals(old.shape().key())) {
         lane.emitter.schema(lane.lane());
       }
     }
+  }
+
+  /** The table's topic keeps the old shape for as long as it has rows of it. */
+  private static void goOnEarlyIn(LaneState lane, Shape shape) {
+    lane.setNext(shape);
+    lane.emitter.schema(lane.lane(), shape);
   }
 
   /** Whether bounds chosen under the old shape may cut the table differently now. */
@@ -297,7 +322,7 @@ final class LaneLifecycle {
       Capture old = lane.capture();
       lane.dropCopy();
       lane.setCapture(new Capture(old.shape(), lane.placement, old.settings(), List.of()));
-      if (lane.next() == null) {
+      if (lane.next() == null && lane.isFollowing()) {
         lane.unfollow();
       }
       lane.beginCopy(LaneCopy.Mode.RETRACT, 0, lane.emitter.save().digest().rows());

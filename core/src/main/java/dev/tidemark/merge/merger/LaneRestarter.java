@@ -1,6 +1,7 @@
 package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -29,8 +30,10 @@ final class LaneRestarter {
   /**
    * Empties a damaged lane where its format allows; else the next repair settles it. Rows that no
    * copy may bring back stay until {@link #resume}.
+   *
+   * @param isNew whether it is damaged only as it may have been started within an earlier loss
    */
-  static void heal(LaneState lane) {
+  static void heal(LaneState lane, boolean isNew) {
     boolean lost = lane.damage() == LaneState.Damage.LOST;
     if (lane.isKnown() && lane.refusedMillis == 0) {
       if (keepsRows(lane)) {
@@ -44,12 +47,25 @@ final class LaneRestarter {
         // Even an empty table needs the record, as only a truncate may move seq or pos like this.
         lane.owesTruncate = false;
         lane.forceTruncate();
+        // Such a table most likely has no records. If it has, a fresh copy deletes their keys.
+        if (isNew
+            && !lane.canTruncate()
+            && (lane.hasInheritedRows() || !lane.capture().shape().key().isEmpty())) {
+          abandon(lane);
+        }
       }
     } else if (!lane.isKnown() && lane.emitter.save().seq() > 0) {
       // It goes on from a tombstone, whose records have positions of the earlier history.
       lane.owesTruncate |= !lost;
     }
     lane.healed();
+  }
+
+  /** Any records under its name are a namesake's, so its start needs no operator. */
+  static void createdAfterALoss(LaneState lane, Mark.Created created) {
+    if (!created.capture().settings().format().hasTruncate()) {
+      lane.abandonOutput();
+    }
   }
 
   /**

@@ -62,7 +62,8 @@ final class LaneState {
       long refusedMillis,
       long freshSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean vacant) {
 
     static Saved of(Placement placement) {
       return new Saved(
@@ -88,7 +89,8 @@ final class LaneState {
           0,
           0,
           false,
-          null);
+          null,
+          false);
     }
   }
 
@@ -192,11 +194,16 @@ final class LaneState {
     return following.isJoining();
   }
 
+  boolean isVacant() {
+    return following.isVacant();
+  }
+
   boolean isFollowing() {
     return following.isActive();
   }
 
   void watch(long relation) {
+    following.doubtVacancy();
     if (watch == null || watch.relation() != relation) {
       watch = new Watch(relation, shard.pos());
     }
@@ -204,6 +211,9 @@ final class LaneState {
 
   /** The log says that this relation's definition has changed. */
   void unwatch(long relation) {
+    if (hasCapture() && capture().shape().relation() == relation) {
+      following.doubtVacancy();
+    }
     if (watch != null && watch.relation() == relation) {
       watch = null;
     }
@@ -258,6 +268,13 @@ final class LaneState {
   /** From the present transaction on, changes have no events. */
   void unfollow() {
     unfollowAbove(shard.pos() - 1);
+  }
+
+  /** As {@link #unfollow}, for a table that has left its name or is no longer wanted. */
+  void vacate() {
+    shard.followingChanged |= following.isActive();
+    following.vacate(shard.pos() - 1);
+    next = null;
   }
 
   void unfollowAbove(long pos) {
@@ -332,7 +349,8 @@ final class LaneState {
         refusedMillis,
         freshSeq,
         owesTruncate,
-        debts.equals(Debts.NONE) ? null : debts);
+        debts.equals(Debts.NONE) ? null : debts,
+        following.isVacant());
   }
 
   LaneProgress report() {
@@ -406,7 +424,7 @@ final class LaneState {
 
   /** What was emitted stays as it is. A complete copy keeps its generation; all else ends it. */
   void move(Transition transition) {
-    if (transition == Transition.RETIRE && state == TableState.FAILED) {
+    if (transition == Transition.RETIRE && state != TableState.RETIRED) {
       following.abandon(shard.pos());
     }
     state = transition.from(state);

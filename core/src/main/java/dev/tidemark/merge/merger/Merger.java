@@ -141,7 +141,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Entry.Marked marked -> mark(marked.mark());
       case Entry.Truncate truncate -> apply(truncate.relation(), LaneLifecycle::truncate);
       case Entry.Altered altered -> {
-        lanes.all().forEach(lane -> lane.unwatch(altered.relation()));
+        lanes.all().forEach(lane -> LaneLifecycle.overhear(lane, altered));
         apply(altered.relation(), lane -> LaneLifecycle.altered(lane, altered));
       }
     }
@@ -355,9 +355,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       stagingFloor.saw(high.stagedFor(shard.index), shard.pos());
     }
     boolean wasKnown = lane.isKnown();
-    if (orphaned && !wasKnown && mark instanceof Mark.Created) {
+    if (orphaned && !wasKnown && mark instanceof Mark.Created created) {
       // The lost journal may have held an earlier start of this table, so its early records could
       // repeat seqs that were already sent. The mark is ignored, and its start will announce a gap.
+      LaneRestarter.createdAfterALoss(lane, created);
       return;
     }
     apply(lane, same -> LaneLifecycle.mark(same, mark));
@@ -454,6 +455,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   }
 
   private void heal() {
+    boolean newcomers = hasDamagedNewcomer;
     damaged = false;
     hasDamagedNewcomer = false;
     for (LaneState lane : lanes.all()) {
@@ -462,7 +464,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       } else if (lane.damage() != LaneState.Damage.NONE) {
         touch(lane);
         replayable &= lane.damage() != LaneState.Damage.LOST;
-        LaneRestarter.heal(lane);
+        LaneRestarter.heal(lane, newcomers);
         eventful = true;
         reshaped = true;
       }

@@ -101,6 +101,7 @@ public record MergerState(
         0,
         0,
         false,
-        null);
+        null,
+        false);
   }
 }

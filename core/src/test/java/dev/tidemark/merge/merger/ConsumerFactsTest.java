@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.RollCall;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
@@ -35,6 +43,7 @@ class ConsumerFactsTest implements Output {
 
   private final List<String> told = new ArrayList<>();
   private Merger merger;
+  private Lane described;
   private long pos = 100;
 
   @BeforeEach
@@ -123,6 +132,101 @@ class ConsumerFactsTest implements Output {
     assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
   }
 
+  @Test
+  void norIsAPlainRename() {
+    commit(renamedTo("aside"));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
+  }
+
+  @Test
+  void aTableThatIsRenamedThereAndBackAndThenDroppedAnnouncesItsGap() {
+    commit(renamedTo("aside"));
+    commit(renamedTo(CAPTURE.name().table()));
+    insert();
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(101, 106));
+  }
+
+  @Test
+  void soDoesANamesakeThatIsDroppedBeforeItsStart() {
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    mark(new Mark.Watch(CAPTURE.placement(), RELATION + 1));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap())
+        .isEqualTo(new LaneProgress.Gap(101, 104));
+  }
+
+  @Test
+  void aNewKeyGetsASchema() {
+    Shape old = CAPTURE.shape();
+    List<Integer> key = old.key().isEmpty() ? List.of(0) : List.of();
+    commit(altered(new Shape(old.name(), RELATION, old.layout(), old.columns(), key, List.of())));
+
+    assertThat(told).containsExactly("schema from early 1", "schema from early 1");
+  }
+
+  @Test
+  void earlyRecordsHaveTheirOwnSchemaWhileTheTopicKeepsAnOlderOne() {
+    Settings debezium = new Settings(Format.DEBEZIUM, false, false, false, false);
+    Shape old = CAPTURE.shape();
+    mark(
+        new Mark.Start(
+            new Capture(old, CAPTURE.placement(), debezium, List.of()), 0, pos, false, 0, 0));
+    goLive();
+    Column renamed =
+        new Column("renamed", "text", Column.Kind.TEXT, Column.Order.NONE, true, List.of());
+    told.clear();
+    commit(altered(new Shape(old.name(), RELATION, 9, List.of(renamed), List.of(), List.of())));
+
+    assertThat(told).containsExactly("schema from early 1");
+    assertThat(described.capture().shape().columns()).isEqualTo(old.columns());
+    assertThat(described.earlyShape().columns()).containsExactly(renamed);
+  }
+
+  @Test
+  void aFailedDebeziumTableThatIsDroppedKeepsItsRowsFromItsNamesake() {
+    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    Capture kept = new Capture(CAPTURE.shape(), CAPTURE.placement(), keep, List.of());
+    mark(new Mark.Start(kept, 0, pos, false, 0, 0));
+    goLive();
+    insert();
+    commit(
+        new Entry.Altered(
+            1, RELATION, new Description.Refused(CAPTURE.name(), "no identity"), false));
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    mark(new Mark.Start(kept, 0, pos, false, 0, 0));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
+  }
+
+  /** Call directly after the start. The read finds no row. */
+  private void goLive() {
+    long generation = pos;
+    mark(new Mark.Heartbeat(new Token(pos + 2, List.of()), generation));
+    mark(new Mark.Low(CAPTURE.placement(), generation, 1, Range.ALL));
+    Token token = new Token(pos + 1, List.of());
+    List<Staged> rows = List.of(Staged.NOTHING);
+    mark(
+        new Mark.High(
+            CAPTURE.placement(), generation, 1, token, Chunk.of(Range.ALL), rows, false, true));
+  }
+
+  private static Entry renamedTo(String table) {
+    Shape old = CAPTURE.shape();
+    TableName name = new TableName(old.name().schema(), table);
+    return altered(new Shape(name, RELATION, old.layout(), old.columns(), old.key(), List.of()));
+  }
+
+  private static Entry altered(Shape shape) {
+    return new Entry.Altered(1, RELATION, new Description.Usable(shape), false);
+  }
+
   private void insert() {
     Slice row = Samples.image("1");
     commit(new Entry.Row(1, RELATION, CAPTURE.shape().layout(), null, row));
@@ -156,6 +260,7 @@ class ConsumerFactsTest implements Output {
 
   @Override
   public void schema(Lane lane, long seq, long at) {
+    described = lane;
     told.add("schema from early " + lane.earlySeq());
   }
 }

@@ -4,10 +4,14 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static dev.tidemark.merge.shard.ScriptedTable.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
+import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,6 +125,22 @@ class KeptRowsTest {
     table.goLive();
 
     assertThat(table.values()).containsExactly("kept", "truncate");
+  }
+
+  @Test
+  @KnownIssue("a namesake deletes a debezium table's kept rows if the drop lies in a gap")
+  void aDropInAGapKeepsADebeziumTablesRowsFromItsNamesake() {
+    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    Shape old = table.capture.shape();
+    table.capture = capture(PLACEMENT, keep, old.columns(), List.of());
+    table.goLive();
+    shard.insert("kept");
+    shard.cursor = Cursor.after(shard.cursor.pos() + 10);
+    Shape namesake = new Shape(old.name(), 2, 1, old.columns(), List.of(), List.of());
+    table.start(new Capture(namesake, PLACEMENT, keep, List.of()), true);
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
   }
 
   private void goLiveKeepingRows() {

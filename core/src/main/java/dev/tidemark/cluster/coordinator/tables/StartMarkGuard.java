@@ -13,6 +13,7 @@ import dev.tidemark.source.Session;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +54,13 @@ final class StartMarkGuard {
               : placed.stream().anyMatch(table -> hasStarted(table, progress))
                   ? Set.of()
                   : placed.stream().map(Placement::table).collect(Collectors.toSet());
+      onTime = new HashSet<>(onTime);
+    }
+    // A table that is forgotten has no lanes, so its namesake would pass for the first of its name.
+    for (Placement table : placed) {
+      if (onTime.contains(table.table()) && hasStarted(table, progress)) {
+        onTime.remove(table.table());
+      }
     }
   }
 

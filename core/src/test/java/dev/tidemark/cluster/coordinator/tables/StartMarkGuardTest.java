@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** DDL comes between a table's first description and the watch on it. */
 class StartMarkGuardTest {
   private final FakeWorld world = new FakeWorld();
+  private final StartMarkGuard guard = new StartMarkGuard(world);
   private final TableName name = world.create("t", 1);
   private final Shape now = ((Description.Usable) world.capture(List.of(name)).getFirst()).shape();
 
@@ -42,6 +43,17 @@ class StartMarkGuardTest {
     assertThat(((Mark.Start) confirm(now.relation(), now.key(), 5)).late()).isTrue();
   }
 
+  @Test
+  void theNamesakeOfAFirstTableIsLate() {
+    guard.listed(List.of(name), List.of(), world);
+    Mark.Start first = (Mark.Start) confirm(now.relation(), now.key());
+    world.mark(List.of(new Mark.Retire(first.placement(), 0, false, true).encode()));
+    world.merge();
+    guard.listed(List.of(), List.of(first.placement()), world);
+
+    assertThat(((Mark.Start) confirm(now.relation(), now.key())).late()).isTrue();
+  }
+
   private @Nullable Mark confirm(long relation, List<Integer> key) {
     return confirm(relation, key, 0);
   }
@@ -53,7 +65,6 @@ class StartMarkGuardTest {
     Mark start =
         new Mark.Start(
             new Capture(described, placement, settings, List.of()), 1, basis, false, 0, 0);
-    StartMarkGuard guard = new StartMarkGuard(world);
     guard.listed(List.of(name), List.of(), world);
     return guard.confirm(List.of(new Decision(placement, start, 0))).getFirst().mark();
   }
