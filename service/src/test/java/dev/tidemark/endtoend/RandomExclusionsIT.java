@@ -144,14 +144,17 @@ class RandomExclusionsIT {
   private void migrate(boolean movesTables) {
     for (int left = 1 + random.nextInt(5); left > 0; left--) {
       Table table = pick(tables.stream().filter(one -> !unseen.contains(one)).toList());
+      List<String> secret = List.copyOf(table.secret);
       if (movesTables && table.partitions == 0 && random.nextInt(3) == 0) {
         move(table);
       } else {
         alter(table);
       }
-      if (table.partitions > 0 && random.nextBoolean()) {
+      // A new relation matters most while no config has a secret column's name.
+      boolean copies = !table.secret.equals(secret) || random.nextInt(4) == 0;
+      if (copies && table.partitions > 0) {
         addPartition(table);
-      } else if (table.partitions == 0 && movesTables && random.nextInt(4) == 0) {
+      } else if (copies && movesTables) {
         swapForCopy(table);
       }
       tables.forEach(this::write);
