@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the reports have said of one lane.
  *
+ * @param layout a hash of its columns, or zero if it has none so far
  * @param sincePos the position of the first report with these seqs
  * @param stateSincePos the position of the first report since which it has had this state without a
  *     break
@@ -21,6 +22,7 @@ record LaneReport(
     List<Integer> shards,
     TablePosition.State state,
     long generation,
+    long layout,
     long seq,
     long earlySeq,
     long firstSeq,
@@ -45,6 +47,7 @@ record LaneReport(
         lane.list("shards", Long.class).stream().map(Long::intValue).toList(),
         state,
         generation,
+        lane.has("layout") ? lane.number("layout") : 0,
         seq,
         earlySeq,
         lane.number("first_seq"),
@@ -73,6 +76,7 @@ record LaneReport(
         later.shards,
         later.state,
         later.generation,
+        later.layout,
         later.seq,
         later.earlySeq,
         later.firstSeq,

@@ -11,8 +11,12 @@ import java.util.function.Predicate;
 final class Schemas {
   private final Map<LaneId, Deque<Version>> newestFirst = new HashMap<>();
 
-  /** {@code earlySeq} is zero in a record from before 0.5.0. */
-  private record Version(long seq, long earlySeq, boolean readable, Schema schema, Schema early) {
+  /** Each lane's reported layout when the topic's end was last confirmed for its sake. */
+  private final Map<LaneId, Long> confirmed = new HashMap<>();
+
+  /** {@code earlySeq} and {@code layout} are zero in a record from before 0.5.0. */
+  private record Version(
+      long seq, long earlySeq, long layout, boolean readable, Schema schema, Schema early) {
     boolean hasBegun(long lastSeq, long pos) {
       return seq <= lastSeq || (seq == lastSeq + 1 && schema.pos() <= pos);
     }
@@ -28,6 +32,7 @@ final class Schemas {
             new Version(
                 json.number("seq"),
                 json.has("early_seq") ? json.number("early_seq") : 0,
+                json.has("layout") ? json.number("layout") : 0,
                 LaneReport.isReadable(json),
                 schema,
                 json.has("early") ? schema(json, json.object("early")) : schema));
@@ -43,6 +48,20 @@ final class Schemas {
             .map(one -> new Schema.Column(one.text("name"), one.text("type"), one.flag("nullable")))
             .toList(),
         shape.list("key", String.class));
+  }
+
+  /** Whether a record that describes the lane up to this position may not have been fetched. */
+  boolean mayLack(LaneReport lane, long pos) {
+    return lane.layout() != 0
+        && lane.layout() != confirmed.getOrDefault(lane.id(), 0L)
+        && newest(lane.id(), any -> true)
+            .map(last -> last.layout != lane.layout() && last.hasBegun(lane.seq(), pos))
+            .orElse(true);
+  }
+
+  /** All records up to an end that is beyond doubt will be fetched. */
+  void confirm(LaneReport lane) {
+    confirmed.put(lane.id(), lane.layout());
   }
 
   /** The schema at a position, for a lane whose last record up to there has this seq. */

@@ -67,6 +67,10 @@ public final class Subscription implements AutoCloseable {
   private boolean announced;
   private int idleFetches;
   private @Nullable Round round;
+
+  /** The round's target, until the schemas have been compared with its reports. */
+  private @Nullable Target undescribed;
+
   private @Nullable SubscriptionException failure;
 
   /** {@code kafka} holds {@code bootstrap.servers}, and any other settings for Kafka's clients. */
@@ -192,6 +196,10 @@ public final class Subscription implements AutoCloseable {
     if (round == null && hasReports()) {
       progress.target().ifPresent(this::offer);
     }
+    if (undescribed != null && hasAwaited()) {
+      confirmSchemas(undescribed);
+      undescribed = null;
+    }
     if (round == null || !hasAwaited()) {
       return Optional.empty();
     }
@@ -202,6 +210,18 @@ public final class Subscription implements AutoCloseable {
       announced = true;
     }
     return cut;
+  }
+
+  /** A deposed broker's end of the schemas topic would leave changes with their former columns. */
+  private void confirmSchemas(Target target) {
+    List<LaneReport> doubted =
+        target.laneReports().stream()
+            .filter(lane -> schemas.mayLack(lane, target.place().pos()))
+            .toList();
+    if (!doubted.isEmpty()) {
+      awaited = topics.confirmedEnds(awaited.keySet());
+      doubted.forEach(schemas::confirm);
+    }
   }
 
   /** A topic that is made again during a round may never reach the end that it had. */
@@ -229,6 +249,7 @@ public final class Subscription implements AutoCloseable {
     awaited.keySet().retainAll(described);
     owing.forEach(feed -> feed.endsAt(ends.get(feed.partition)));
     round = new Round(target, selection, feeds, owing);
+    undescribed = target;
     reached = target.place();
   }
 

@@ -33,6 +33,7 @@ final class Script {
     long earlySeq;
     long firstSeq = 1;
     long gapPos;
+    private int layout;
     private Runnable held = () -> {};
     String padding = "";
 
@@ -43,11 +44,12 @@ final class Script {
     }
 
     void describe(String column, String format) {
+      layout = column.hashCode();
       topics.append(
           new TopicPartition("p.schemas", 0),
           json(
-              "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
-              name, seq + 1, earlySeq + 1, pos, format, column),
+              "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','layout':%d,'key':[],'columns':[{'name':'%s','type':'bigint'}]}",
+              name, seq + 1, earlySeq + 1, pos, format, layout, column),
           Map.of());
     }
 
@@ -125,8 +127,8 @@ final class Script {
 
     private String report() {
       return json(
-          "{'table':'%s','lane':0,'topic':'%s','partition':0,'shards':[0],'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
-          name, partition.topic(), state, firstSeq, seq, firstSeq, earlySeq, gapPos);
+          "{'table':'%s','lane':0,'topic':'%s','partition':0,'shards':[0],'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d},'layout':%d}",
+          name, partition.topic(), state, firstSeq, seq, firstSeq, earlySeq, gapPos, layout);
     }
   }
 

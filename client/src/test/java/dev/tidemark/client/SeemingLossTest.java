@@ -8,6 +8,7 @@ import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** What looks like a loss, and must not stop a consumer. */
@@ -28,6 +29,26 @@ class SeemingLossTest {
     script.topics.stalled.clear();
     script.drain();
     assertThat(script.values()).containsExactly(1L);
+  }
+
+  @Test
+  void norDoesItsEndOfTheSchemasGiveAChangeItsFormerColumns() {
+    TopicPartition schemas = new TopicPartition("p.schemas", 0);
+    Table table = script.table("s.t");
+    script.report();
+    script.open(wanted());
+    script.drain();
+    script.topics.staleEnds.put(schemas, script.topics.end(schemas));
+    script.topics.stalled.add(schemas);
+    table.describe("renamed", "json");
+    table.insert(1);
+    script.report();
+    script.drain();
+    script.topics.stalled.clear();
+    script.drain();
+    assertThat(script.changes)
+        .extracting(change -> change.schema().columns().getFirst().name())
+        .containsExactly("renamed");
   }
 
   @Test
