@@ -245,6 +245,8 @@ final class LaneState {
         || (state == TableState.RETIRED
             && capture().shape().relation() != capture.shape().relation())) {
       fingerprint = null;
+    } else if (fingerprint != null) {
+      fingerprint = fingerprint.acrossAGap();
     }
     dropCopy();
     setCapture(capture);

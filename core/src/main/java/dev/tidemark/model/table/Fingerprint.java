@@ -18,6 +18,8 @@ import java.util.Set;
  * @param fields one for each column of its {@link Shape}
  * @param facts hashes of other things that rows depend on. New ones do no harm.
  * @param labels those of every enum that the columns use
+ * @param logging changes whenever the table's changes may have stayed out of the log; zero if that
+ *     does not matter. Up to 0.4.0 this was one of the facts.
  */
 public record Fingerprint(
     long relation,
@@ -25,7 +27,8 @@ public record Fingerprint(
     long overflowFile,
     List<Field> fields,
     List<Long> facts,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Label> labels) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Label> labels,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long logging) {
   public Fingerprint {
     fields = new PackedFields(fields);
     labels = Objects.requireNonNullElse(labels, List.of());
@@ -33,7 +36,7 @@ public record Fingerprint(
 
   public Fingerprint(
       long relation, long file, long overflowFile, List<Field> fields, List<Long> facts) {
-    this(relation, file, overflowFile, fields, facts, List.of());
+    this(relation, file, overflowFile, fields, facts, List.of(), 0);
   }
 
   /**
@@ -69,9 +72,15 @@ public record Fingerprint(
     }
   }
 
+  /** For comparing across a stretch in which changes are known to have stayed out of the log. */
+  public Fingerprint acrossAGap() {
+    return new Fingerprint(relation, file, overflowFile, fields, facts, labels, 0);
+  }
+
   /** Whether rows that no logged change has touched are sure to read as they did then. */
   public boolean continues(Fingerprint older) {
     if (relation != older.relation
+        || (older.logging != 0 && logging != older.logging)
         || fields.size() < older.fields.size()
         || !keepsFactsAndLabels(older)) {
       return false;
@@ -92,6 +101,7 @@ public record Fingerprint(
 
   private boolean keepsFactsAndLabels(Fingerprint older) {
     Set<Long> known = new HashSet<>(facts);
+    known.add(logging);
     Map<Long, Label> byIdentity = new HashMap<>();
     for (Label label : labels) {
       known.add(label.version);

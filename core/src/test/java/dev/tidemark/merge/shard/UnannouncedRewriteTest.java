@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class UnannouncedRewriteTest {
   private ScriptedShard shard;
   private ScriptedTable table;
+  private long publishing = 1;
 
   @BeforeEach
   void takeAShard(@TempDir Path spills) {
@@ -63,6 +64,16 @@ class UnannouncedRewriteTest {
   }
 
   @Test
+  void itStillStopsIfItIsThenPublishedAgainUnannounced() {
+    restartAfter(true, 1);
+
+    publishing++;
+    fingerprint(1);
+
+    assertThat(shard.lane().error()).contains("on_schema_change");
+  }
+
+  @Test
   void anyOtherTableIsRepaired() {
     restartAfter(false, 2);
 
@@ -96,6 +107,7 @@ class UnannouncedRewriteTest {
     shard.insert("old");
     fingerprint(1);
     shard.mark(new Mark.Refuse(PLACEMENT, Long.MAX_VALUE, "no identity", true));
+    publishing++;
   }
 
   private void fingerprint(long file) {
@@ -104,7 +116,7 @@ class UnannouncedRewriteTest {
 
   private void fingerprint(long relation, long file) {
     var column = new Fingerprint.Field(1, file, false);
-    var now = new Fingerprint(relation, file, 0, List.of(column), List.of());
+    var now = new Fingerprint(relation, file, 0, List.of(column), List.of(), List.of(), publishing);
     shard.mark(new Mark.Heartbeat(table.token, 0, List.of(now)));
     shard.settle();
   }

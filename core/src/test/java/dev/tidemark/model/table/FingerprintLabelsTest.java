@@ -36,6 +36,6 @@ class FingerprintLabelsTest {
   }
 
   private static Fingerprint with(Label... labels) {
-    return new Fingerprint(7, 8, 9, List.of(), List.of(3L), List.of(labels));
+    return new Fingerprint(7, 8, 9, List.of(), List.of(3L), List.of(labels), 0);
   }
 }

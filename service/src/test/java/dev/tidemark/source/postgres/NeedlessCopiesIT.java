@@ -2,6 +2,7 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder.Altered;
@@ -131,6 +132,55 @@ class NeedlessCopiesIT {
     assertThat(now.continues(earlier)).isTrue();
     database.execute("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'");
     assertThat(database.session().fingerprints(relations).getFirst().continues(earlier)).isFalse();
+  }
+
+  @Test
+  void aTableThatIsPublishedAgainContinuesOnlyAcrossAGap() {
+    database.execute(TABLES);
+    List<Long> relations = List.of(database.capture("t").relation());
+    Fingerprint before = database.session().fingerprints(relations).getFirst();
+    String fact =
+        database.query(
+            "SELECT hashtextextended(concat('logged f0', ARRAY[oid]), 0) FROM pg_publication_rel");
+    Fingerprint earlier =
+        new Fingerprint(
+            before.relation(),
+            before.file(),
+            before.overflowFile(),
+            before.fields(),
+            List.of(Long.valueOf(fact)));
+    assertThat(before.continues(earlier)).as("as 0.4.0 took it").isTrue();
+
+    database.execute("ALTER TABLE t REPLICA IDENTITY DEFAULT");
+    database.capture("t");
+
+    Fingerprint now = database.session().fingerprints(relations).getFirst();
+    assertThat(now.continues(before.acrossAGap())).isTrue();
+    assertThat(now.continues(before)).isFalse();
+    assertThat(now.continues(earlier)).isFalse();
+  }
+
+  @Test
+  @KnownIssue("a fingerprint cannot tell a detached table that has moved from a converted one")
+  void aPartitionThatIsDetachedAndMovedContinues() {
+    database.execute(TABLES, "ALTER TABLE whole ATTACH PARTITION t DEFAULT", "VACUUM FULL t");
+    List<Long> relations = List.of(database.capture("t").relation());
+    Fingerprint before = database.session().fingerprints(relations).getFirst();
+
+    database.execute("ALTER TABLE whole DETACH PARTITION t", "VACUUM FULL t");
+
+    assertThat(database.session().fingerprints(relations).getFirst().continues(before)).isTrue();
+  }
+
+  @Test
+  @KnownIssue("the rewrite that checks a domain's nulls cannot be told from one that fills them")
+  void anEmptyColumnOfACheckedDomainChangesNoRow() {
+    database.execute(TABLES, "CREATE DOMAIN positive AS int CHECK (VALUE > 0)");
+    Shape shape = database.capture("t");
+
+    database.execute("ALTER TABLE t ADD n positive");
+
+    assertThat(database.alterations(shape)).noneMatch(Altered::imagesChanged);
   }
 
   /** Just below the wrap, the first transactions' ids seem to lie a little way ahead. */

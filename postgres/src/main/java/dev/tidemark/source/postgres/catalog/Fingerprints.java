@@ -38,11 +38,6 @@ public record Fingerprints(Database database, Names names, SourceOptions options
                 AND attrelid = (SELECT typrelid FROM pg_type WHERE oid = type) ORDER BY attnum))
             FROM unnest(u.types) type
             UNION ALL
-            SELECT concat('logged ', c.relreplident, a.virtual, ARRAY(
-              SELECT oid FROM pg_publication_rel WHERE prrelid = c.oid
-                AND prpubid::bigint = ANY (ARRAY(
-                  SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}')))))
-            UNION ALL
             SELECT concat('unlogged ', unnest(a.unlogged))
             UNION ALL
             SELECT concat('key ', ARRAY(
@@ -51,7 +46,12 @@ public record Fingerprints(Database database, Names names, SourceOptions options
           ) facts (fact) ORDER BY 1), a.unlimited, ARRAY(
           SELECT ARRAY[hashtextextended(concat(oid, ' ', enumlabel), 0),
             hashtextextended(concat('label ', oid, ' ', xmin), 0), hashfloat4(enumsortorder)]
-          FROM pg_enum WHERE enumtypid = ANY (u.types) ORDER BY oid), a.numbers
+          FROM pg_enum WHERE enumtypid = ANY (u.types) ORDER BY oid), a.numbers,
+        hashtextextended(concat('logged ', c.relreplident, a.virtual, ARRAY(
+          SELECT oid FROM pg_publication_rel WHERE prrelid = c.oid
+            AND prpubid::bigint = ANY (ARRAY(
+              SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}'))))),
+          0) AS logging
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         SELECT coalesce(array_agg(attname::text) FILTER (WHERE logged), '{}') AS names,
           coalesce(array_agg(attnum::int) FILTER (WHERE logged), '{}') AS numbers,
@@ -122,6 +122,6 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             .map(Long[].class::cast)
             .map(label -> new Fingerprint.Label(label[0], label[1], label[2]))
             .toList();
-    return new Fingerprint(relation, row.getLong(4), row.getLong(5), fields, facts, labels);
+    return new Fingerprint(relation, row.getLong(4), row.getLong(5), fields, facts, labels, row.getLong("logging"));
   }
 }
