@@ -1,11 +1,14 @@
-# The set-up script can halt a subscription that fills a captured table (open)
+# The set-up script could halt a subscription that fills a captured table
 
-**Found by** an outside tester, as a lead. The test below reproduces it.
+**Found by** an outside tester, as a lead.
 
-**Seen.** The captured database subscribes to another. A table has no primary key, and an index as its replica identity. After the script, the subscription fails at the next update.
+**Seen.** The captured database subscribed to another. A table had no primary key, and an index as its replica identity. After the script, the subscription failed at the next update.
+The same held for a table whose primary key had other columns than that index.
 
-**Cause.** With `REPLICA IDENTITY FULL` and no primary key, a subscriber needs the whole old row, and the publisher sends only the index's columns.
+**Cause.** With `REPLICA IDENTITY FULL`, a subscriber needs the primary key or else the whole old row, and the publisher sends only the index's columns.
 
-**Not tried yet.** The script could leave such a table alone, as it does one that a publication clashes with. It cannot see the publisher's identity, so it would also refuse tables that are fine.
+**Fix.** The script and the trigger for new partitions leave such a table alone. `check` and `status` say why, and what to do.
 
-**Test.** `OtherPublicationsIT.aSubscriptionThatFillsACapturedTableGoesOn`, expected to fail.
+**Cost.** The publisher's identity cannot be seen, so a table whose publisher sends whole rows is left alone too, until someone sets `REPLICA IDENTITY FULL` on it.
+
+**Test.** `OtherPublicationsIT.aSubscriptionThatFillsACapturedTableGoesOn`.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -131,13 +132,17 @@ class OtherPublicationsIT {
         .doesNotThrowAnyException();
   }
 
-  @Test
-  @KnownIssue("the script takes from a subscriber's table the index by which changes find rows")
-  void aSubscriptionThatFillsACapturedTableGoesOn() {
+  @ParameterizedTest
+  @CsvSource({
+    "false, SELECT 1",
+    "false, ALTER TABLE fed ADD PRIMARY KEY (other)",
+    "true, ALTER TABLE fed ADD PRIMARY KEY (id)"
+  })
+  void aSubscriptionThatFillsACapturedTableGoesOn(boolean captured, String key) {
     try (TestDatabase publisher = new TestDatabase(SERVER)) {
       String table =
           """
-          CREATE TABLE fed (id int NOT NULL UNIQUE, n int); INSERT INTO fed VALUES (1, 0);
+          CREATE TABLE fed (id int NOT NULL UNIQUE, n int, other int); INSERT INTO fed VALUES (1, 0, 2);
           ALTER TABLE fed REPLICA IDENTITY USING INDEX fed_id_key
           """;
       publisher.execute(
@@ -146,18 +151,25 @@ class OtherPublicationsIT {
           "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
       database.execute(
           table,
+          key,
           """
           CREATE SUBSCRIPTION feed CONNECTION '%s' PUBLICATION feed
           WITH (create_slot = false, copy_data = false, disable_on_error = true)
           """
               .formatted(SERVER.url(publisher.name)));
       administrator.setUp();
+      String asked = Names.of(database.name).sql("SELECT @name@.capturable('fed'::regclass)");
+      boolean capturable = "t".equals(database.query(asked));
+      Description description = capture("fed");
 
       publisher.execute("UPDATE fed SET n = 1");
       database.await("n = 1 OR NOT subenabled FROM fed, pg_subscription");
       database.execute("DROP SUBSCRIPTION feed");
 
       assertThat(database.query("SELECT n FROM fed")).isEqualTo("1");
+      assertThat(description instanceof Description.Usable).isEqualTo(captured);
+      assertThat(description.toString().contains("filled by a subscription")).isNotEqualTo(captured);
+      assertThat(capturable).isEqualTo(captured);
     }
   }
 

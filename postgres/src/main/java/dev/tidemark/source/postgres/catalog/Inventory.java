@@ -93,6 +93,7 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
             PUBLISHED + " AS published",
             OTHER_OWNER + " AS owners",
             ConflictingPublication.sql(database) + " AS clash",
+            Subscriptions.NEED_INDEX + " AS subscribed",
             "ARRAY(SELECT relid::oid::text FROM pg_partition_ancestors(c.oid)) AS line, c.oid",
             ExclusionLookup.PARENTS
                 + " AS parents"
@@ -143,10 +144,13 @@ public record Inventory(List<InventoriedTable> tables, SourceOptions options, St
   }
 
   /**
-   * For a row with {@link #OTHER_OWNER} as "owners" and a {@link ConflictingPublication} as
-   * "clash".
+   * For a row with {@link #OTHER_OWNER} as "owners", a {@link ConflictingPublication} as "clash"
+   * and {@link Subscriptions#NEED_INDEX} as "subscribed".
    */
   public static Optional<Problem> outsider(TableName name, ResultSet row) throws SQLException {
+    if (row.getBoolean("subscribed")) {
+      return Optional.of(Subscriptions.problem(name));
+    }
     Optional<Problem> clash =
         ConflictingPublication.parse(row.getString("clash")).map(found -> found.problem(name));
     if (clash.isPresent() || row.getArray("owners") == null) {

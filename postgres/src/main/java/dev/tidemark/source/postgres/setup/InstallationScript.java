@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.tidemark.source.postgres.catalog.ConflictingPublication;
 import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.Subscriptions;
 import dev.tidemark.source.postgres.catalog.TypeParts;
 import dev.tidemark.source.postgres.connection.Names;
 import java.io.IOException;
@@ -74,6 +75,7 @@ final class InstallationScript {
             .replace(
                 "@first_clash_version@", Integer.toString(ConflictingPublication.FIRST_VERSION))
             .replace("@parts_of_whole@", TypeParts.of("whole"))
+            .replace("@needed_by_subscription@", Subscriptions.NEED_INDEX)
             .replace("@odd_money@", Inventory.ODD_MONEY)
             .replace("@naming_columns@", Inventory.NAMING_COLUMNS);
     return installation

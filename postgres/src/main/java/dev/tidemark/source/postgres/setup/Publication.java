@@ -8,6 +8,7 @@ import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.ExclusionLookup;
 import dev.tidemark.source.postgres.catalog.Inventory;
+import dev.tidemark.source.postgres.catalog.Subscriptions;
 import dev.tidemark.source.postgres.connection.Database;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -48,7 +49,8 @@ public record Publication(Database database, Installation installation, SourceOp
     String sql =
         """
         SELECT definition, %s, row_security_active(c.oid), %s AS owners, %s AS withheld,
-          CASE WHEN NOT (definition ->> 'published')::boolean THEN @name@.clash(c.oid) END AS clash
+          CASE WHEN NOT (definition ->> 'published')::boolean THEN @name@.clash(c.oid) END AS clash,
+          %s AS subscribed
         FROM unnest(?::bigint[]) WITH ORDINALITY wanted (oid, place)
         JOIN pg_class c ON c.oid = wanted.oid::oid, @name@.describe(c.oid) definition
         WHERE definition IS NOT NULL ORDER BY place
@@ -57,7 +59,7 @@ public record Publication(Database database, Installation installation, SourceOp
         installation
             .names()
             .sql(sql)
-            .formatted(Inventory.READABLE, Inventory.OTHER_OWNER, Inventory.WITHHELD_COLUMNS),
+            .formatted(Inventory.READABLE, Inventory.OTHER_OWNER, Inventory.WITHHELD_COLUMNS, Subscriptions.NEED_INDEX),
         this::describe,
         installation.names().object(),
         array(relations(tables)));

@@ -35,7 +35,8 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN @name@.loggable(relation) AND @name@.clash(relation) IS NULL
     AND (SELECT pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
-         FROM pg_class WHERE oid = relation);
+           AND NOT @needed_by_subscription@
+         FROM pg_class c WHERE c.oid = relation);
 END $$;
 
 -- False if row-level security could hide rows from Tidemark's role.
