@@ -168,7 +168,8 @@ class OtherPublicationsIT {
 
       assertThat(database.query("SELECT n FROM fed")).isEqualTo("1");
       assertThat(description instanceof Description.Usable).isEqualTo(captured);
-      assertThat(description.toString().contains("filled by a subscription")).isNotEqualTo(captured);
+      assertThat(description.toString().contains("filled by a subscription"))
+          .isNotEqualTo(captured);
       assertThat(capturable).isEqualTo(captured);
     }
   }

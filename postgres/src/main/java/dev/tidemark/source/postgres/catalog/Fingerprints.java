@@ -122,6 +122,7 @@ public record Fingerprints(Database database, Names names, SourceOptions options
             .map(Long[].class::cast)
             .map(label -> new Fingerprint.Label(label[0], label[1], label[2]))
             .toList();
-    return new Fingerprint(relation, row.getLong(4), row.getLong(5), fields, facts, labels, row.getLong("logging"));
+    return new Fingerprint(
+        relation, row.getLong(4), row.getLong(5), fields, facts, labels, row.getLong("logging"));
   }
 }

@@ -59,7 +59,11 @@ public record Publication(Database database, Installation installation, SourceOp
         installation
             .names()
             .sql(sql)
-            .formatted(Inventory.READABLE, Inventory.OTHER_OWNER, Inventory.WITHHELD_COLUMNS, Subscriptions.NEED_INDEX),
+            .formatted(
+                Inventory.READABLE,
+                Inventory.OTHER_OWNER,
+                Inventory.WITHHELD_COLUMNS,
+                Subscriptions.NEED_INDEX),
         this::describe,
         installation.names().object(),
         array(relations(tables)));
