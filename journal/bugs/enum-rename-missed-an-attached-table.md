@@ -9,6 +9,7 @@ The topic kept the old label, and a later delete removed a row that consumers ne
 
 **Fix.** A transaction also claims the type for each table that it has attached below the altered one.
 
-**Cost.** One more look at the family of an altered table. Attached tables count towards the 32 claims, beyond which a rename may copy too many tables again.
+**Cost.** One more look at the family of an altered table. Making and attaching 600 partitions in one transaction took 10.9 s, against 10.1 s without it (one run).
+Attached tables count towards the 32 claims, beyond which a rename may copy too many tables again.
 
 **Test.** `OverlappingDdlIT.aTypeThatJoinsThroughANewParentIsNotMissed` and `aRowTypeThatIsChangedThroughANewParentIsNotMissed`.
