@@ -10,6 +10,8 @@
 
 **Turned down.** A record with the new columns and a `seq` that is never reached. Consumers that take the highest `seq` for the present schema, as the checker does, would be stuck with it.
 
+The tester's script knows no such field, so it passes only as a copy that reads it.
+
 **Cost.** A consumer that does not know the field is as wrong as before.
 
 **Test.** `ConsumerFactsTest`, and `EventsTest.anEarlyEventMayHaveOtherColumnsThanTheTablesTopic`.

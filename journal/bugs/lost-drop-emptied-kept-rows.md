@@ -9,6 +9,10 @@ table and had given its id to another, so the coordinator took it for renamed.
 
 **Fix.** Such a lane takes its counts from its last report, and puts the `truncate` off until it is started again. A lane that owes that `truncate` keeps its rows when it is retired.
 
-**Cost.** A table that was renamed within the lost stretch keeps its rows under the old name too. The retired lane's report can lack the records of the last 200 ms before the loss.
+**What the fix broke.** An outside tester of the fix saw a later namesake's `truncate` reuse a `seq`, as the tombstone came from a report that was behind the topic. In a shard that has had a loss, a new table now gets its `truncate` only after the jump.
+
+**Still open.** The retired lane's report can lack the records of the last 200 ms before the loss. Only reading the topic back could count them. The fix stays, as losing the rows was worse.
+
+**Cost.** A table that was renamed within the lost stretch keeps its rows under the old name too.
 
 **Test.** `KeptRowsTest`.

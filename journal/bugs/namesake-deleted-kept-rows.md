@@ -4,10 +4,12 @@
 
 **Cause.** Only a lane that was following its table heard of the drop, and so stopped counting the kept rows. A failed one did not, and the next table of its name was repaired against them.
 
-**Fix.** A failed or pending lane hears of its table's drop too.
+**Tried and failed.** Passing the drop on to failed lanes. It passed a scripted test but not the tester's script, as a table that has lost its identity is not published, and its drop is not logged.
 
-**Still open.** If the drop lies in a gap, nothing tells it from a swap or a restore, after which a repair is right.
+**Fix.** The start mark says whether the lane's relation is gone, and a failed or retired lane then stops counting its kept rows.
 
-**Cost.** None.
+**Still open.** If the drop lies in a gap, nothing tells it from a swap whose old table was dropped, after which a repair is right.
+
+**Cost.** Such a swap of a failed table gives a fresh copy, and no repair.
 
 **Test.** `ConsumerFactsTest.aFailedDebeziumTableThatIsDroppedKeepsItsRowsFromItsNamesake`, and `KeptRowsTest` for what is open.

@@ -107,25 +107,6 @@ final class LaneLifecycle {
     }
   }
 
-  /** Every lane hears of DDL first, also one that has failed or follows another relation. */
-  static void overhear(LaneState lane, Entry.Altered altered) {
-    if (altered.now() instanceof Description.Dropped
-        && lane.isWritten()
-        && lane.capture().shape().relation() == altered.relation()
-        && lane.capture().settings().keepOnDrop()
-        && !lane.canTruncate()
-        && (lane.isFollowing() || hasStoppedUnderItsName(lane))) {
-      // Otherwise a table that took the name would be repaired against these rows.
-      lane.abandonOutput();
-    }
-    lane.unwatch(altered.relation());
-  }
-
-  private static boolean hasStoppedUnderItsName(LaneState lane) {
-    return (lane.state() == TableState.FAILED || lane.state() == TableState.PENDING)
-        && !lane.isVacant();
-  }
-
   static void altered(LaneState lane, Entry.Altered altered) {
     switch (altered.now()) {
       case Description.Usable(Shape shape)
@@ -149,6 +130,7 @@ final class LaneLifecycle {
         if (!lane.capture().settings().keepOnDrop()) {
           lane.tryToEmpty();
         }
+        leaveKeptRows(lane);
         lane.freeze();
         lane.vacate();
       }
@@ -191,6 +173,11 @@ final class LaneLifecycle {
       return;
     }
     LaneRestarter.resume(lane);
+    // A table that had failed or was left out may not have been logged when it was dropped.
+    if (start.replacesDropped()
+        && (lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED)) {
+      leaveKeptRows(lane);
+    }
     Capture next = start.capture();
     // A truncate is needed in every lane if any has rows. Without truncates, only a lane with rows
     // of its own has any to delete. So this lane's own answer is kept.
@@ -222,7 +209,8 @@ final class LaneLifecycle {
         return;
       }
     }
-    boolean inherited = lane.hasInheritedRows();
+    // After a loss, a table that is new to the shard gets its truncate only once seq has jumped.
+    boolean inherited = lane.hasInheritedRows() && (lane.isKnown() || !lane.shard.orphaned);
     lane.follow(next, !start.late());
     lane.useApproval();
     lane.emitter.schema(lane.lane());
@@ -233,6 +221,13 @@ final class LaneLifecycle {
         lane.isWritten() ? LaneCopy.Mode.REPAIR : LaneCopy.Mode.FRESH,
         start.estimatedBytes(),
         start.estimatedRows());
+  }
+
+  /** Otherwise a table that took the name would be repaired against these rows. */
+  private static void leaveKeptRows(LaneState lane) {
+    if (lane.isWritten() && lane.capture().settings().keepOnDrop() && !lane.canTruncate()) {
+      lane.abandonOutput();
+    }
   }
 
   private static void retire(LaneState lane, Mark.Retire retire) {

@@ -194,10 +194,6 @@ final class LaneState {
     return following.isJoining();
   }
 
-  boolean isVacant() {
-    return following.isVacant();
-  }
-
   boolean isFollowing() {
     return following.isActive();
   }

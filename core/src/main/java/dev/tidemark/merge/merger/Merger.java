@@ -41,7 +41,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   private final RollCalls rollCalls = new RollCalls();
   private final TableEvents events;
   private @Nullable Entry merging;
-  private boolean orphaned;
   private long changes;
   private boolean damaged = true;
   private boolean hasDamagedNewcomer;
@@ -71,7 +70,6 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     lanes = new Lanes(shard, state.lanes());
     events = new TableEvents(shard);
     changes = state.changes();
-    orphaned = state.orphaned();
   }
 
   /** While replaying what was committed before, lost data is noted, and answered afterwards. */
@@ -141,7 +139,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Entry.Marked marked -> mark(marked.mark());
       case Entry.Truncate truncate -> apply(truncate.relation(), LaneLifecycle::truncate);
       case Entry.Altered altered -> {
-        lanes.all().forEach(lane -> LaneLifecycle.overhear(lane, altered));
+        lanes.all().forEach(lane -> lane.unwatch(altered.relation()));
         apply(altered.relation(), lane -> LaneLifecycle.altered(lane, altered));
       }
     }
@@ -203,7 +201,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         lanes.all().size(), "Kafka has lost part of the journal", "truncated and copied again");
     events.mute(replaying);
     shard.epoch = epoch;
-    orphaned = true;
+    shard.orphaned = true;
     replayable = false;
     // A record that is held back may have been sent once with other flags, so it is dropped.
     Output output = shard.output;
@@ -239,7 +237,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.resumed = false;
     replayable = true;
     List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
-    return shard.state(changes, orphaned, saved);
+    return shard.state(changes, saved);
   }
 
   public ShardProgress report(long pos, boolean full) {
@@ -355,14 +353,14 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       stagingFloor.saw(high.stagedFor(shard.index), shard.pos());
     }
     boolean wasKnown = lane.isKnown();
-    if (orphaned && !wasKnown && mark instanceof Mark.Created created) {
+    if (shard.orphaned && !wasKnown && mark instanceof Mark.Created created) {
       // The lost journal may have held an earlier start of this table, so its early records could
       // repeat seqs that were already sent. The mark is ignored, and its start will announce a gap.
       LaneRestarter.createdAfterALoss(lane, created);
       return;
     }
     apply(lane, same -> LaneLifecycle.mark(same, mark));
-    if (orphaned && !wasKnown && lane.isKnown()) {
+    if (shard.orphaned && !wasKnown && lane.isKnown()) {
       lane.interrupt(0, LaneState.Damage.LOST);
       damaged = true;
       hasDamagedNewcomer = true;

@@ -32,6 +32,9 @@ final class ShardContext {
   int epoch;
   boolean paused;
 
+  /** As in {@link MergerState}. */
+  boolean orphaned;
+
   /** Where the last commit before this run ended. A replay is behind it. */
   long committedPos;
 
@@ -80,9 +83,10 @@ final class ShardContext {
     epoch = state.epoch();
     unnamedEpoch = state.unnamedEpoch();
     paused = state.paused();
+    orphaned = state.orphaned();
   }
 
-  MergerState state(long changes, boolean orphaned, List<LaneState.Saved> lanes) {
+  MergerState state(long changes, List<LaneState.Saved> lanes) {
     return new MergerState(
         epoch, unnamedEpoch, transaction, changes, emitted, paused, orphaned, lanes);
   }

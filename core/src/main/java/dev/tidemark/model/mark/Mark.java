@@ -87,6 +87,7 @@ public sealed interface Mark {
    * @param describedAfter the relation had this name, and was being logged, at some time after this
    *     position. Zero if the mark holds without a {@link Watch}, as those of 0.3.0 did.
    * @param late whether the pipeline was running without this table
+   * @param replacesDropped whether the relation that the lanes last had is gone, in this history
    */
   record Start(
       Capture capture,
@@ -96,14 +97,24 @@ public sealed interface Mark {
       long estimatedBytes,
       long estimatedRows,
       long describedAfter,
-      boolean late)
+      boolean late,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean replacesDropped)
       implements ForTable {
     public Start(Capture capture, int epoch, long basis, boolean written, long bytes, long rows) {
-      this(capture, epoch, basis, written, bytes, rows, 0, false);
+      this(capture, epoch, basis, written, bytes, rows, 0, false, false);
     }
 
     public Start confirmed(long pos, boolean isLate) {
-      return new Start(capture, epoch, basis, written, estimatedBytes, estimatedRows, pos, isLate);
+      return new Start(
+          capture,
+          epoch,
+          basis,
+          written,
+          estimatedBytes,
+          estimatedRows,
+          pos,
+          isLate,
+          replacesDropped);
     }
 
     public long relation() {

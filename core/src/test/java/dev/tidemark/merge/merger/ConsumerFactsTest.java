@@ -199,8 +199,7 @@ class ConsumerFactsTest implements Output {
     commit(
         new Entry.Altered(
             1, RELATION, new Description.Refused(CAPTURE.name(), "no identity"), false));
-    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
-    mark(new Mark.Start(kept, 0, pos, false, 0, 0));
+    mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true));
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
   }

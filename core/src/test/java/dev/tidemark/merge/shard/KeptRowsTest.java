@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.Tombstone;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,6 +127,42 @@ class KeptRowsTest {
     table.goLive();
 
     assertThat(table.values()).containsExactly("kept", "truncate");
+  }
+
+  @Test
+  void aNamesakeUsesNoSeqThatTheLastReportHadMissed() {
+    loseTheDropAfterAnUnreportedRow();
+    Tombstone dead = Tombstone.of(PLACEMENT, List.of(1L)).raised(0, shard.lane().seq(), 0, true);
+    shard.mark(new Mark.Forget(dead));
+    shard.mark(new Mark.Revive(dead));
+    table.start(table.capture, false);
+    shard.settle();
+    table.goLive();
+
+    assertThat(table.values()).containsExactly("kept", "unreported", "truncate");
+    assertThat(shard.committed).map(Sent::seq).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownIssue("a kept table whose drop is lost with Kafka's state can be reported short")
+  void theLastReportOfSuchATableAddsUp() {
+    loseTheDropAfterAnUnreportedRow();
+
+    assertThat(shard.lane().digest().rows()).isEqualTo(2);
+  }
+
+  private void loseTheDropAfterAnUnreportedRow() {
+    goLiveKeepingRows();
+    table.heartbeat();
+    shard.hurry();
+    shard.insert("unreported");
+    shard.hurry();
+    shard.drop();
+    shard.loseJournal();
+    shard.takeOver();
+    table.heartbeat();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
+    shard.settle();
   }
 
   @Test

@@ -28,6 +28,7 @@ final class MarkChooser {
 
   private final Config config;
   private final LongPredicate routed;
+  private final LongPredicate exists;
   private final Map<TableName, Integer> auditedLayouts = new HashMap<>();
   private final Map<TableName, List<Long>> suspicions = new HashMap<>();
   private final Map<TableName, Long> retryMillis = new HashMap<>();
@@ -37,8 +38,12 @@ final class MarkChooser {
    */
   record Decision(Placement placement, @Nullable Mark mark, long restMillis) {}
 
-  /** {@code routed} tells whether a relation's rows reach the journal. */
-  MarkChooser(Config config, LongPredicate routed) {
+  /**
+   * {@code routed} tells whether a relation's rows reach the journal, and {@code exists} whether
+   * the source lists it.
+   */
+  MarkChooser(Config config, LongPredicate routed, LongPredicate exists) {
+    this.exists = exists;
     this.routed = routed;
     this.config = config;
   }
@@ -117,9 +122,17 @@ final class MarkChooser {
             table.basis(),
             PendingTable.written(table.lanes()),
             table.listing().bytes(),
-            table.listing().rows());
+            table.listing().rows(),
+            0,
+            false,
+            table.lanes().stream().anyMatch(lane -> isDropped(lane.relation())));
     auditedLayouts.put(table.name(), shape.layout());
     return new Decision(table.placement(), start, restMillis(table));
+  }
+
+  /** An id of a former history has no route, and says nothing by its absence. */
+  private boolean isDropped(long relation) {
+    return relation != 0 && routed.test(relation) && !exists.test(relation);
   }
 
   /**

@@ -48,6 +48,7 @@ public final class TableReconciler implements AutoCloseable {
   private final DroppedTableCleaner droppedTableCleaner;
   private final boolean forgetsDroppedTables;
   private final Map<TableName, Listing> included = new TreeMap<>();
+  private Set<Long> existing = Set.of();
   private Set<Long> releasedRelations = Set.of();
   private ExclusionGuard exclusions;
   private boolean exclusionsAgreed;
@@ -69,7 +70,8 @@ public final class TableReconciler implements AutoCloseable {
     this.topics = topics;
     placements = new Placements(catalog, shards);
     cooldowns = new Cooldowns(progress);
-    markChooser = new MarkChooser(config, placements::isRouted);
+    markChooser =
+        new MarkChooser(config, placements::isRouted, relation -> existing.contains(relation));
     fingerprintScanner = new FingerprintScanner(session);
     starts = new StartMarkGuard(session);
     decisionWriter =
@@ -116,6 +118,7 @@ public final class TableReconciler implements AutoCloseable {
     // list, a placed table that is not in the list must be gone.
     placements.refresh();
     List<Listing> listed = session.list();
+    existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
     exclusions = ExclusionGuard.among(config, listed);
     for (Listing table : listed) {
       if (config.includes(table.name())) {
@@ -125,7 +128,7 @@ public final class TableReconciler implements AutoCloseable {
     boolean firstTables = placements.isNew();
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
     placements.place(included.values(), config, exclusions.trusts(firstTables), this::mayHaveKey);
-    retire(listed, nowMillis);
+    retire(nowMillis);
     releaseRenamed(listed);
     hear(inOrder(pendingTables()), betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
@@ -175,7 +178,7 @@ public final class TableReconciler implements AutoCloseable {
     return pendingTables;
   }
 
-  private void retire(List<Listing> listed, long nowMillis) {
+  private void retire(long nowMillis) {
     List<Decision> decisions = new ArrayList<>();
     List<TableName> released = new ArrayList<>();
     for (Placement placement : placements.all()) {
@@ -190,7 +193,7 @@ public final class TableReconciler implements AutoCloseable {
                   placement,
                   PendingTable.basis(lanes),
                   PendingTable.written(lanes),
-                  dropped && !keepsRows(lanes, listed));
+                  dropped && !keepsRows(lanes));
           decisions.add(new Decision(placement, mark, LIST_MILLIS));
           if (!dropped) {
             released.add(name);
@@ -225,10 +228,10 @@ public final class TableReconciler implements AutoCloseable {
   }
 
   /** A table that was only renamed emits its rows again under the new name, so it keeps none. */
-  private static boolean keepsRows(List<LaneProgress> lanes, List<Listing> listed) {
+  private boolean keepsRows(List<LaneProgress> lanes) {
     return lanes.stream()
         .filter(LaneProgress::keepsOnDrop)
-        .anyMatch(lane -> listed.stream().noneMatch(table -> table.relation() == lane.relation()));
+        .anyMatch(lane -> !existing.contains(lane.relation()));
   }
 
   /** Describes one batch while Kafka creates the topics of the batches before it. */

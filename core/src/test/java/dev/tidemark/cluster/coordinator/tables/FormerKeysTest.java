@@ -52,7 +52,7 @@ class FormerKeysTest {
     RequiredAction need =
         RequiredAction.of(listing, lanes, CONFIG.settings(capture.name(), List.of(), lanes));
     PendingTable table = new PendingTable(listing, capture.placement(), lanes, need);
-    MarkChooser chooser = new MarkChooser(CONFIG, _ -> true);
+    MarkChooser chooser = new MarkChooser(CONFIG, _ -> true, _ -> true);
     Description description = new Description.Usable(capture.shape());
     ExclusionGuard exclusions = ExclusionGuard.among(CONFIG, List.of(listing));
     // A difference counts at the second look.

@@ -121,10 +121,14 @@ class TableReconcilerTest {
     TableName name = world.create("t", 1);
     Capture capture = only(Mark.Start.class).capture();
     world.lanes.put(name, List.of(FakeWorld.lane(capture, 0, TableState.PENDING, 77)));
-    assertThat(only(Mark.Start.class).basis()).isEqualTo(77);
+    Mark.Start again = only(Mark.Start.class);
+    assertThat(again.basis()).isEqualTo(77);
+    assertThat(again.replacesDropped()).isFalse();
 
     world.create("t", 1);
-    Capture replaced = only(Mark.Start.class).capture();
+    Mark.Start namesake = only(Mark.Start.class);
+    assertThat(namesake.replacesDropped()).isTrue();
+    Capture replaced = namesake.capture();
     assertThat(replaced.shape().relation()).isNotEqualTo(capture.shape().relation());
     assertThat(replaced.placement()).isEqualTo(capture.placement());
   }
