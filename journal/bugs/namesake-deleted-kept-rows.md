@@ -6,7 +6,7 @@
 
 **Tried and failed.** Passing the drop on to failed lanes. It passed a scripted test but not the tester's script, as a table that has lost its identity is not published, and its drop is not logged.
 
-**Fix.** The start mark says whether the lane's relation is gone, and a failed or retired lane then stops counting its kept rows.
+**Fix.** The start mark says whether the lane's relation is gone, and a failed or retired lane then stops counting its kept rows. A table that is replaced between the coordinator's list and its description waits for the next list; without that, the script failed in one run of two.
 
 **Still open.** If the drop lies in a gap, nothing tells it from a swap whose old table was dropped, after which a repair is right.
 

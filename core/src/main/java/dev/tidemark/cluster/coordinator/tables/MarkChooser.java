@@ -89,6 +89,10 @@ final class MarkChooser {
   }
 
   private Decision accept(PendingTable table, Shape shape, int epoch) {
+    if (shape.relation() != table.listing().relation()) {
+      // It was replaced after the list was made, and only the next list says what became of it.
+      return new Decision(table.placement(), null, 0);
+    }
     Settings settings = config.settings(table.name(), table.listing().parents(), table.lanes());
     // The start has the rows deleted under their former keys, and then copied under new ones.
     boolean rekeys = settings.hasFormerKeys() && DebeziumCodec.hadSharedKeys(shape);

@@ -53,6 +53,9 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   int layout = 1;
   boolean upgraded;
 
+  /** Runs once. */
+  Runnable afterListing = () -> {};
+
   /** Whether the first shard's report lists every lane. Otherwise no shard has one. */
   boolean reports;
 
@@ -128,7 +131,10 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public List<Listing> list() {
-    return List.copyOf(tables.values());
+    List<Listing> listed = List.copyOf(tables.values());
+    afterListing.run();
+    afterListing = () -> {};
+    return listed;
   }
 
   @Override

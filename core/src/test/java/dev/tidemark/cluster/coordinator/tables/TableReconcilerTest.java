@@ -134,6 +134,16 @@ class TableReconcilerTest {
   }
 
   @Test
+  void aTableThatIsReplacedJustAfterTheListStillCountsAsDropped() {
+    TableName name = world.create("t", 1);
+    Capture capture = only(Mark.Start.class).capture();
+    world.lanes.put(name, List.of(FakeWorld.lane(capture, 0, TableState.PENDING, 77)));
+    world.afterListing = () -> world.create("t", 1);
+
+    assertThat(only(Mark.Start.class).replacesDropped()).isTrue();
+  }
+
+  @Test
   void aFailureThatWaitsForTheOperatorIsLeftAlone() {
     TableName name = world.create("t", 1);
     Capture capture = only(Mark.Start.class).capture();
