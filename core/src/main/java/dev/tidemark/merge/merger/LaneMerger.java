@@ -36,7 +36,9 @@ final class LaneMerger {
       // The change has no event of its own, so consumers are told of a gap.
       lane.unfollow();
       throw RecordLimit.exceeded();
-    } else if (RawCharacters.occurIn(row.before()) || RawCharacters.occurIn(row.after())) {
+    } else if (lane.shard.journalIsCurrent
+        && (RawCharacters.occurIn(row.before()) || RawCharacters.occurIn(row.after()))) {
+      // An earlier release emitted such values, and a replay of its journal must do the same.
       lane.unfollow();
       throw RawCharacters.found();
     } else if (next != null) {
@@ -203,8 +205,8 @@ final class LaneMerger {
                 "the log deletes a row that the copy did not find, so some write was not logged in full; run tidemark resnapshot, and report this if it happens again");
           }
           RecordLimit.check(lane.capture(), segment);
-          if (lane.debts.abandonedSeq() == 0) {
-            // Else these rows are in the topic already, and the table could never start afresh.
+          if (lane.shard.journalIsCurrent && lane.debts.abandonedSeq() == 0) {
+            // Abandoned rows are in the topic already, and the table could never start afresh.
             RawCharacters.check(segment);
           }
           if (copy.restating()) {

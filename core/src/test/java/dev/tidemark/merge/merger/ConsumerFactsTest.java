@@ -114,6 +114,19 @@ class ConsumerFactsTest implements Output {
         .contains("\"epoch\":3,\"unnamed_epoch\":2");
   }
 
+  /** A replay that gave other records would pass for a loss in Kafka. */
+  @Test
+  void aValueThatIsNoUtf8GivesItsRecordInTheJournalOfAnEarlierRelease() {
+    goLive();
+    merger.setJournalIsCurrent(false);
+    Slice raw = Slice.of(new byte[] {2, (byte) 0xC3});
+    commit(new Entry.Row(1, RELATION, CAPTURE.shape().layout(), null, raw));
+    insert();
+
+    assertThat(told).contains("record 1 in epoch 0");
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.LIVE);
+  }
+
   @Test
   void aTableThatIsDroppedWhileItHasFailedAnnouncesItsGap() {
     commit(
