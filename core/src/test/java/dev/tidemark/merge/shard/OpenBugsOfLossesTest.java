@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,61 @@ class OpenBugsOfLossesTest {
     shard.settle();
 
     assertThat(shard.committed).map(Sent::seq).isSorted();
+  }
+
+  @Test
+  @KnownIssue("a late mark of a lost chunk has the chunks of the next copy trimmed")
+  void lostStagingCostsOneTruncateAtMost() {
+    shard.trimsStaging = true;
+    table.beginRead();
+    Staged first = shard.stage("a", Map.of("a", 1L));
+    Staged late = shard.stage("b", Map.of("b", 1L));
+    shard.loseStaging();
+    table.offer(first, false);
+    shard.settle();
+    table.offer(late, false);
+
+    table.beginRead();
+    Staged again = shard.stage("c", Map.of("c", 1L));
+    shard.stage("d", Map.of("d", 1L));
+    shard.settle();
+    table.offer(again, false);
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("truncate", "c");
+  }
+
+  @Test
+  @KnownIssue("in a shared topic, a salvage finds the unreported jump of one table only")
+  void seqRisesInASharedTopicThoughCheckpointsAreLostTwice() {
+    shard.lastRecordIsAnothers = true;
+    table.goLive();
+    shard.patienceMillis = 5000;
+    for (Duration clockError : List.of(Duration.ofHours(2), Duration.ZERO)) {
+      shard.clockErrorMillis = clockError.toMillis();
+      shard.loseCheckpoints();
+      shard.takeOver();
+      shard.insertAndOpenAnother("a");
+      shard.settle();
+      shard.commitTransaction();
+    }
+
+    assertThat(shard.committed).map(Sent::seq).isSorted();
+  }
+
+  @Test
+  @KnownIssue("a change that has a table copied again empties it, though a drop follows")
+  void aRewriteJustBeforeADropKeepsTheRows() {
+    Settings keep = new Settings(Format.JSON, false, false, false, false, false, true);
+    table.capture = ScriptedTable.capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
+    table.goLive();
+    shard.insert("kept");
+    shard.rewrite(table.capture.shape());
+    shard.drop();
+    retireKeepingRows();
+
+    assertThat(table.values()).containsExactly("kept");
   }
 
   private void retireKeepingRows() {

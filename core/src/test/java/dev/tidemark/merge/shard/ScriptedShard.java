@@ -18,6 +18,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
@@ -52,6 +53,10 @@ final class ScriptedShard implements ShardLog, Output {
   long clockErrorMillis;
   int earlyChanges;
   long plannedBytes;
+  boolean trimsStaging;
+
+  /** As in a shared topic, where another table has written last. */
+  boolean lastRecordIsAnothers;
 
   private final Path spills;
   private final List<byte[]> journal = new ArrayList<>();
@@ -85,6 +90,11 @@ final class ScriptedShard implements ShardLog, Output {
 
   void truncate() {
     append(nextTransaction(), batch -> batch.truncate(1, 1));
+  }
+
+  /** As when a column's values are converted. */
+  void rewrite(Shape shape) {
+    append(nextTransaction(), batch -> batch.altered(1, 1, new Description.Usable(shape), true));
   }
 
   void drop() {
@@ -256,7 +266,7 @@ final class ScriptedShard implements ShardLog, Output {
     if (tables.isEmpty()) {
       return List.of();
     }
-    String table = tables.getFirst().table().toString();
+    String table = lastRecordIsAnothers ? "public.another" : tables.getFirst().table().toString();
     return committed.reversed().stream()
         .limit(1)
         .map(last -> new LastRecord(table, false, last.seq(), last.pos()))
@@ -335,7 +345,10 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {}
+  public void trim(long journalOffset, Map<Integer, Long> stagingOffsets) {
+    long floor = trimsStaging ? stagingOffsets.getOrDefault(Staged.REPLICATED, 0L) : 0;
+    chunks.keySet().removeIf(staged -> staged.offset() < floor);
+  }
 
   @Override
   public void close() {}

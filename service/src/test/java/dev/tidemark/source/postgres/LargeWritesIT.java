@@ -83,7 +83,10 @@ class LargeWritesIT {
     }
   }
 
-  /** Each spills to a file of its own. Before version 17, each spill also searches them all. */
+  /**
+   * Each spills to a file of its own. Before version 17, each spill also searches them all. The
+   * same rows without savepoints must be in time, or the commit's size alone would show it.
+   */
   @Test
   @KnownIssue("savepoints that outgrow logical_decoding_work_mem hold up every table")
   void savepointsThatOutgrowTheSendersMemoryHoldUpNoLaterCommit() {
@@ -93,6 +96,11 @@ class LargeWritesIT {
     database.capture("t");
 
     for (int savepoints = 100_000; savepoints <= 1_600_000; savepoints *= 2) {
+      database.execute("INSERT INTO t SELECT generate_series(1, %d)".formatted(savepoints));
+      if (!isDecodedInTime()) {
+        // No assertion, as a failed one would pass for the known issue.
+        throw new IllegalStateException(savepoints + " rows are overdue without savepoints too");
+      }
       database.execute(
           """
           DO $$ BEGIN FOR id IN 1..%d LOOP
@@ -104,14 +112,21 @@ class LargeWritesIT {
     }
   }
 
-  /** Keeps nothing of what arrives, so the time is the server's. */
   private void assertDecodedInTime() {
+    assertThat(isDecodedInTime()).as("the commit is in time").isTrue();
+  }
+
+  /** Keeps nothing of what arrives, so the time is the server's. */
+  private boolean isDecodedInTime() {
     long deadlineNanos = System.nanoTime() + PROMISED_LAG.toNanos();
     CommitCount commits = new CommitCount();
     while (commits.begun == 0) {
-      assertThat(System.nanoTime() - deadlineNanos).as("the commit is overdue").isNegative();
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
       database.log().tail().poll(commits, 50);
     }
+    return true;
   }
 
   private static final class CommitCount implements LogListener {

@@ -97,6 +97,22 @@ class NeedlessCopiesIT {
   }
 
   @Test
+  @KnownIssue("after NO INHERIT, the new file of a table with no TOAST table passes for new rows")
+  void soDoesOneWithNoToastTableThatIsMoved() {
+    database.execute(
+        "CREATE TABLE parent (id int)", "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent)");
+    Shape shape = database.capture("child");
+
+    database.execute(
+        "BEGIN",
+        "ALTER TABLE child NO INHERIT parent",
+        "CLUSTER child USING child_pkey; ALTER TABLE child SET (fillfactor = 90)",
+        "COMMIT");
+
+    assertThat(database.alterations(shape)).noneMatch(Altered::imagesChanged);
+  }
+
+  @Test
   void labelsThatAreRenumberedToMakeRoomStayTheSame() {
     database.execute(TABLES);
     Shape shape = database.capture("t");
