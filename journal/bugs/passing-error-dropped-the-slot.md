@@ -11,5 +11,6 @@
 **Turned down.** A least time before the slot goes. It only says how long a fault may take to be mended.
 
 **Cost.** An error that lasts and is not listed stops all output until an operator drops the slot, or it passes `max_slot_wal_keep_size`. Waiting can be ended, while a dropped slot cannot be had back.
+That proved too much, and [the wait now has an end](deep-value-stopped-all-tables.md).
 
 **Test.** `UndecodableLogIT.aFileOfTheLogThatIsAwayForAWhileCostsNoGap`.

@@ -14,6 +14,6 @@ Those that a new slot has passed over are logged again in their order, by the ne
 **Turned down.** Keeping them in Kafka for the coordinator to write. One that was taken for dead could then pause after a later `resume`, unless marks and checkpoints numbered the requests.
 
 **Cost.** Repairs may begin in the moment between the gap and the second mark. A request from the last second before the slot was lost may take effect twice.
-Each request sets a comment on one of Tidemark's sequences, which a log of DDL shows. Where an event trigger forbids that, the request is only logged. A restore of the source or of Kafka still cancels one that waits.
+Requests were at first kept in a comment, which [stopped the relay](audit-trigger-stopped-the-relay.md) under some event triggers. A restore of the source or of Kafka still cancels one that waits.
 
 **Test.** `RequestsInAGapIT` and `KeptRequestsIT`.

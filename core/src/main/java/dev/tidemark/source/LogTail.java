@@ -50,6 +50,12 @@ public interface LogTail extends AutoCloseable {
   /** Lets the source forget the log up to this position. May be called from the listener. */
   void confirm(long pos);
 
+  /**
+   * Logs again the {@link Session#request}s up to this position that no tail has confirmed, as the
+   * caller passes over them.
+   */
+  default void repeatRequests(long pos) {}
+
   /** False while there is a sign that confirmations do not arrive, although commits do. */
   default boolean isHeard() {
     return true;

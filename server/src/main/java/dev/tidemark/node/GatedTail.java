@@ -61,6 +61,11 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   }
 
   @Override
+  public void repeatRequests(long pos) {
+    tail.repeatRequests(pos);
+  }
+
+  @Override
   public boolean isHeard() {
     return tail.isHeard();
   }

@@ -51,6 +51,21 @@ class RequestsInAGapIT {
     assertThat(lane().paused()).isTrue();
   }
 
+  /** A restarted server with no slot counts as restored. */
+  @Test
+  void andTheStartOfANewEpoch() {
+    int epoch = rig.watch().shards().getFirst().epoch();
+    loseTheSlot();
+    server.restart();
+    assertThat(rig.run("pause").code()).isOne();
+
+    rig.startNodes();
+    rig.watch().await("a new epoch", () -> rig.watch().shards().getFirst().epoch() > epoch);
+    rig.watch().awaitCaughtUp();
+
+    assertThat(lane().paused()).isTrue();
+  }
+
   /** A new slot waits for the open transaction, and so begins after the command's mark. */
   private CommandResult runInAGap(String command, String... arguments) throws Exception {
     loseTheSlot();

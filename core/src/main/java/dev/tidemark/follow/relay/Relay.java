@@ -78,6 +78,7 @@ public final class Relay implements AutoCloseable {
       }
       tail = opened;
       start = history.start(binding, tail);
+      history.repeatRequests(binding, tail, start);
       epoch = history.accept(binding, tail).epoch();
       batcher = new Batcher(outbox, history.lineages(binding, tail), start, splitBytes);
       // Read after the tail has opened, so it has the route of every start mark below the tail.

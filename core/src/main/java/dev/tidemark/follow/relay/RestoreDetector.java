@@ -230,6 +230,18 @@ final class RestoreDetector {
     return reached[0];
   }
 
+  /**
+   * An operator's requests must not go with the log that is passed over. A merger passes over all
+   * that is older than the relay if its shard has no batch of this history.
+   */
+  void repeatRequests(Catalog.Binding binding, LogTail tail, long start) {
+    boolean headless = !Epochs.shareHistory(binding.epoch(), epoch()) || heads.contains(Head.NONE);
+    long passedPos = headless && bound.isPresent() ? Math.max(start, tail.end()) : start;
+    if (passedPos > tail.start()) {
+      tail.repeatRequests(passedPos);
+    }
+  }
+
   private void check(Catalog.Binding binding, LogTail tail, Entry.Begin begin) {
     if (expectedStamps.isEmpty() || begin.pos() < expectedStamps.firstKey()) {
       return;

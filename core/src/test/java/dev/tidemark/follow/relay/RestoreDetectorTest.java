@@ -70,10 +70,22 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   /** A standby that was promoted at 150, with a commit at each of these positions, 20 s apart. */
-  private record Promoted(Deque<Long> commits, long start, String identity, long end, long boot)
+  private record Promoted(
+      Deque<Long> commits, long start, String identity, long end, long boot, List<Long> repeated)
       implements LogTail {
     Promoted(long start, Long... commits) {
-      this(new ArrayDeque<>(List.of(commits).reversed()), start, "identity", 160, 2);
+      this(
+          new ArrayDeque<>(List.of(commits).reversed()),
+          start,
+          "identity",
+          160,
+          2,
+          new ArrayList<>());
+    }
+
+    @Override
+    public void repeatRequests(long pos) {
+      repeated.add(pos);
     }
 
     @Override
@@ -108,6 +120,18 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     assertThat(history.lineages(bound, tail))
         .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos, Batch.Lineage::comparedPos)
         .containsExactly(tuple(1, 150L, 0L));
+  }
+
+  @Test
+  void theRequestsThatItPassesOverAreLoggedAgain() {
+    last = new Batch.Lineage(1, 1, 0, 0, 0, 1, 0);
+    RestoreDetector history = new RestoreDetector(this, this);
+    Promoted tail = new Promoted(100, 160L, 210L);
+    Binding bound = history.open("address", tail);
+
+    history.repeatRequests(bound, tail, history.start(bound, tail));
+
+    assertThat(tail.repeated()).containsExactly(210L);
   }
 
   @Test

@@ -114,7 +114,8 @@ class OpenBugsOfLossesTest {
   @KnownIssue("a change that has a table copied again empties it, though a drop follows")
   void aRewriteJustBeforeADropKeepsTheRows() {
     Settings keep = new Settings(Format.JSON, false, false, false, false, false, true);
-    table.capture = ScriptedTable.capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
+    table.capture =
+        ScriptedTable.capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
     table.goLive();
     shard.insert("kept");
     shard.rewrite(table.capture.shape());

@@ -1,15 +1,20 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.source.LogRecorder.Marked;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator's marks are logged again if, and only if, they were lost with the slot. */
 class KeptRequestsIT {
@@ -22,6 +27,11 @@ class KeptRequestsIT {
   void makeTheSlot() {
     database.events();
     database.disconnect();
+  }
+
+  @AfterEach
+  void allowDdl() {
+    database.execute("DROP EVENT TRIGGER IF EXISTS audit");
   }
 
   @Test
@@ -57,14 +67,57 @@ class KeptRequestsIT {
     assertThat(requests()).containsExactly(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RAISE 'no'", "INSERT INTO ddl_log VALUES (tg_tag)"})
+  void aFailingEventTriggerStopsNeitherARequestNorANewSlot(String action) {
+    request(1);
+    addEventTrigger(action);
+    request(2);
+    dropTheSlot();
+
+    assertThat(requests()).containsExactly(1, 2);
+  }
+
   @Test
-  void aBanOnDdlStopsNoRequest() {
-    database.execute(
-        "CREATE FUNCTION ban() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$",
-        "CREATE EVENT TRIGGER ban ON ddl_command_end WHEN TAG IN ('COMMENT') EXECUTE FUNCTION ban()");
+  void norARelayWhoseRoleHasANewName() {
+    database.execute(names.sql("COMMENT ON FUNCTION @name@.capture_role IS 'former'"));
+    addEventTrigger("INSERT INTO ddl_log VALUES (tg_tag)");
     request(1);
 
     assertThat(requests()).containsExactly(1);
+  }
+
+  @Test
+  @KnownIssue("another's event trigger that fails stops the DDL which Tidemark needs")
+  void norARelayWithNewPatterns() {
+    database.execute(names.sql("SELECT @name@.select_tables('{public.former}', '{}')"));
+    addEventTrigger("INSERT INTO ddl_log VALUES (tg_tag)");
+
+    assertThatCode(() -> database.source().tail("relay").close()).doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue("a waiting request is lost if the source crashes and the slot is lost too")
+  void oneOutlastsACrashAndTheSlot() {
+    try (PostgresServer server = PostgresServer.start();
+        TestDatabase crashing = new TestDatabase(server)) {
+      crashing.events();
+      crashing.session().request(List.of(new byte[] {1}));
+      crashing.disconnect();
+      server.crash();
+      server.resume();
+      server.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+
+      assertThat(requests(crashing)).containsExactly(1);
+    }
+  }
+
+  private void addEventTrigger(String action) {
+    database.execute(
+        "CREATE TABLE ddl_log (tag text)",
+        "CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$"
+            .formatted(action),
+        "CREATE EVENT TRIGGER audit ON ddl_command_end EXECUTE FUNCTION audit()");
   }
 
   private void request(int number) {
@@ -77,8 +130,12 @@ class KeptRequestsIT {
     database.execute(names.sql("SELECT pg_drop_replication_slot('@name@')"));
   }
 
-  /** The recorder's own marks are longer. */
   private List<Integer> requests() {
+    return requests(database);
+  }
+
+  /** The recorder's own marks are longer. */
+  private static List<Integer> requests(TestDatabase database) {
     return database.events().stream()
         .filter(Marked.class::isInstance)
         .map(event -> ((Marked) event).mark().toArray())

@@ -79,6 +79,27 @@ class UndecodableLogIT {
   }
 
   @Test
+  void aValueThatIsTooDeepToPrintIsPassedOver() {
+    database.execute("CREATE TABLE alerts (queries tsquery[])");
+    database.capture("alerts");
+    database.disconnect();
+    database.execute(
+        "INSERT INTO alerts SELECT ARRAY[string_agg('w' || n, '|')::tsquery]"
+            + " FROM generate_series(1, 3000) n",
+        "ALTER DATABASE " + database.name + " SET max_stack_depth = '100kB'");
+    database.session().mark(List.of(MARK));
+    Source source = database.source();
+
+    for (int tries = 0; tries < 3; tries++) {
+      try (LogRecorder log = new LogRecorder(source.tail("relay"))) {
+        assertThatThrownBy(() -> log.through(MARK)).hasMessageContaining("stack depth");
+      }
+    }
+
+    assertThat(database.query("SELECT count(*) FROM pg_replication_slots")).isEqualTo("0");
+  }
+
+  @Test
   void aSenderThatIsEndedAgainAndAgainAtOnePlaceCostsNoGap() {
     database.disconnect();
     Source source = database.source();

@@ -31,6 +31,16 @@ public final class ServerErrors {
             && MISSING_FROM_CATALOG.matcher(String.valueOf(error.getMessage())).find());
   }
 
+  /** Whether a value is malformed or passes a limit, such as that of the stack. */
+  public static boolean isCausedByData(SourceException error) {
+    return state(error).startsWith("22") || state(error).startsWith("54");
+  }
+
+  /** Whether someone ended the statement, the session or the server. */
+  public static boolean isIntervention(SourceException error) {
+    return state(error).startsWith("57");
+  }
+
   public static boolean isBadText(SourceException error) {
     return Set.of("22021", "22P05").contains(state(error));
   }

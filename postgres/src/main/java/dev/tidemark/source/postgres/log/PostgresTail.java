@@ -41,6 +41,7 @@ public final class PostgresTail implements LogTail {
       """;
 
   private final Database database;
+  private final Supplier<Database> connect;
   private final Names names;
   private final String identity;
   private final long start;
@@ -67,6 +68,7 @@ public final class PostgresTail implements LogTail {
       Supplier<Database> connect,
       LastingErrors lastingErrors) {
     this.database = database;
+    this.connect = connect;
     this.lastingErrors = lastingErrors;
     silence = new Silence(database, connect);
     names = installation.names();
@@ -184,6 +186,13 @@ public final class PostgresTail implements LogTail {
   }
 
   @Override
+  public void repeatRequests(long pos) {
+    try (Database ordinary = connect.get()) {
+      var _ = ordinary.find(names.sql("SELECT @name@.request('{}', ?)"), pos);
+    }
+  }
+
+  @Override
   public boolean isHeard() {
     return System.nanoTime() - unheardUntilNanos >= 0;
   }
@@ -250,7 +259,8 @@ public final class PostgresTail implements LogTail {
    * The server would fail at the same change after every restart, and no table would move again.
    */
   private SourceException passOverIfLasting(SourceException error) {
-    Optional<String> cause = lastingErrors.judge(error, Math.max(start, decoder.commitPos()));
+    Optional<String> cause =
+        lastingErrors.judge(error, Math.max(start, decoder.commitPos()), System.nanoTime());
     if (cause.isEmpty()) {
       return error;
     }

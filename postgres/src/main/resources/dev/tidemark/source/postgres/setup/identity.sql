@@ -16,6 +16,9 @@ BEGIN
   IF obj_description('@name@.capture_role'::regproc, 'pg_proc') IS DISTINCT FROM session_user::text THEN
     EXECUTE format('COMMENT ON FUNCTION @name@.capture_role IS %L', session_user);
   END IF;
+EXCEPTION WHEN OTHERS THEN
+  -- Another's event trigger has failed, which must not stop the output. The next start tries again.
+  RAISE WARNING 'Tidemark could not note the name of its role: %', SQLERRM;
 END $$;
 
 -- The other publication, if any, that refuses a table's updates under REPLICA IDENTITY FULL.

@@ -33,6 +33,10 @@ BEGIN
   IF confirmed IS NULL OR (NOT replacing AND confirmed = (SELECT last_value FROM @name@.slot_seen)) THEN
     RETURN;
   END IF;
+  IF (SELECT last_value FROM @name@.slot_home) = @name@.home() THEN
+    -- A crash takes the slot back to where it was last saved.
+    confirmed := greatest(confirmed, (SELECT last_value FROM @name@.slot_seen));
+  END IF;
   PERFORM setval('@name@.slot_seen', confirmed);
   IF (SELECT last_value FROM @name@.slot_home) <> @name@.home() THEN
     PERFORM setval('@name@.slot_replaced', 0);
@@ -56,38 +60,35 @@ BEGIN
   at_least := greatest(exactly, at_least);
 END $$;
 
--- Logs an operator's marks, and keeps them until a relay has confirmed them. Any that a new slot has
--- passed over are first logged again, so they take effect in order. A relay calls this with none.
--- They are kept in a comment, which no publication carries away, and are encrypted.
-CREATE OR REPLACE FUNCTION @name@.request(marks bytea[]) RETURNS void
+-- An operator's encrypted marks. The table is unlogged, so that no publication carries it away. A
+-- comment would outlast a crash, but to write one fires the event triggers of others.
+CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_requests (scope bytea, pos bigint, marks bytea[])
+WITH (vacuum_truncate = false);
+
+-- Logs an operator's marks, and keeps them until a relay has confirmed them. Any that the slot or the
+-- calling relay has passed over are first logged again, so they take effect in order.
+CREATE OR REPLACE FUNCTION @name@.request(wanted bytea[], passed bigint DEFAULT 0) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   -- Under another secret they could not be read, and in another log their positions mean nothing.
-  scope text := (SELECT encode(sha256(secret || int8send(@name@.home())), 'hex') FROM @name@.tidemark_state);
-  kept jsonb;
-  slot_pos bigint;
+  here bytea := (SELECT sha256(secret || int8send(@name@.home())) FROM @name@.tidemark_state);
   confirmed bigint;
 BEGIN
-  IF marks = '{}' AND obj_description('@name@.slot_seen'::regclass, 'pg_class') IS NULL THEN
+  IF wanted = '{}' AND NOT EXISTS (SELECT FROM @name@.tidemark_scratch_requests) THEN
     RETURN;
   END IF;
-  -- Its lock makes callers take turns. Unlike an advisory lock, no other user can take it.
-  COMMENT ON SEQUENCE @name@.slot_home IS NULL;
-  slot_pos := (SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
-               WHERE slot_name = '@name@' AND database = current_database());
+  -- Callers take turns. Unlike an advisory lock, this is not open to every user.
+  LOCK @name@.tidemark_scratch_requests IN EXCLUSIVE MODE;
+  passed := greatest(passed, (SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
+                              WHERE slot_name = '@name@' AND database = current_database()));
   confirmed := (@name@.relayed()).at_least;
-  kept := jsonb_path_query_array(obj_description('@name@.slot_seen'::regclass, 'pg_class')::jsonb,
-    '$[*] ? (@.scope == $scope && @.pos > $confirmed)', jsonb_build_object('scope', scope, 'confirmed', confirmed));
-  IF (kept -> 0 ->> 'pos')::bigint <= slot_pos THEN
-    marks := ARRAY(SELECT jsonb_array_elements_text(earlier -> 'marks')::bytea
-                   FROM jsonb_array_elements(kept) earlier) || marks;
-    kept := NULL;
+  DELETE FROM @name@.tidemark_scratch_requests WHERE scope <> here OR pos <= confirmed;
+  IF EXISTS (SELECT FROM @name@.tidemark_scratch_requests WHERE pos <= passed) THEN
+    wanted := ARRAY(SELECT one FROM @name@.tidemark_scratch_requests, unnest(marks) WITH ORDINALITY m (one, place)
+                    ORDER BY pos, place) || wanted;
+    DELETE FROM @name@.tidemark_scratch_requests;
   END IF;
-  IF marks <> '{}' THEN
-    kept := coalesce(kept, '[]') || jsonb_build_object('scope', scope, 'pos', @name@.mark(marks), 'marks', marks);
+  IF wanted <> '{}' THEN
+    INSERT INTO @name@.tidemark_scratch_requests VALUES (here, @name@.mark(wanted), wanted);
   END IF;
-  EXECUTE format('COMMENT ON SEQUENCE @name@.slot_seen IS %L', nullif(kept, '[]'));
-EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
-  -- Another's event trigger forbids DDL, which must stop neither the request nor the relay.
-  PERFORM @name@.mark(marks);
 END $$;

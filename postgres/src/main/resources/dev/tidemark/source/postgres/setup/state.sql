@@ -127,7 +127,10 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.accept_guard(seen text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  EXECUTE format('COMMENT ON MATERIALIZED VIEW @name@.tidemark_state IS %L', seen);
+  -- DDL fires the event triggers of others, which may fail.
+  IF seen IS DISTINCT FROM @name@.accepted_guard() THEN
+    EXECUTE format('COMMENT ON MATERIALIZED VIEW @name@.tidemark_state IS %L', seen);
+  END IF;
 END $$;
 
 -- A new relay makes the server decode again from such a point. It logs one itself every 15 s.
