@@ -35,6 +35,7 @@ class SharedKeysIT {
             .set("output.tombstones", true)
             .set("tables.\"public.merged_*\".partitions", 2)
             .set("tables.\"public.scans_*\".topic", "rig.public.scans")
+            .set("tables.\"public.mixed_*\".topic", "rig.public.mixed")
             .build();
     server = ((TestPostgres) rig.source()).server();
     for (String root : List.of("moved", "merged", "emptied", "renamed")) {
@@ -96,6 +97,50 @@ class SharedKeysIT {
 
   @Test
   void aKeyThatANewPartitionHasTakenSurvivesTheDropOfTheDetachedOne() {
+    replaceAPartition("swapped");
+    server.execute("DROP TABLE swapped_old");
+
+    assertSinkHas("swapped", "1b", "3b");
+  }
+
+  @Test
+  void aDetachedPartitionsRowsDoNotOverwriteItsSuccessors() {
+    replaceAPartition("kept");
+    // A repair's delete of a key that the detached table holds too.
+    server.execute("TRUNCATE kept_new; INSERT INTO kept VALUES (1, 'b')");
+
+    assertSinkHas("kept", "1b", "2a");
+  }
+
+  @Test
+  void aPlainTableAndAPartitionWithEqualKeysLeaveEachOtherAlone() {
+    server.execute(
+        """
+        CREATE TABLE mixed (id int PRIMARY KEY, depot text) PARTITION BY LIST (id);
+        CREATE TABLE mixed_1 PARTITION OF mixed FOR VALUES IN (1); ALTER TABLE mixed_1 REPLICA IDENTITY FULL;
+        CREATE TABLE mixed_2 PARTITION OF mixed FOR VALUES IN (2); ALTER TABLE mixed_2 REPLICA IDENTITY FULL;
+        INSERT INTO mixed VALUES (1, 'a'), (2, 'a')
+        """);
+    awaitLive();
+    server.execute(
+        """
+        CREATE TABLE mixed_plain (LIKE mixed INCLUDING ALL); ALTER TABLE mixed_plain REPLICA IDENTITY FULL;
+        INSERT INTO mixed_plain TABLE mixed
+        """);
+    awaitLive();
+    server.execute("DROP TABLE mixed_1");
+    awaitLive();
+    server.execute("DROP TABLE mixed_plain");
+    awaitLive();
+
+    assertThat(records("mixed"))
+        .map(record -> record.get("op").asString())
+        .contains("d")
+        .doesNotContain("u");
+  }
+
+  @Test
+  void aKeyThatAnAttachedTableHasTakenSurvivesTheDropOfTheDetachedOne() {
     server.execute(
         """
         CREATE TABLE scans (id int, depot text, PRIMARY KEY (id)) PARTITION BY LIST (id);
@@ -113,6 +158,26 @@ class SharedKeysIT {
     server.execute("DROP TABLE scans_old");
 
     assertSinkHas("scans", "1b");
+  }
+
+  /** The old partition, now detached, has the keys 1 to 3, and the new one has 1 and 3. */
+  private static void replaceAPartition(String root) {
+    server.execute(
+        """
+        CREATE TABLE %1$s (id int PRIMARY KEY, depot text) PARTITION BY LIST (id);
+        CREATE TABLE %1$s_old PARTITION OF %1$s DEFAULT; ALTER TABLE %1$s_old REPLICA IDENTITY FULL;
+        INSERT INTO %1$s VALUES (1, 'a'), (2, 'a'), (3, 'a')
+        """
+            .formatted(root));
+    awaitLive();
+    server.execute(
+        """
+        ALTER TABLE %1$s DETACH PARTITION %1$s_old;
+        CREATE TABLE %1$s_new PARTITION OF %1$s DEFAULT; ALTER TABLE %1$s_new REPLICA IDENTITY FULL;
+        INSERT INTO %1$s VALUES (1, 'b'), (3, 'b')
+        """
+            .formatted(root));
+    awaitLive();
   }
 
   private static void awaitLive() {

@@ -10,15 +10,20 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.debezium.KeyedView;
 import dev.tidemark.output.encoding.LatestByKey;
+import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -26,6 +31,9 @@ import java.util.function.Consumer;
  * Finds the siblings that have lost a row to a lane's deletes, in the eyes of a consumer that goes
  * by key. Those are the tables whose own last record of a key is a row, where the partition's last
  * is a delete. Any record that comes after this reading comes after the deletes too.
+ *
+ * <p>Only a table that is attached to the same root can lose a row. Any other in the topic has
+ * equal keys by chance, or has been replaced, and would restate old rows on top of its successor's.
  */
 final class KeyCheckJob implements Job {
   /** Of the filter that keeps most keys that the lane never had out of the sort. */
@@ -54,22 +62,46 @@ final class KeyCheckJob implements Job {
         .noneMatch(lane -> lane.placement().table().equals(own.table()) && lane.seq() >= seq)) {
       return TaskRunner.Step.WAITING;
     }
-    Map<Slice, Placement> siblings = new LinkedHashMap<>();
-    lanes.stream()
-        .map(LaneProgress::placement)
-        .filter(own::isSiblingOf)
-        .forEach(sibling -> siblings.put(nameOf(sibling), sibling));
-    List<Mark> marks = new ArrayList<>();
-    if (!siblings.isEmpty()) {
-      siblings.put(nameOf(own), own);
-      losers(siblings.keySet())
-          .forEach(name -> marks.add(new Mark.Restate(requireNonNull(siblings.get(name)))));
-    }
+    List<Mark> marks = new ArrayList<>(restatements(lanes));
     marks.add(new Mark.KeysChecked(own.only(shard), context.generation()));
     context.localTask().checkCancelled();
     // In one transaction, so that no gap can take the finding and leave the end of the check.
     context.localTask().marked(context.session().mark(marks.stream().map(Mark::encode).toList()));
     return TaskRunner.Step.IDLE;
+  }
+
+  private List<Mark.Restate> restatements(List<LaneProgress> lanes) {
+    Map<TableName, TableName> attached = new HashMap<>();
+    for (Listing table : context.session().list()) {
+      if (!table.parents().isEmpty()) {
+        attached.put(table.name(), table.parents().getLast());
+      }
+    }
+    Set<TableName> ownRoots = roots(own, attached);
+    Map<Slice, Placement> family = new HashMap<>();
+    lanes.stream()
+        .map(LaneProgress::placement)
+        .filter(other -> other.topic().equals(own.topic()))
+        .filter(other -> !Collections.disjoint(ownRoots, roots(other, attached)))
+        .forEach(other -> family.put(nameOf(other), other));
+    if (family.size() < 2) {
+      return List.of();
+    }
+    return losers(family.keySet()).stream()
+        .map(name -> requireNonNull(family.get(name)))
+        .filter(loser -> attached.containsKey(loser.table()))
+        .map(Mark.Restate::new)
+        .toList();
+  }
+
+  /** What the table was a partition of when it was placed, and what it is one of now. */
+  private static Set<TableName> roots(Placement table, Map<TableName, TableName> attached) {
+    Set<TableName> roots = new HashSet<>();
+    if (!table.parents().isEmpty()) {
+      roots.add(table.parents().getLast());
+    }
+    Optional.ofNullable(attached.get(table.table())).ifPresent(roots::add);
+    return roots;
   }
 
   private Set<Slice> losers(Set<Slice> tables) {
