@@ -84,6 +84,11 @@ final class Cursor {
         && (laneRecord.pos() <= targetPos || laneRecord.lastSeq() <= settled(early));
   }
 
+  /** Whether no report names the record, and the lane has not begun or has ended. */
+  boolean disowns(LaneRecord laneRecord, boolean early) {
+    return laneRecord.seq() > reported(early) && (reported(early) == 0 || laneReport.isRetired());
+  }
+
   /** Whether records before this one are missing, which no truncate makes up for. */
   boolean lacksRecordsBefore(LaneRecord laneRecord) {
     return laneRecord.seq() > Math.max(seq + 1, laneReport.firstSeq());

@@ -99,6 +99,20 @@ class SeemingLossTest {
   }
 
   @Test
+  void norDoesItOnceItIsReportedAgainWithNoneOfItsRecords() {
+    script.shared = true;
+    Table former = script.table("s.z");
+    former.insert(1);
+    former.seq = 0;
+    former.state = "retired";
+    script.table("s.t").insert(2);
+    script.report();
+    script.open(wanted());
+    script.drain();
+    assertThat(script.values()).containsExactly(2L);
+  }
+
+  @Test
   void aRetiredTablesRowsComeWholeOrNotAtAll() {
     script.table("s.t").insert(1);
     Table kept = script.table("s.kept");
