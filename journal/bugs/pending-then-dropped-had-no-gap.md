@@ -8,6 +8,8 @@
 
 **Fix.** A lane remembers whether it stopped because its table left the name, with nothing missed. Any sign that a table has had the name since undoes that. All other lanes announce a gap when they retire.
 
-**Cost.** A table that is renamed and then altered or dropped before it retires gets a gap, though only its new name has missed anything. So may one whose drop was under way at the upgrade.
+**What the fix broke.** At first any later DDL on the relation counted as such a sign, so a renamed schema gave a needless gap. An outside tester of the fix found that. Now only DDL that shows the name counts.
+
+**Cost.** A table whose drop was under way at the upgrade may get a needless gap.
 
 **Test.** `ConsumerFactsTest`.

@@ -132,7 +132,7 @@ final class Feed {
     while (!queue.isEmpty()) {
       LaneRecord head = queue.element();
       Cursor cursor = cursors.get(head.lane());
-      if (cursor == null || cursor.disowns(head, early)
+      if ((cursor == null || cursor.disowns(head, early))
           ? head.place().compareTo(target) > 0 || !owes()
           : head.lastSeq() > cursor.delivered(early)) {
         return head;

@@ -12,6 +12,15 @@ public sealed interface Description {
     return this instanceof Usable(Shape shape) ? Optional.of(shape) : Optional.empty();
   }
 
+  /** Whether the table has this name now. */
+  default boolean isOf(TableName table) {
+    return switch (this) {
+      case Usable(Shape shape) -> shape.name().equals(table);
+      case Refused refused -> refused.name().equals(table);
+      case Dropped _ -> false;
+    };
+  }
+
   /** The table can be captured. */
   record Usable(Shape shape) implements Description {}
 

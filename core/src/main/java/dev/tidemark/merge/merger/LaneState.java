@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.RowHasher;
@@ -205,12 +206,12 @@ final class LaneState {
     }
   }
 
-  /** The log says that this relation's definition has changed. */
-  void unwatch(long relation) {
-    if (hasCapture() && capture().shape().relation() == relation) {
+  /** The log says that some relation's definition has changed. */
+  void overhear(Entry.Altered altered) {
+    if (altered.now().isOf(placement.table())) {
       following.doubtVacancy();
     }
-    if (watch != null && watch.relation() == relation) {
+    if (watch != null && watch.relation() == altered.relation()) {
       watch = null;
     }
   }

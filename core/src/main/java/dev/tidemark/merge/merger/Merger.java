@@ -139,7 +139,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       case Entry.Marked marked -> mark(marked.mark());
       case Entry.Truncate truncate -> apply(truncate.relation(), LaneLifecycle::truncate);
       case Entry.Altered altered -> {
-        lanes.all().forEach(lane -> lane.unwatch(altered.relation()));
+        lanes.all().forEach(lane -> lane.overhear(altered));
         apply(altered.relation(), lane -> LaneLifecycle.altered(lane, altered));
       }
     }

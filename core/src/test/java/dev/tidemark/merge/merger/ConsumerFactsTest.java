@@ -154,6 +154,16 @@ class ConsumerFactsTest implements Output {
   }
 
   @Test
+  void norIsARenameThatIsFollowedByMoreDdl() {
+    commit(renamedTo("aside"));
+    commit(renamedTo("further"));
+    commit(new Entry.Altered(1, RELATION, new Description.Dropped(), false));
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().gap()).isNull();
+  }
+
+  @Test
   void aTableThatIsRenamedThereAndBackAndThenDroppedAnnouncesItsGap() {
     commit(renamedTo("aside"));
     commit(renamedTo(CAPTURE.name().table()));
