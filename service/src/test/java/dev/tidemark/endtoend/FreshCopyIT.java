@@ -2,6 +2,7 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
@@ -53,14 +54,26 @@ class FreshCopyIT {
 
   @Test
   void soItDoesAfterKafkaHasLostTheCheckpoints() {
+    copyAfreshAfterALoss("DELETE FROM cards WHERE id > 2");
+
+    assertSinkHasTheFirstTwo();
+  }
+
+  @Test
+  @KnownIssue("the old records are read with the table's present columns")
+  void soItDoesIfAColumnHasChangedToo() {
+    copyAfreshAfterALoss("DELETE FROM cards WHERE id > 2; ALTER TABLE cards ALTER id TYPE text");
+
+    assertSinkHasTheFirstTwo();
+  }
+
+  private void copyAfreshAfterALoss(String meanwhile) {
     rig.nodes().getFirst().stop();
     new TopicAccess(rig).delete("rig._checkpoints");
-    server.execute("DELETE FROM cards WHERE id > 2");
+    server.execute(meanwhile);
     rig.startNodes();
     assertThat(rig.run("status", "--wait-live=120").toString()).contains("--fresh");
     rig.run("resnapshot", "--fresh", "public.cards").succeeded();
-
-    assertSinkHasTheFirstTwo();
   }
 
   private void awaitLive() {

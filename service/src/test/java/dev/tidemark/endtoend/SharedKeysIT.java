@@ -3,23 +3,29 @@ package dev.tidemark.endtoend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A key passes between partitions that share a debezium topic, and a sink goes by that key. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SharedKeysIT {
   private static Rig rig;
   private static PostgresServer server;
@@ -36,9 +42,10 @@ class SharedKeysIT {
             .set("tables.\"public.merged_*\".partitions", 2)
             .set("tables.\"public.scans_*\".topic", "rig.public.scans")
             .set("tables.\"public.mixed_*\".topic", "rig.public.mixed")
+            .set("tables.\"public.late_*\".topic", "rig.public.late")
             .build();
     server = ((TestPostgres) rig.source()).server();
-    for (String root : List.of("moved", "merged", "emptied", "renamed")) {
+    for (String root : List.of("moved", "merged", "merged_back", "emptied", "renamed")) {
       server.execute(
           "CREATE TABLE %s (id int, depot text) PARTITION BY LIST (depot)".formatted(root));
       for (String depot : List.of("a", "b")) {
@@ -158,6 +165,62 @@ class SharedKeysIT {
     server.execute("DROP TABLE scans_old");
 
     assertSinkHas("scans", "1b");
+  }
+
+  @Test
+  void aRowThatLeavesAndReturnsDuringARepairSurvives() {
+    rig.run("pause", "public.merged_back_a").succeeded();
+    rig.run("resnapshot", "public.merged_back_a").succeeded();
+    server.execute(
+        "UPDATE merged_back SET depot = 'b' WHERE id < 3",
+        "UPDATE merged_back SET depot = 'a' WHERE id < 3");
+    rig.run("resume").succeeded();
+
+    assertSinkHas("merged_back", "1a", "2a", "3a", "4b");
+  }
+
+  @Test
+  @KnownIssue("a table that was attached later is no sibling once it is gone")
+  void aKeySurvivesTheDropOfAPartitionThatWasAttachedLater() {
+    server.execute(
+        """
+        CREATE TABLE late (id int PRIMARY KEY, depot text) PARTITION BY LIST (id);
+        CREATE TABLE late_old (LIKE late INCLUDING ALL); ALTER TABLE late_old REPLICA IDENTITY FULL;
+        INSERT INTO late_old VALUES (1, 'a')
+        """);
+    awaitLive();
+    server.execute(
+        "ALTER TABLE late ATTACH PARTITION late_old DEFAULT",
+        """
+        ALTER TABLE late DETACH PARTITION late_old;
+        CREATE TABLE late_new PARTITION OF late DEFAULT; ALTER TABLE late_new REPLICA IDENTITY FULL;
+        INSERT INTO late VALUES (1, 'b')
+        """);
+    awaitLive();
+    server.execute("DROP TABLE late_old");
+
+    assertSinkHas("late", "1b");
+  }
+
+  /** Comes last, as it leaves a topic that {@code verify} finds fault with. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @KnownIssue("the key check knows a partition's keys only from its records")
+  void aKeyWhoseRecordHasExpiredSurvivesTheDropOfASibling() {
+    server.execute(
+        """
+        CREATE TABLE aged (id int, depot text) PARTITION BY LIST (depot);
+        CREATE TABLE aged_a PARTITION OF aged (PRIMARY KEY (id)) FOR VALUES IN ('a');
+        CREATE TABLE aged_b PARTITION OF aged (PRIMARY KEY (id)) FOR VALUES IN ('b');
+        ALTER TABLE aged_a REPLICA IDENTITY FULL; ALTER TABLE aged_b REPLICA IDENTITY FULL;
+        INSERT INTO aged VALUES (1, 'a')
+        """);
+    awaitLive();
+    new TopicAccess(rig).empty("rig.public.aged");
+    server.execute("INSERT INTO aged VALUES (1, 'b')", "DROP TABLE aged_b");
+    awaitLive();
+
+    assertThat(records("aged").getLast().get("op").asString()).isNotEqualTo("d");
   }
 
   /** The old partition, now detached, has the keys 1 to 3, and the new one has 1 and 3. */

@@ -53,6 +53,7 @@ final class TablePlan {
   private final Map<Long, Long> orphanedMillis = new HashMap<>();
   private CopyView table;
   private long mergedPos;
+  private long shardPos;
   private int unmerged;
   private int unstored;
 
@@ -104,6 +105,7 @@ final class TablePlan {
 
   /** Ends what is no longer of use. */
   void review(long pos, long storedPos, long unwatchedMillis) {
+    shardPos = pos;
     List<Integer> shards = table.capture().placement().shards();
     // The planner itself follows a small table's bytes. Other lanes are seen only in their reports.
     mergedPos = small() || table.retracting() ? pos : storedPos;
@@ -229,7 +231,7 @@ final class TablePlan {
     if (issuedTasks.standing(Kind.CHECK_KEYS).findAny().isPresent()) {
       return 0;
     }
-    issuedTasks.issue(table, Urgency.EARLY, new Work.CheckKeys(table.uncheckedSeq()));
+    issuedTasks.issue(table, Urgency.EARLY, new Work.CheckKeys(table.uncheckedSeq(), shardPos));
     return 1;
   }
 

@@ -6,6 +6,7 @@ import dev.tidemark.bytes.ByteReader;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
@@ -28,7 +29,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds the siblings that have lost a row to a lane's deletes, in the eyes of a consumer that goes
+ * Finds the partitions that have lost one of a lane's keys, in the eyes of a consumer that goes
  * by key. Those are the tables whose own last record of a key is a row, where the partition's last
  * is a delete. Any record that comes after this reading comes after the deletes too.
  *
@@ -42,14 +43,13 @@ final class KeyCheckJob implements Job {
   private record KeyRecord(Slice table, Slice key, long offset, boolean removes) {}
 
   private final JobContext context;
-  private final long seq;
+  private final Work.CheckKeys work;
   private final Placement own;
   private long steps;
 
-  /** {@code seq} is that of the last delete, or a later one. */
-  KeyCheckJob(JobContext context, long seq) {
+  KeyCheckJob(JobContext context, Work.CheckKeys work) {
     this.context = context;
-    this.seq = seq;
+    this.work = work;
     own = context.capture().placement();
   }
 
@@ -58,8 +58,8 @@ final class KeyCheckJob implements Job {
     int shard = context.localTask().shard();
     List<LaneProgress> lanes =
         context.ports().progress().shard(shard).map(ShardProgress::lanes).orElse(List.of());
-    if (lanes.stream()
-        .noneMatch(lane -> lane.placement().table().equals(own.table()) && lane.seq() >= seq)) {
+    if (context.ports().progress().pos(shard) < work.pos() || lanes.stream()
+        .noneMatch(lane -> lane.placement().table().equals(own.table()) && lane.seq() >= work.seq())) {
       return TaskRunner.Step.WAITING;
     }
     List<Mark> marks = new ArrayList<>(restatements(lanes));

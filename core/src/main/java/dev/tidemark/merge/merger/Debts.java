@@ -3,7 +3,7 @@ package dev.tidemark.merge.merger;
 /**
  * What a lane has yet to do for consumers that go by key, in whichever generation.
  *
- * @param uncheckedSeq of its last delete that awaits a {@linkplain SharedKeys key check}, or zero
+ * @param uncheckedSeq of its last record that awaits a {@linkplain SharedKeys key check}, or zero
  * @param restatement whether its rows are to be restated
  * @param abandonedSeq where the records begin that a fresh copy has given up, and whose rows are to
  *     be deleted before it; zero if there are none

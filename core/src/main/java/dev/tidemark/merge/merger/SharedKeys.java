@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a consumer that goes by key right where siblings share a topic.
  *
  * <p>A repair deletes a row long after the source did, as when its partition was dropped. A sibling
- * may hold that key by then. So such a repair ends only with a reader's <b>key check</b> of the
+ * may hold that key by then. So a repair ends only with a reader's <b>key check</b> of the
  * topic, and each sibling that has lost a row <b>restates</b> its rows, as updates that change
  * nothing.
  *
@@ -74,8 +74,9 @@ final class SharedKeys {
     if (!lane.capture().mayShareKeys()) {
       lane.debts = lane.debts.withUncheckedSeq(0).withRestatement(false);
     }
-    if (copy.empties() && applies(lane)) {
-      // Its rows may have been copied to a sibling, and deleted before it was dropped.
+    if (copy.repair() && !copy.restating() && applies(lane)) {
+      // Even if it deleted nothing: its rows may have been copied to a sibling and deleted before it
+      // was dropped, or have gone to a sibling and back while it was frozen.
       lane.debts = lane.debts.withUncheckedSeq(lane.emitter.save().seq());
     }
     if (copy.retracting()) {

@@ -165,6 +165,15 @@ class SharedKeysTest {
   }
 
   @Test
+  void soDoesOneThatFindsNoDifference() {
+    commit(change(null, row("k", 0, 0)));
+    start(0);
+    offer(0, true, Map.of());
+
+    assertThat(merger.copies()).singleElement().returns(1L, CopyView::uncheckedSeq);
+  }
+
+  @Test
   void soDoesTheDropOfAPartitionThatWasEmptiedFirst() {
     commit(join(change(null, row("k", 0, 0)), change(row("k", 0, 0), null)));
     mark(new Mark.Retire(placement(0), pos, true, true));
@@ -210,9 +219,25 @@ class SharedKeysTest {
     start(1);
     offer(1, true, Map.of());
     offer(1, true, Map.of(row("a", 1, 0), -1L));
+    mark(new Mark.KeysChecked(placement(1), lane(1).generation()));
 
     assertThat(sink.byKey).containsOnlyKeys("a");
     assertThat(lane(1).state()).isEqualTo(TableState.LIVE);
+  }
+
+  @Test
+  @KnownIssue("a fresh copy deletes only the rows since the one before it")
+  void aFreshCopyDeletesWhatAnEarlierReleasesLeftStanding() {
+    merger.setJournalIsCurrent(false);
+    commit(change(null, row("left", 0, 0)));
+    mark(new Mark.FreshCopy(placement(0)));
+    start(0);
+    offer(0, false, Map.of(row("k", 0, 0), 1L));
+    merger.setJournalIsCurrent(true);
+    mark(new Mark.FreshCopy(placement(0)));
+    start(0);
+
+    assertThat(merger.copies().getFirst().abandonedSeq()).isOne();
   }
 
   private void takeOver(MergerState state) {

@@ -61,6 +61,17 @@ class SiblingPlacementTest {
     assertThat(all.stream().map(Placement::shards).distinct()).hasSize(1);
   }
 
+  @Test
+  @KnownIssue("a placement keeps the name that its root had")
+  void aNewPartitionJoinsItsSiblingsThoughTheirRootWasRenamed() {
+    List<TableName> renamed = List.of(new TableName("public", "renamed"));
+    for (int shard = 0; shard < 4; shard++) {
+      assertThat(place("debezium", TOPIC, renamed, earlier("day1", shard)))
+          .map(Placement::shards)
+          .containsOnly(List.of(shard));
+    }
+  }
+
   private static Placement earlier(String table, Integer... shards) {
     return new Placement(
         new TableName("public", table), TOPIC, true, List.of(shards), List.of(ROOT));
