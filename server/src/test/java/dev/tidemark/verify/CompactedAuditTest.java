@@ -33,7 +33,10 @@ class CompactedAuditTest {
       audit.addTo(difference);
 
       assertThat(difference.unequalBuckets()).isEmpty();
-      assertThat(audit.notes()).singleElement().asString().contains("still has 1 key from before", "fresh_seq");
+      assertThat(audit.notes())
+          .singleElement()
+          .asString()
+          .contains("still has 1 key from before", "fresh_seq");
     }
   }
 }

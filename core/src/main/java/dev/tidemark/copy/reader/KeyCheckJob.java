@@ -29,9 +29,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds the partitions that have lost one of a lane's keys, in the eyes of a consumer that goes
- * by key. Those are the tables whose own last record of a key is a row, where the partition's last
- * is a delete. Any record that comes after this reading comes after the deletes too.
+ * Finds the partitions that have lost one of a lane's keys, in the eyes of a consumer that goes by
+ * key. Those are the tables whose own last record of a key is a row, where the partition's last is
+ * a delete. Any record that comes after this reading comes after the deletes too.
  *
  * <p>Only a table that is attached to the same root can lose a row. Any other in the topic has
  * equal keys by chance, or has been replaced, and would restate old rows on top of its successor's.
@@ -58,8 +58,10 @@ final class KeyCheckJob implements Job {
     int shard = context.localTask().shard();
     List<LaneProgress> lanes =
         context.ports().progress().shard(shard).map(ShardProgress::lanes).orElse(List.of());
-    if (context.ports().progress().pos(shard) < work.pos() || lanes.stream()
-        .noneMatch(lane -> lane.placement().table().equals(own.table()) && lane.seq() >= work.seq())) {
+    if (context.ports().progress().pos(shard) < work.pos()
+        || lanes.stream()
+            .noneMatch(
+                lane -> lane.placement().table().equals(own.table()) && lane.seq() >= work.seq())) {
       return TaskRunner.Step.WAITING;
     }
     List<Mark> marks = new ArrayList<>(restatements(lanes));

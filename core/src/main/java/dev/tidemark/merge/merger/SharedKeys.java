@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a consumer that goes by key right where siblings share a topic.
  *
  * <p>A repair deletes a row long after the source did, as when its partition was dropped. A sibling
- * may hold that key by then. So a repair ends only with a reader's <b>key check</b> of the
- * topic, and each sibling that has lost a row <b>restates</b> its rows, as updates that change
- * nothing.
+ * may hold that key by then. So a repair ends only with a reader's <b>key check</b> of the topic,
+ * and each sibling that has lost a row <b>restates</b> its rows, as updates that change nothing.
  *
  * <p>A restating lane passes every change on, as a live one does. So it needs no repair afterwards,
  * whose own deletes could start all this again. Its rows are read back as they stood when it began,
@@ -75,7 +74,8 @@ final class SharedKeys {
       lane.debts = lane.debts.withUncheckedSeq(0).withRestatement(false);
     }
     if (copy.repair() && !copy.restating() && applies(lane)) {
-      // Even if it deleted nothing: its rows may have been copied to a sibling and deleted before it
+      // Even if it deleted nothing: its rows may have been copied to a sibling and deleted before
+      // it
       // was dropped, or have gone to a sibling and back while it was frozen.
       lane.debts = lane.debts.withUncheckedSeq(lane.emitter.save().seq());
     }
