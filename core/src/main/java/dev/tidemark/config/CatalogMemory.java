@@ -25,7 +25,10 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
       record.formerNames().forEach(former -> byFormerName.put(former, record));
       for (Withholding.Withheld column : record.columns()) {
         String cause = column.listedAs();
-        if (column.inForce() && cause != null && !cause.equals(column.name())) {
+        if (column.inForce()
+            && !column.generated()
+            && cause != null
+            && !cause.equals(column.name())) {
           aliases.computeIfAbsent(cause, _ -> new HashSet<>()).add(column.name());
         }
       }

@@ -137,7 +137,7 @@ public record ExclusionRules(
         if (column.inputs().contains(input.name())) {
           strongest(
                   columns, one -> isOf(one, input) && one.listedAs() != null && one.holdsAbove(pos))
-              .ifPresent(cause -> add(columns, like(cause, column)));
+              .ifPresent(cause -> add(columns, like(cause, column, true)));
         }
       }
       if (column.ungranted()) {
@@ -189,7 +189,12 @@ public record ExclusionRules(
   }
 
   private static Withheld like(Withheld cause, Member column) {
-    return new Withheld(column.number(), column.name(), cause.listedAs(), cause.untilPos());
+    return like(cause, column, cause.generated());
+  }
+
+  private static Withheld like(Withheld cause, Member column, boolean generated) {
+    return new Withheld(
+        column.number(), column.name(), cause.listedAs(), cause.untilPos(), generated);
   }
 
   /** Keeps one entry for each name of each column. */

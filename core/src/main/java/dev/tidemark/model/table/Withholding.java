@@ -1,5 +1,6 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,18 @@ public record Withholding(
    * @param listedAs the name in {@code exclude_columns} that caused this, which was the column's
    *     own or that of one that it is generated from. Null if Tidemark may not read the column.
    * @param untilPos zero while in force. After that it still holds for the log below this position.
+   * @param generated whether {@code listedAs} names an input, and so was never this column's name
    */
-  public record Withheld(int number, String name, @Nullable String listedAs, long untilPos) {
+  public record Withheld(
+      int number,
+      String name,
+      @Nullable String listedAs,
+      long untilPos,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean generated) {
+    public Withheld(int number, String name, @Nullable String listedAs, long untilPos) {
+      this(number, name, listedAs, untilPos, false);
+    }
+
     public boolean holdsAbove(long pos) {
       return untilPos == 0 || untilPos > pos;
     }
@@ -38,7 +49,7 @@ public record Withholding(
     }
 
     public Withheld endedAt(long pos) {
-      return new Withheld(number, name, listedAs, pos);
+      return new Withheld(number, name, listedAs, pos, generated);
     }
   }
 

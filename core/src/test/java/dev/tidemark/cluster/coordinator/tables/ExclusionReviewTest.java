@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
@@ -59,6 +60,23 @@ class ExclusionReviewTest {
     review(none, true);
 
     assertThat(withheld()).isEmpty();
+  }
+
+  @Test
+  void aGeneratedColumnsNameExcludesNothingInOtherTables() {
+    world.columns.set(
+        0,
+        new TableColumns(
+            RELATION,
+            name,
+            List.of(
+                new TableColumns.Member(2, "pan", Set.of(), false),
+                new TableColumns.Member(3, "brand", Set.of("pan"), false))));
+    review(CARDS, true);
+
+    assertThat(withheld()).containsExactlyInAnyOrder("pan", "brand");
+    Config config = Config.parse("name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'");
+    assertThat(new CatalogMemory(config, world).read().aliases()).isEmpty();
   }
 
   @Test
