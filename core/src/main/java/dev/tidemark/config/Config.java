@@ -129,9 +129,14 @@ public record Config(
 
   /** Reads a file. Relative paths in it start at its folder. */
   public static Config load(Path file) {
+    return load(file, System.getenv());
+  }
+
+  /** As a process with this environment would read it. */
+  public static Config load(Path file, Map<String, String> environment) {
     try {
       Path folder = requireNonNull(file.toAbsolutePath().getParent());
-      return ConfigParser.parse(Files.readString(file), System.getenv(), folder);
+      return ConfigParser.parse(Files.readString(file), environment, folder);
     } catch (ConfigException e) {
       throw new ConfigException(file + ": " + e.getMessage());
     } catch (NoSuchFileException e) {

@@ -10,7 +10,9 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Finds a pipeline's nodes among this machine's processes, by their config files. */
 public final class LocalNodes {
@@ -33,16 +35,31 @@ public final class LocalNodes {
       // On Linux the JDK gives only the first page of a command line.
       List<String> words =
           Files.isDirectory(folder)
-              ? List.of(
-                  new String(Files.readAllBytes(folder.resolve("cmdline")), UTF_8).split("\0"))
+              ? words(folder.resolve("cmdline"))
               : process.info().arguments().map(List::of).orElse(List.of());
       return configOption(words)
           .map(folder.resolve("cwd")::resolve)
           .filter(Files::isRegularFile)
-          .map(Config::load);
+          .map(file -> Config.load(file, environment(folder)));
     } catch (IOException | InvalidPathException | ConfigException goneOrAnothers) {
       return Optional.empty();
     }
+  }
+
+  /** Where the system does not tell, this process's own stands in, which errs towards a match. */
+  private static Map<String, String> environment(Path folder) {
+    try {
+      return words(folder.resolve("environ")).stream()
+          .map(word -> word.split("=", 2))
+          .filter(pair -> pair.length == 2)
+          .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1], (first, _) -> first));
+    } catch (IOException hidden) {
+      return System.getenv();
+    }
+  }
+
+  private static List<String> words(Path file) throws IOException {
+    return List.of(new String(Files.readAllBytes(file), UTF_8).split("\0"));
   }
 
   private static Optional<String> configOption(List<String> words) {
