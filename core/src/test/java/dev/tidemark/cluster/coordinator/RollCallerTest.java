@@ -2,12 +2,21 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.RollCall;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Samples;
+import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A report trails the log, so it speaks only for the relation that it names. */
@@ -22,9 +31,39 @@ class RollCallerTest {
     assertThat(RollCaller.accountsFor(failed(0), TABLE)).isFalse();
   }
 
+  /** A full list makes a consumer doubt every dropped table that it names. */
+  @Test
+  @KnownIssue("ten tables that failed before they were started fill the roll call for good")
+  void failedTablesLeaveRoomInTheRollCall() {
+    List<LaneProgress> lanes =
+        IntStream.range(0, RollCall.MOST_NAMES)
+            .mapToObj(index -> failed(Samples.placement("p", "t" + index, 0), 0))
+            .toList();
+    List<Listing> tables =
+        IntStream.range(0, lanes.size())
+            .mapToObj(
+                index -> new Listing(lanes.get(index).placement().table(), 7 + index, 0, 0, 0))
+            .toList();
+    ShardProgress report = new ShardProgress(0, 1, 100, 0, 0, true, lanes);
+    RollCaller caller =
+        new RollCaller(_ -> true, answering(ProgressView.class, Optional.of(report)), 1);
+
+    assertThat(caller.call(answering(Session.class, tables), 0))
+        .hasSizeLessThan(RollCall.MOST_NAMES);
+  }
+
+  private static <T> T answering(Class<T> type, Object answer) {
+    return type.cast(
+        Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, _, _) -> answer));
+  }
+
   private static LaneProgress failed(long relation) {
+    return failed(PLACEMENT, relation);
+  }
+
+  private static LaneProgress failed(Placement placement, long relation) {
     return new LaneProgress(
-        PLACEMENT,
+        placement,
         0,
         TableState.FAILED,
         relation,
