@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `DestroyIT`.
+**Test.** `DestroyIT`. Its `soItIsUnderSuchANodeOnAnotherMachine` shows the open case, and is a known issue.

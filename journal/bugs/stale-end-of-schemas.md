@@ -10,4 +10,4 @@
 
 **Left.** A missed record that leaves the layout as it was goes unnoticed in that round: a `last_report`, or one that changes only the key or `early`.
 
-**Test.** `SeemingLossTest`.
+**Test.** `SeemingLossTest`. Its `norDoesItGiveAnEarlyChangeItsFormerColumns` shows the case of `early`, and is a known issue.

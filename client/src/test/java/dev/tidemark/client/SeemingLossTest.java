@@ -4,6 +4,7 @@ import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.List;
@@ -42,6 +43,28 @@ class SeemingLossTest {
     script.topics.stalled.add(schemas);
     table.describe("renamed", "json");
     table.insert(1);
+    script.report();
+    script.drain();
+    script.topics.stalled.clear();
+    script.drain();
+    assertThat(script.changes)
+        .extracting(change -> change.schema().columns().getFirst().name())
+        .containsExactly("renamed");
+  }
+
+  @Test
+  @KnownIssue("a stale end of the schemas topic is noticed only if a table's layout has changed")
+  void norDoesItGiveAnEarlyChangeItsFormerColumns() {
+    TopicPartition schemas = new TopicPartition("p.schemas", 0);
+    Table table = script.table("s.t");
+    table.state = "repairing";
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    script.topics.staleEnds.put(schemas, script.topics.end(schemas));
+    script.topics.stalled.add(schemas);
+    table.describeEarly("renamed");
+    table.early(1);
     script.report();
     script.drain();
     script.topics.stalled.clear();

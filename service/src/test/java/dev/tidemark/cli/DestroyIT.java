@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.cluster.Membership;
 import dev.tidemark.local.Ports;
 import dev.tidemark.testing.CommandResult;
@@ -51,20 +52,43 @@ class DestroyIT {
   void itIsRefusedUnderALocalNodeThatHasNoConnectionLeft(@TempDir Path directory) throws Exception {
     try (PostgresServer server = PostgresServer.start();
         Operator operator = new Operator(directory)) {
-      operator.configure(
-          "name = 'orders'\nsource.url = '%s'\nkafka.embedded = true\nkafka.bootstrap = '%s'"
-              .formatted(server.url("postgres"), Ports.freeAddress()));
-      operator.ok("up", "--nodes=1", "--heap-mb=512", "--jvm-option=-XX:TieredStopAtLevel=1");
-      operator.ok("status", "--wait-live=60");
-      operator.cluster().broker().orElseThrow().kill();
-      Thread.sleep(2 * Membership.LEASE_MILLIS);
-      server.execute(
-          "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name ~ '^tidemark_orders '");
+      cutOffANode(operator, server);
 
       assertThat(operator.fails(1, "destroy", "--yes")).contains("nodes are running");
       operator.ok("down");
       assertThat(operator.ok("destroy", "--yes")).contains("replication slot");
     }
+  }
+
+  /** A command knows local nodes by their broker's address, so another address hides this one. */
+  @Test
+  @KnownIssue("destroy cannot see a node on another machine that has lost Kafka and the source")
+  void soItIsUnderSuchANodeOnAnotherMachine(@TempDir Path here, @TempDir Path there)
+      throws Exception {
+    try (PostgresServer server = PostgresServer.start();
+        Operator local = new Operator(here);
+        Operator remote = new Operator(there)) {
+      cutOffANode(remote, server);
+      configure(local, server);
+
+      assertThat(local.fails(1, "destroy", "--yes")).contains("nodes are running");
+    }
+  }
+
+  private static void cutOffANode(Operator operator, PostgresServer server) throws Exception {
+    configure(operator, server);
+    operator.ok("up", "--nodes=1", "--heap-mb=512", "--jvm-option=-XX:TieredStopAtLevel=1");
+    operator.ok("status", "--wait-live=60");
+    operator.cluster().broker().orElseThrow().kill();
+    Thread.sleep(2 * Membership.LEASE_MILLIS);
+    server.execute(
+        "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name ~ '^tidemark_orders '");
+  }
+
+  private static void configure(Operator operator, PostgresServer server) throws IOException {
+    operator.configure(
+        "name = 'orders'\nsource.url = '%s'\nkafka.embedded = true\nkafka.bootstrap = '%s'"
+            .formatted(server.url("postgres"), Ports.freeAddress()));
   }
 
   private static Rig running() {
