@@ -240,6 +240,15 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
+  @KnownIssue("a restart of the source passes for a second restore until each shard has a batch")
+  void norIsItASecondRestoreJustAfterOne() {
+    assertThat(relay(Tail.withNewSlot(2, 0, Timeline.NONE)).epoch()).isEqualTo(2);
+
+    Tail restarted = new Tail(250, HEAD_TXID, "identity", 400, 3, 0, Timeline.NONE);
+    assertThat(relay(restarted).epoch()).as("the epoch after the restart").isEqualTo(2);
+  }
+
+  @Test
   void aFirstRelayThatAnotherHasOvertakenBeginsNoEpoch() {
     Binding others = binding;
     binding = null;

@@ -9,6 +9,7 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.output.RecordFlags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +124,27 @@ class OpenBugsOfLossesTest {
     retireKeepingRows();
 
     assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
+  @KnownIssue("a restore's truncate comes again at its pos if the checkpoints are lost just then")
+  void onlyOneTruncateIsTheLastAtItsPosition() {
+    table.goLive();
+    table.restore();
+    table.heartbeat();
+    shard.step();
+    // A plain batch is visible before the commit that would report its epoch.
+    shard.committed.addAll(shard.sent);
+    shard.loseCheckpoints();
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(shard.committed)
+        .filteredOn(sent -> sent.ending() == RecordFlags.LAST)
+        .as("%s", shard.committed)
+        .map(Sent::pos)
+        .doesNotHaveDuplicates();
   }
 
   private void retireKeepingRows() {
