@@ -28,6 +28,14 @@ class RandomExclusionsIT {
     final List<String> plain = new ArrayList<>(List.of("holder", "memo"));
     final List<String> unwritten = new ArrayList<>();
     final List<String> heirs = new ArrayList<>();
+
+    /** The heirs that it had when its last copy or partition was made. */
+    final List<String> copiedHeirs = new ArrayList<>();
+
+    void noteCopy() {
+      copiedHeirs.clear();
+      copiedHeirs.addAll(heirs);
+    }
   }
 
   @AutoClose private final Secrets secrets = new Secrets(2);
@@ -74,7 +82,7 @@ class RandomExclusionsIT {
 
     secrets.rig.killNodes();
     // In a copy, a column that has taken a secret one's name may be that one, and must be listed.
-    tables.forEach(table -> table.secret.addAll(table.heirs));
+    tables.forEach(table -> table.secret.addAll(table.copiedHeirs));
     configure();
     secrets.rig.startNodes();
     secrets.awaitLive();
@@ -189,10 +197,15 @@ class RandomExclusionsIT {
       case 5 -> {
         if (!table.unwritten.isEmpty()) {
           table.heirs.remove(table.unwritten.getFirst());
+          table.copiedHeirs.remove(table.unwritten.getFirst());
           sql("%s DROP %s", alter, table.unwritten.removeFirst());
         }
       }
-      default -> sql("%s ALTER memo SET STATISTICS %s", alter, String.valueOf(random.nextInt(50)));
+      default -> {
+        // A partitioned table has no storage parameters.
+        String change = table.partitions == 0 ? "SET (fillfactor = %s)" : "ALTER memo SET STATISTICS %s";
+        sql("%s " + change, alter, String.valueOf(50 + random.nextInt(50)));
+      }
     }
   }
 
@@ -218,6 +231,7 @@ class RandomExclusionsIT {
   }
 
   private void addPartition(Table table) {
+    table.noteCopy();
     String day = String.valueOf(++table.partitions);
     sql("ALTER TABLE days ALTER day SET DEFAULT %s", day);
     if (random.nextBoolean()) {
@@ -232,6 +246,7 @@ class RandomExclusionsIT {
   }
 
   private void swapForCopy(Table table) {
+    table.noteCopy();
     copy(table, table.name);
     sql(
         "ALTER TABLE scratch.%s REPLICA IDENTITY FULL; DROP TABLE %1$s;"
