@@ -25,10 +25,7 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
       record.formerNames().forEach(former -> byFormerName.put(former, record));
       for (Withholding.Withheld column : record.columns()) {
         String cause = column.listedAs();
-        if (column.inForce()
-            && !column.generated()
-            && cause != null
-            && !cause.equals(column.name())) {
+        if (cause != null && column.inForce() && column.isAlias()) {
           aliases.computeIfAbsent(cause, _ -> new HashSet<>()).add(column.name());
         }
       }

@@ -1,5 +1,6 @@
 package dev.tidemark.model.table;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,12 @@ public record Withholding(
 
     public boolean inForce() {
       return untilPos == 0;
+    }
+
+    /** Whether the listed column itself has, or has had, this other name. */
+    @JsonIgnore
+    public boolean isAlias() {
+      return !generated && listedAs != null && !listedAs.equals(name);
     }
 
     public Withheld endedAt(long pos) {

@@ -4,6 +4,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Withholding.Withheld;
 import dev.tidemark.source.ExclusionMemory;
 import dev.tidemark.source.Session.Listing;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Holds back a table that has no section, and a column that another section excludes, wherever that
@@ -41,16 +43,21 @@ record ExclusionGuard(
     return new ExclusionGuard(config, all, stray, tables);
   }
 
-  /** A copy that is made after an excluded column was renamed has only the new name. */
+  /** A copy that is made after an excluded column was renamed has only the new name, and keeps it when the original is dropped or renamed again. */
   ExclusionGuard withAliases(ExclusionMemory memory) {
     if (all.isEmpty()) {
       return this;
     }
-    Map<String, Set<String>> aliases = memory.read().aliases();
+    ExclusionMemory.Known known = memory.read();
+    List<Withheld> renamed =
+        Stream.concat(known.byRelation().values().stream(), known.byName().values().stream())
+            .flatMap(record -> record.columns().stream())
+            .filter(Withheld::isAlias)
+            .toList();
     Map<String, Set<String>> wider = new TreeMap<>();
     all.forEach((section, listed) -> {
       Set<String> names = new HashSet<>(listed);
-      listed.forEach(name -> names.addAll(aliases.getOrDefault(name, Set.of())));
+      renamed.stream().filter(column -> listed.contains(column.listedAs())).forEach(column -> names.add(column.name()));
       wider.put(section, names);
     });
     return new ExclusionGuard(config, wider, stray, tables);

@@ -3,11 +3,14 @@ package dev.tidemark.cluster.coordinator.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.CatalogMemory;
+import dev.tidemark.KnownIssue;
+import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Withholding.Withheld;
 import dev.tidemark.source.Description;
+import dev.tidemark.source.ExclusionRules;
 import dev.tidemark.source.Session.Listing;
 import dev.tidemark.source.TableColumns;
 import java.util.List;
@@ -117,13 +120,42 @@ class ExclusionReviewTest {
   @Test
   void aTableWithNoListIsJudgedByRenamesThatNoRelayHasSeen() {
     define("cards", "holder", "pan_old", "pan");
+
+    assertThat(heldAgainstABackup()).containsExactlyInAnyOrder("pan", "pan_old");
+  }
+
+  @Test
+  void aNameThatTheColumnHasGivenUpStillHoldsABackupBack() {
+    define("cards", "holder", "pan_old", "pan");
+    review(CARDS, true);
+    define("cards", "holder", "pan_v1", "pan");
+    review(CARDS, true);
+
+    assertThat(heldAgainstABackup()).containsExactlyInAnyOrder("pan", "pan_old", "pan_v1");
+  }
+
+  @Test
+  @KnownIssue("a copy with a list emits a column under a name that the original has given up")
+  void soItIsWithheldFromACopyThatListsTheFirstName() {
+    define("cards", "holder", "pan_old", "pan");
+    review(CARDS, true);
+    TableColumns copy =
+        new TableColumns(RELATION + 1, new TableName("public", "copy"), world.columns.getFirst().columns());
+    define("cards", "holder", "pan_v1", "pan");
+    review(CARDS, true);
+    Config config = config(CARDS + "'public.copy'.exclude_columns = ['pan']");
+
+    assertThat(config.exclusionRules().tightened(new CatalogMemory(config, world).read(), copy, ExclusionRules.PRESENT).columns())
+        .extracting(Withheld::name)
+        .contains("pan_old");
+  }
+
+  private Set<String> heldAgainstABackup() {
     Listing backup = new Listing(new TableName("public", "backup"), RELATION + 1, 0, 0, 0);
-
-    ExclusionGuard guard =
-        new ExclusionReview(world, config(CARDS), world, true, List.of(backup))
-            .widen(ExclusionGuard.among(config(CARDS), List.of()));
-
-    assertThat(guard.all().get("public.cards")).containsExactlyInAnyOrder("pan", "pan_old");
+    return new ExclusionReview(world, config(CARDS), world, true, List.of(backup))
+        .widen(ExclusionGuard.among(config(CARDS), List.of()))
+        .all()
+        .getOrDefault("public.cards", Set.of());
   }
 
   private void define(String table, String... columns) {
