@@ -93,7 +93,7 @@ BEGIN
     PERFORM pg_logical_emit_message(true, '@name@', ''::text);
   END IF;
   IF cause <> 'GRANTS' AND message::jsonb #> '{definition, attributes}' @> '[{"ungranted": true}]' THEN
-    PERFORM @name@.note_grants('ungranted', relations);
+    PERFORM @name@.note_grants(relations);
   END IF;
 END $$;
 

@@ -19,15 +19,18 @@ BEGIN
     || ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (partial) AND @name@.mine(xmin));
 END $$;
 
--- For the tables of a type, a schema or an extension. With no catalog, for the grants that were noted.
+-- For the tables of a type, a schema or an extension. With no catalog, for the grants.
+-- RESET ALL empties the notes, so they may spare a second look, but never the first.
 CREATE OR REPLACE FUNCTION @name@.announce_deferred(catalog oid, id oid) RETURNS void
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF catalog <> 0 THEN
     PERFORM @name@.announce(@name@.followed(@name@.dependants(catalog, ARRAY[id], NULL)), 'DEFINITION');
   ELSE
-    PERFORM @name@.announce(@name@.followed(@name@.take_notes('ungranted')
-      || CASE WHEN @name@.take_notes('revoked') <> '{}' THEN @name@.narrowed() END), 'GRANTS');
+    IF @name@.take_notes('judged') = '{}' THEN
+      PERFORM @name@.announce(@name@.followed(@name@.take_notes('ungranted') || @name@.narrowed()), 'GRANTS');
+    END IF;
+    PERFORM @name@.note('judged', '{1}');
   END IF;
 END $$;
 
@@ -54,9 +57,10 @@ EXCEPTION WHEN insufficient_privilege THEN
   PERFORM @name@.latest('@name@.announce_deferred(%s, %s)', catalog::text, id::text);
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.note_grants(cause text, ids oid[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @name@.note_grants(ungranted oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.note(cause, ids);
+  PERFORM @name@.note('ungranted', ungranted);
+  PERFORM @name@.take_notes('judged');
   PERFORM @name@.announce_at_commit(0, 0);
 END $$;
 

@@ -146,7 +146,7 @@ BEGIN
     PERFORM @name@.latest('@name@.announce_deferred(%s)', tag);
   ELSE
     IF tag = 'REVOKE' THEN
-      PERFORM @name@.note_grants('revoked', '{1}')
+      PERFORM @name@.note_grants('{}')
       WHERE EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type = 'TABLE');
       RETURN;
     END IF;
