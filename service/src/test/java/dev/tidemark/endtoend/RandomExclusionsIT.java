@@ -203,7 +203,8 @@ class RandomExclusionsIT {
       }
       default -> {
         // A partitioned table has no storage parameters.
-        String change = table.partitions == 0 ? "SET (fillfactor = %s)" : "ALTER memo SET STATISTICS %s";
+        String change =
+            table.partitions == 0 ? "SET (fillfactor = %s)" : "ALTER memo SET STATISTICS %s";
         sql("%s " + change, alter, String.valueOf(50 + random.nextInt(50)));
       }
     }

@@ -93,7 +93,9 @@ class ColumnGrantsIT {
         "ALTER TABLE t ADD note text",
         "ALTER TABLE t ADD note text; GRANT SELECT (note) ON t TO @role;"
             + " SET CONSTRAINTS ALL IMMEDIATE; REVOKE SELECT (note) ON t FROM @role",
+        "ALTER TABLE t ADD tmp text; UPDATE t SET tmp = mail WHERE id = 1; ALTER TABLE t DROP tmp",
         "REVOKE SELECT (id) ON t FROM @role",
+        "REVOKE SELECT (id) ON t FROM @role; RESET ALL",
         "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM @role"
       })
   void aTransactionThatLeavesAColumnUngrantedRefusesItsTable(String ddl) {
@@ -116,6 +118,15 @@ class ColumnGrantsIT {
     assertThat(logOf("BEGIN", ddl, "INSERT INTO t VALUES (0, 'm')", "COMMIT"))
         .containsExactly(
             new Changed(shape.relation(), shape.layout(), null, Image.of(List.of("0"))));
+  }
+
+  @Test
+  void anExcludedColumnThatIsDroppedNeedsNoGrant() {
+    assertThat(
+            refusals(
+                logOf(
+                    "ALTER TABLE t ALTER mail SET NOT NULL; ALTER TABLE t DROP mail, ADD mail text")))
+        .noneMatch(reason -> reason.contains("may not read"));
   }
 
   @Test
@@ -152,6 +163,16 @@ class ColumnGrantsIT {
 
     assertThat(rows(logOf("REVOKE pg_read_all_data FROM @role", "INSERT INTO t VALUES (0, 'm')")))
         .isEmpty();
+  }
+
+  @Test
+  @KnownIssue("a transaction that drops a table emits a column that it has added and not granted")
+  void aColumnThatGoesWithItsTableNeedsAGrantToo() {
+    assertThat(
+            rows(
+                logOf(
+                    "ALTER TABLE t ADD tmp text; INSERT INTO t VALUES (0, 'm', 'n'); DROP TABLE t")))
+        .doesNotContain(Image.of(List.of("0", "n")));
   }
 
   private List<Event> logOf(String... statements) {

@@ -43,7 +43,10 @@ record ExclusionGuard(
     return new ExclusionGuard(config, all, stray, tables);
   }
 
-  /** A copy that is made after an excluded column was renamed has only the new name, and keeps it when the original is dropped or renamed again. */
+  /**
+   * A copy that is made after an excluded column was renamed has only the new name, and keeps it
+   * when the original is dropped or renamed again.
+   */
   ExclusionGuard withAliases(ExclusionMemory memory) {
     if (all.isEmpty()) {
       return this;
@@ -57,7 +60,9 @@ record ExclusionGuard(
     Map<String, Set<String>> wider = new TreeMap<>();
     all.forEach((section, listed) -> {
       Set<String> names = new HashSet<>(listed);
-      renamed.stream().filter(column -> listed.contains(column.listedAs())).forEach(column -> names.add(column.name()));
+      renamed.stream()
+          .filter(column -> listed.contains(column.listedAs()))
+          .forEach(column -> names.add(column.name()));
       wider.put(section, names);
     });
     return new ExclusionGuard(config, wider, stray, tables);

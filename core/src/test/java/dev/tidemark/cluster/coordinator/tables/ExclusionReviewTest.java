@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
@@ -140,12 +139,17 @@ class ExclusionReviewTest {
     define("cards", "holder", "pan_old", "pan");
     review(CARDS, true);
     TableColumns copy =
-        new TableColumns(RELATION + 1, new TableName("public", "copy"), world.columns.getFirst().columns());
+        new TableColumns(
+            RELATION + 1, new TableName("public", "copy"), world.columns.getFirst().columns());
     define("cards", "holder", "pan_v1", "pan");
     review(CARDS, true);
     Config config = config(CARDS + "'public.copy'.exclude_columns = ['pan']");
 
-    assertThat(config.exclusionRules().tightened(new CatalogMemory(config, world).read(), copy, ExclusionRules.PRESENT).columns())
+    assertThat(
+            config
+                .exclusionRules()
+                .tightened(new CatalogMemory(config, world).read(), copy, ExclusionRules.PRESENT)
+                .columns())
         .extracting(Withheld::name)
         .contains("pan_old");
   }

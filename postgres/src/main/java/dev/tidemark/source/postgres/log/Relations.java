@@ -4,7 +4,9 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description.Refused;
 import dev.tidemark.source.LogExclusions;
 import dev.tidemark.source.LogListener;
+import dev.tidemark.source.SourceAdmin.Problem;
 import dev.tidemark.source.SourceOptions;
+import dev.tidemark.source.TableColumns;
 import dev.tidemark.source.postgres.catalog.Attribute;
 import dev.tidemark.source.postgres.catalog.CaptureProblems;
 import dev.tidemark.source.postgres.catalog.ColumnLookup;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,9 @@ final class Relations {
 
   /** The tables whose last definition in the present transaction has a column with no grant. */
   private final Map<Long, Definition> partlyGranted = new LinkedHashMap<>();
+
+  /** Those from which it has dropped such a column, which the rows that were read still hold. */
+  private final Map<Long, Refused> droppedUngranted = new LinkedHashMap<>();
 
   /** For the log above {@code startPos}. */
   Relations(Database database, SourceOptions options, long startPos) {
@@ -82,6 +88,11 @@ final class Relations {
   void noteGrants(List<DdlChange> alterations) {
     for (DdlChange alteration : alterations) {
       Definition table = alteration.definition();
+      if (table != null) {
+        noteDroppedColumns(table);
+      } else if (alteration.cause() != DdlChange.Cause.UNKNOWN) {
+        droppedUngranted.remove(alteration.relation());
+      }
       if (table != null && table.attributes().stream().anyMatch(Attribute::ungranted)) {
         partlyGranted.put(alteration.relation(), table);
       } else if (alteration.cause() != DdlChange.Cause.UNKNOWN) {
@@ -90,16 +101,37 @@ final class Relations {
     }
   }
 
+  private void noteDroppedColumns(Definition table) {
+    Optional.ofNullable(partlyGranted.get(table.relation()))
+        .flatMap(earlier -> missingGrantOfDropped(earlier, table))
+        .map(CaptureProblems::reason)
+        .or(() -> Optional.ofNullable(droppedUngranted.get(table.relation())).map(Refused::reason))
+        .ifPresent(why -> droppedUngranted.put(table.relation(), new Refused(table.name(), why)));
+  }
+
+  private Optional<Problem> missingGrantOfDropped(Definition earlier, Definition table) {
+    List<Integer> kept = table.attributes().stream().map(Attribute::number).toList();
+    List<TableColumns.Member> dropped =
+        earlier.columnsWithGrants().columns().stream()
+            .filter(column -> column.ungranted() && !kept.contains(column.number()))
+            .toList();
+    return dropped.isEmpty()
+        ? Optional.empty()
+        : earlier.missingGrant(
+            new TableColumns(earlier.relation(), earlier.name(), dropped), options);
+  }
+
   /**
    * Withholds the columns that the transaction has left without a grant, and returns the tables
    * that need one. The rows that have been read of those may hold such a column.
    */
   Map<Long, Refused> settleGrants() {
-    if (partlyGranted.isEmpty()) {
+    if (partlyGranted.isEmpty() && droppedUngranted.isEmpty()) {
       return Map.of();
     }
     exclusions.learn(partlyGranted.values().stream().map(Definition::columnsWithGrants).toList());
-    Map<Long, Refused> refused = new LinkedHashMap<>();
+    Map<Long, Refused> refused = new LinkedHashMap<>(droppedUngranted);
+    droppedUngranted.clear();
     partlyGranted.forEach((relation, table) ->
         table
             .missingGrant(table.columnsWithGrants(), options)

@@ -1,0 +1,15 @@
+# A column with no grant was emitted if its transaction also dropped it
+
+**Found by** an outside tester of the fixes to exclusions and grants.
+
+**Seen.** A migration added a working column, filled it from an excluded one and dropped it. Its values were in the output.
+
+**Cause.** The relay judged grants by a table's last definition in the transaction, though the rows that it had read still held the column.
+
+**Fix.** It remembers that such a column was dropped, and refuses the table at the commit, unless a list excludes the column.
+
+**Cost.** Such a migration gets a gap, even if it granted the column in between, as grants are told only at the commit.
+
+**Still open.** If the transaction drops the whole table, its rows are emitted with the column. A refusal would follow the drop, and that was not tried.
+
+**Test.** `ColumnGrantsIT.aTransactionThatLeavesAColumnUngrantedRefusesItsTable`. `aColumnThatGoesWithItsTableNeedsAGrantToo` is expected to fail.
