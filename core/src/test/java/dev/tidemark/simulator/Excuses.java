@@ -29,6 +29,7 @@ final class Excuses {
   private static final long REACH_MICROS = 2_000_000;
 
   private final Database database;
+  private final boolean canTruncate;
   private final List<Loss> losses = new ArrayList<>();
   private final Set<Integer> shardsThatLost = new HashSet<>();
   private final Set<TableName> askedForRepair = new HashSet<>();
@@ -36,7 +37,8 @@ final class Excuses {
   private boolean bindingWasLost;
   private boolean journalWasLost;
 
-  Excuses(Database database) {
+  Excuses(Database database, boolean canTruncate) {
+    this.canTruncate = canTruncate;
     this.database = database;
   }
 
@@ -92,7 +94,7 @@ final class Excuses {
   /** A format with no truncate gets its deletes from a repair. */
   boolean allowsRepair(TableName table) {
     return journalStarts.size() > 1
-        || database.truncated.contains(table)
+        || (!canTruncate && database.truncated.contains(table))
         || askedForRepair.contains(table)
         || anyLoss()
         || isDisturbed(table, 0);

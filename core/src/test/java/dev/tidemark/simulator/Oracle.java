@@ -92,11 +92,11 @@ final class Oracle {
 
   final Excuses excuses;
 
-  Oracle(World world, Database database) {
+  Oracle(World world, Database database, boolean canTruncate) {
     this.world = world;
     this.database = database;
     events = new EventOracle(world, database);
-    excuses = new Excuses(database);
+    excuses = new Excuses(database, canTruncate);
   }
 
   Mirror mirror(LaneId id) {

@@ -38,7 +38,9 @@ public final class Simulation {
     world = new World(seed);
     setup = Setup.draw(world);
     database = new Database(world);
-    broker = new Broker(world, new Oracle(world, database), setup.config().shards());
+    broker =
+        new Broker(
+            world, new Oracle(world, database, setup.canTruncate()), setup.config().shards());
     network = new Network(broker);
     application = new Application(world, database, setup.rows(), setup.keyedRate());
   }
