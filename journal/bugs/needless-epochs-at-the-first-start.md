@@ -12,7 +12,7 @@ catalog that had gone back in time.
 **Open.** The same follows if the source restarts before each shard has had a batch, as an empty journal looks like a lost one. The other shards'
 heads could vouch for the log, but a shard that has lost its journal and its checkpoints may have gone further than they, and its gap would begin too late.
 So that was not done. Each later history begins with no batch too, so a restart just after a restore passes for a second one. The simulator showed
-that in one seed, and still fails there: it excuses only a journal that is empty.
+that in two seeds, and still fails there: it excuses only a journal that is empty.
 
 **Tests.** `RestoreDetectorTest.aFirstRelayThatAnotherHasOvertakenBeginsNoEpoch`, and `aRestartIsNoRestoreThoughAShardHasHadNoBatchYet` and
 `norIsItASecondRestoreJustAfterOne`, which are expected to fail.
