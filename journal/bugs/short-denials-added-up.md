@@ -10,6 +10,6 @@
 
 **Turned down.** Ending it at any commit. A run can commit what precedes the refused record, so a lasting denial might never fail its table.
 
-**Cost.** Each topic that stays denied holds up its shard for 30 s, where several used to share that time.
+**Cost.** Each topic that stays denied holds up its shard for 30 s, unless it is [denied together](denied-topics-waited-in-turn.md) with another.
 
 **Test.** `DeniedTopicsIT`.

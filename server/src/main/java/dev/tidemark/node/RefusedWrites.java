@@ -1,5 +1,7 @@
 package dev.tidemark.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.kafka.common.RefusedWriteException;
 import dev.tidemark.merge.merger.Merger;
 import dev.tidemark.merge.shard.ShardRunner;
@@ -51,7 +53,7 @@ final class RefusedWrites {
             sound.set(true);
           } catch (RefusedWriteException e) {
             if (!e.concernsAll(pipeline)
-                && (!e.isDenial() || hasLasted(e.topic(), runner.emitted(), nowMillis))) {
+                && (!e.isDenial() || hasLasted(e, runner.emitted(), nowMillis))) {
               known.addAll(runner.refusals(e::concerns, String.valueOf(e.getMessage())));
             }
             throw e;
@@ -66,10 +68,15 @@ final class RefusedWrites {
         });
   }
 
-  private boolean hasLasted(String topic, long emitted, long nowMillis) {
+  /** Topics that are denied together wait together, though each run blames only one. */
+  private boolean hasLasted(RefusedWriteException denial, long emitted, long nowMillis) {
+    denial.topics().forEach(topic -> count(topic, emitted, nowMillis));
+    return requireNonNull(denials.get(denial.topic())).waitedMillis() >= PATIENCE_MILLIS;
+  }
+
+  private void count(String topic, long emitted, long nowMillis) {
     Denial last = denials.getOrDefault(topic, new Denial(emitted, nowMillis, 0));
     long waitedMillis = last.waitedMillis() + Math.min(nowMillis - last.lastMillis(), STEP_MILLIS);
     denials.put(topic, new Denial(Math.max(emitted, last.emitted()), nowMillis, waitedMillis));
-    return waitedMillis >= PATIENCE_MILLIS;
   }
 }

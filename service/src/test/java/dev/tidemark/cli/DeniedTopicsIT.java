@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.testing.Programs;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -40,6 +42,31 @@ class DeniedTopicsIT extends OnGuardedKafka {
                   || operator.ok("status").contains("resnapshot"));
       assertThat(kafka.read(topic("people"))).hasSize(id);
       await("people", "live");
+    }
+  }
+
+  @Test
+  void topicsThatAreDeniedTogetherWaitTogether() throws Exception {
+    List<String> denied = List.of("pay", "leave", "reviews");
+    for (String table : denied) {
+      table(table, 1);
+    }
+    table("ledger", 1);
+    operator.configure(
+        "shards = 1\n"
+            + kafka
+                .config(name, postgres.url(name), GuardedKafka.NODE)
+                .replaceAll("(?m)^shards *=.*$", ""));
+    up();
+    operator.ok("status", "--wait-live=60");
+
+    denied.forEach(table -> kafka.deny(topic(table), AclOperation.WRITE));
+    long start = System.nanoTime();
+    sql("INSERT INTO pay VALUES (2); INSERT INTO leave VALUES (2); INSERT INTO reviews VALUES (2)");
+    sql("INSERT INTO ledger VALUES (2)");
+    while (kafka.read(topic("ledger")).size() < 2) {
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(80));
+      Thread.sleep(500);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.kafka.common;
 
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.TableException;
+import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
@@ -14,19 +15,31 @@ public final class RefusedWriteException extends PipelineException {
   private static final long serialVersionUID = 1;
 
   private final String topic;
+  private final String[] topics;
   private final ApiException error;
   private final @Nullable String table;
 
   /** {@code table} is null unless Kafka objects to one record, and that has a table's header. */
   public RefusedWriteException(String topic, @Nullable String table, ApiException error) {
-    super("the topic " + topic + explain(error));
-    this.topic = topic;
+    this(List.of(topic), table, error);
+  }
+
+  /** It is about the first of the topics, which have all given the same answer. */
+  public RefusedWriteException(List<String> topics, @Nullable String table, ApiException error) {
+    super("the topic " + topics.getFirst() + explain(error));
+    this.topic = topics.getFirst();
+    this.topics = topics.toArray(String[]::new);
     this.table = table;
     this.error = error;
   }
 
   public String topic() {
     return topic;
+  }
+
+  /** {@link #topic}, and the others that refused their parts of the same write. */
+  public List<String> topics() {
+    return List.of(topics);
   }
 
   /** Whether a right is missing, as it may be for a moment while rules are replaced. */

@@ -9,6 +9,7 @@ import dev.tidemark.kafka.protocol.batch.EncodedBatch;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Lease;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -114,11 +116,12 @@ public final class Appends {
     Map<Node, OptionalInt> limits = new HashMap<>();
     Map<Uuid, String> names = new HashMap<>();
     Map<Destination, Lease.Replica> replicas = new HashMap<>();
+    Map<TopicPartition, Errors> errors = new HashMap<>();
     for (Map.Entry<TopicPartition, Deque<MemoryRecords>> batch : left.entrySet()) {
       Node leader = leaders.get(batch.getKey());
       if (leader == null) {
         passing = brokerClient.absence(batch.getKey());
-        refuseIfDenied(batch.getKey(), passing);
+        errors.put(batch.getKey(), passing);
         continue;
       }
       OptionalInt limit = limits.computeIfAbsent(leader, brokerClient.sizeLimits()::requestBytes);
@@ -134,38 +137,46 @@ public final class Appends {
         }
       }
     }
+    refuseIfDenied(errors);
     Map<Node, AbstractRequest.Builder<?>> builders = new HashMap<>();
     requests.forEach((leader, request) -> builders.put(leader, request.builder()));
     Set<Destination> resent = Set.copyOf(unanswered.keySet());
     Map<Node, AbstractResponse> answers =
         lease == null ? brokerClient.call(builders) : call(builders, replicas, lease);
+    Map<TopicPartition, PartitionProduceResponse> results = new LinkedHashMap<>();
     for (AbstractResponse answer : answers.values()) {
       for (var topic : ((ProduceResponse) answer).data().responses()) {
         String name = lease == null ? topic.name() : requireNonNull(names.get(topic.topicId()));
         for (var result : topic.partitionResponses()) {
           TopicPartition partition = new TopicPartition(name, result.index());
-          Errors error = Errors.forCode(result.errorCode());
-          Deque<MemoryRecords> parts = requireNonNull(left.get(partition));
-          refuseIfDenied(partition, error);
-          if (error == Errors.NONE
-              || (MISSING.contains(error) && !resent.contains(destination(partition)))) {
-            unanswered.remove(destination(partition));
-          }
-          if (error == Errors.NONE) {
-            parts.removeFirst();
-            if (parts.isEmpty()) {
-              left.remove(partition);
-            }
-            offsets.putIfAbsent(partition, result.baseOffset());
-            retries.progressed();
-          } else if (Retries.passes(error)) {
-            passing = error;
-          } else if (OBJECTIONS.contains(error)) {
-            narrow(partition, parts, error);
-          } else {
-            throw brokerClient.retries("write to " + partition).fatal(error);
-          }
+          results.put(partition, result);
+          errors.put(partition, Errors.forCode(result.errorCode()));
         }
+      }
+    }
+    refuseIfDenied(errors);
+    for (Map.Entry<TopicPartition, PartitionProduceResponse> entry : results.entrySet()) {
+      TopicPartition partition = entry.getKey();
+      PartitionProduceResponse result = entry.getValue();
+      Errors error = Errors.forCode(result.errorCode());
+      Deque<MemoryRecords> parts = requireNonNull(left.get(partition));
+      if (error == Errors.NONE
+          || (MISSING.contains(error) && !resent.contains(destination(partition)))) {
+        unanswered.remove(destination(partition));
+      }
+      if (error == Errors.NONE) {
+        parts.removeFirst();
+        if (parts.isEmpty()) {
+          left.remove(partition);
+        }
+        offsets.putIfAbsent(partition, result.baseOffset());
+        retries.progressed();
+      } else if (Retries.passes(error)) {
+        passing = error;
+      } else if (OBJECTIONS.contains(error)) {
+        narrow(partition, parts, error);
+      } else {
+        throw brokerClient.retries("write to " + partition).fatal(error);
       }
     }
     requests.forEach((leader, request) -> {
@@ -198,9 +209,17 @@ public final class Appends {
     return new Destination(partition.topic(), partition.partition());
   }
 
-  public static void refuseIfDenied(TopicPartition partition, Errors error) {
-    if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
-      throw new RefusedWriteException(partition.topic(), null, error.exception());
+  /** An internal topic goes first: if that is denied too, no table is to blame. */
+  public static void refuseIfDenied(Map<TopicPartition, Errors> errors) {
+    List<String> denied =
+        errors.entrySet().stream()
+            .filter(error -> error.getValue() == Errors.TOPIC_AUTHORIZATION_FAILED)
+            .map(error -> error.getKey().topic())
+            .distinct()
+            .sorted(Comparator.comparing(topic -> !topic.contains("._")))
+            .toList();
+    if (!denied.isEmpty()) {
+      throw new RefusedWriteException(denied, null, Errors.TOPIC_AUTHORIZATION_FAILED.exception());
     }
   }
 

@@ -11,7 +11,6 @@ import dev.tidemark.kafka.protocol.connection.Retries;
 import dev.tidemark.merge.delivery.Takeover;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -135,11 +134,7 @@ public final class Transactions {
               id(), own.producerId(), own.producerEpoch(), fresh);
       AbstractResponse response = own.coordinator().ask(request, retries);
       if (response instanceof AddPartitionsToTxnResponse answer) {
-        // If the internal topics are denied too, no table is to blame.
-        answer.errors().values().stream()
-            .flatMap(errors -> errors.entrySet().stream())
-            .sorted(Comparator.comparing(error -> !error.getKey().topic().contains("._")))
-            .forEach(error -> Appends.refuseIfDenied(error.getKey(), error.getValue()));
+        answer.errors().values().forEach(Appends::refuseIfDenied);
       }
       Errors error = Retries.cause(response);
       if (error == Errors.NONE) {
