@@ -43,6 +43,7 @@ class SharedKeysIT {
             .set("tables.\"public.scans_*\".topic", "rig.public.scans")
             .set("tables.\"public.mixed_*\".topic", "rig.public.mixed")
             .set("tables.\"public.late_*\".topic", "rig.public.late")
+            .set("tables.\"public.rebuilt_*\".topic", "rig.public.rebuilt")
             .build();
     server = ((TestPostgres) rig.source()).server();
     for (String root : List.of("moved", "merged", "merged_back", "emptied", "renamed")) {
@@ -200,6 +201,40 @@ class SharedKeysIT {
     server.execute("DROP TABLE late_old");
 
     assertSinkHas("late", "1b");
+  }
+
+  @Test
+  @KnownIssue("a partition that has moved to another partitioned table still restates its rows")
+  void anArchivedPartitionsRowsDoNotOverwriteItsSuccessors() {
+    replaceAPartition("archived");
+    server.execute(
+        "CREATE TABLE archive (LIKE archived INCLUDING ALL) PARTITION BY LIST (id)",
+        "ALTER TABLE archive ATTACH PARTITION archived_old DEFAULT",
+        "TRUNCATE archived_new; INSERT INTO archived VALUES (1, 'b')");
+
+    assertSinkHas("archived", "1b", "2a");
+  }
+
+  @Test
+  @KnownIssue("a partition that was detached and renamed is no sibling")
+  void aKeySurvivesTheDropOfAPartitionThatWasRenamedAside() {
+    server.execute(
+        """
+        CREATE TABLE rebuilt (id int PRIMARY KEY, depot text) PARTITION BY LIST (id);
+        CREATE TABLE rebuilt_a PARTITION OF rebuilt DEFAULT; INSERT INTO rebuilt VALUES (1, 'a');
+        ALTER TABLE rebuilt_a REPLICA IDENTITY FULL
+        """);
+    awaitLive();
+    server.execute(
+        """
+        ALTER TABLE rebuilt DETACH PARTITION rebuilt_a; ALTER TABLE rebuilt_a RENAME TO rebuilt_old;
+        CREATE TABLE rebuilt_b PARTITION OF rebuilt DEFAULT; INSERT INTO rebuilt VALUES (1, 'b');
+        ALTER TABLE rebuilt_b REPLICA IDENTITY FULL
+        """);
+    awaitLive();
+    server.execute("DROP TABLE rebuilt_old");
+
+    assertSinkHas("rebuilt", "1b");
   }
 
   /** Comes last, as it leaves a topic that {@code verify} finds fault with. */

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -214,17 +215,44 @@ class ConsumerFactsTest implements Output {
 
   @Test
   void aFailedDebeziumTableThatIsDroppedKeepsItsRowsFromItsNamesake() {
-    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
-    Capture kept = new Capture(CAPTURE.shape(), CAPTURE.placement(), keep, List.of());
-    mark(new Mark.Start(kept, 0, pos, false, 0, 0));
-    goLive();
-    insert();
+    Capture kept = liveAndKept();
     commit(
         new Entry.Altered(
             1, RELATION, new Description.Refused(CAPTURE.name(), "no identity"), false));
     mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true));
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
+  }
+
+  @Test
+  @KnownIssue("a resnapshot lets a namesake delete a failed debezium table's kept rows")
+  void soDoesOneThatGetsAResnapshotMeanwhile() {
+    Capture kept = liveAndKept();
+    mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true));
+    mark(new Mark.Resnapshot(CAPTURE.placement()));
+    mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
+  }
+
+  @Test
+  @KnownIssue("a swap under on_drop = \"keep\" passes for a drop if the new table fails at first")
+  void aKeptTableThatIsSwappedIsRepairedThoughTheNewOneFailsAtFirst() {
+    Capture kept = liveAndKept();
+    commit(renamedTo("aside"));
+    mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true));
+    mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  private Capture liveAndKept() {
+    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    Capture kept = new Capture(CAPTURE.shape(), CAPTURE.placement(), keep, List.of());
+    mark(new Mark.Start(kept, 0, pos, false, 0, 0));
+    goLive();
+    insert();
+    return kept;
   }
 
   /** Call directly after the start. The read finds no row. */

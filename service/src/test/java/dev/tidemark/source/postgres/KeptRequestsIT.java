@@ -8,6 +8,9 @@ import dev.tidemark.source.LogRecorder.Marked;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -109,6 +112,19 @@ class KeptRequestsIT {
       server.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
 
       assertThat(requests(crashing)).containsExactly(1);
+    }
+  }
+
+  @Test
+  @KnownIssue("after any request, an open ANALYZE keeps a new relay from starting")
+  void anOpenAnalyzeStopsNoRelay() throws SQLException {
+    request(1);
+    try (Connection other = SERVER.connect(database.name);
+        Statement statement = other.createStatement()) {
+      other.setAutoCommit(false);
+      statement.execute("ANALYZE");
+
+      assertThatCode(() -> database.source().tail("relay").close()).doesNotThrowAnyException();
     }
   }
 
