@@ -35,7 +35,7 @@ final class EventContinuity {
   /** Whether no table is known to have had the name since it stopped, so that nothing is missed. */
   private boolean vacant;
 
-  EventContinuity(LaneState.Saved saved) {
+  EventContinuity(SavedLane saved) {
     phase = !saved.following() ? Phase.STOPPED : saved.joining() ? Phase.JOINING : Phase.STEADY;
     eventsTo = saved.followedToPos();
     gap = saved.gap();

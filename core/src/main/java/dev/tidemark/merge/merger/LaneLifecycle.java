@@ -7,7 +7,6 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Shape;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.encoding.Codecs;
 import dev.tidemark.source.Description;
 import java.util.List;
@@ -100,7 +99,7 @@ final class LaneLifecycle {
     }
     if (confirmed && lane.canTruncate()) {
       lane.move(Transition.EMPTY);
-    } else if (copy == null ? lane.state() == TableState.LIVE : !copy.empties()) {
+    } else if (lane.mirrorsItsTable()) {
       lane.copyAfterTruncate();
     } else {
       lane.freeze();
@@ -108,15 +107,14 @@ final class LaneLifecycle {
   }
 
   static void altered(LaneState lane, Entry.Altered altered) {
+    boolean hasName = altered.now().isOf(lane.placement.table());
     switch (altered.now()) {
-      case Description.Usable(Shape shape)
-          when shape.name().equals(lane.placement.table()) && !reveals(lane, shape) ->
+      case Description.Usable(Shape shape) when hasName && !reveals(lane, shape) ->
           reshape(
               lane,
               shape.withPriorColumns(null),
               altered.imagesChanged() || shape.wasWiderThan(lane.capture().shape()));
-      case Description.Refused(TableName name, String reason)
-          when name.equals(lane.placement.table()) -> {
+      case Description.Refused(_, String reason) when hasName -> {
         if (!lane.awaitsOperator()) {
           lane.fail(reason, true);
         }
@@ -141,8 +139,7 @@ final class LaneLifecycle {
   static void inspected(LaneState lane, Fingerprint now) {
     Fingerprint before = lane.fingerprint;
     lane.fingerprint = now;
-    LaneCopy copy = lane.copy();
-    boolean current = copy == null ? lane.state() == TableState.LIVE : !copy.empties();
+    boolean current = lane.mirrorsItsTable();
     if (current && before != null && !now.continues(before)) {
       invalidate(lane);
     } else if (current && now.fields().size() > lane.capture().shape().columns().size()) {

@@ -3,8 +3,6 @@ package dev.tidemark.merge.merger;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -40,66 +38,11 @@ final class LaneState {
   /** The log has said nothing about this relation since {@code pos}, and has had no gap. */
   record Watch(long relation, long pos) {}
 
-  record Saved(
-      Placement placement,
-      @Nullable Capture capture,
-      boolean unstarted,
-      @Nullable Shape nextShape,
-      TableState state,
-      long generation,
-      boolean following,
-      boolean joining,
-      long followedToPos,
-      boolean written,
-      boolean approved,
-      boolean paused,
-      Damage damage,
-      @Nullable Failure failure,
-      LaneProgress.@Nullable Gap gap,
-      @JsonProperty("ledger") LaneEmitter.Saved emitter,
-      LaneCopy.@Nullable Saved copy,
-      @Nullable Fingerprint fingerprint,
-      @Nullable Watch watch,
-      long refusedMillis,
-      long freshSeq,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean vacant) {
-
-    static Saved of(Placement placement) {
-      return new Saved(
-          placement,
-          null,
-          false,
-          null,
-          TableState.PENDING,
-          0,
-          false,
-          false,
-          0,
-          false,
-          false,
-          false,
-          Damage.NONE,
-          null,
-          null,
-          LaneEmitter.Saved.NEW,
-          null,
-          null,
-          null,
-          0,
-          0,
-          false,
-          null,
-          false);
-    }
-  }
-
   final ShardContext shard;
   final Placement placement;
   final int index;
   LaneEmitter emitter;
-  private final EventContinuity following;
+  final EventContinuity following;
 
   /** Whether any lane may have emitted rows. Set by marks alone, so that lanes agree on it. */
   private boolean written;
@@ -140,7 +83,7 @@ final class LaneState {
   /** Whether it has its capture from a {@code Mark.Created} alone, and so may have no topic. */
   private boolean unstarted;
 
-  LaneState(ShardContext shard, Saved saved) {
+  LaneState(ShardContext shard, SavedLane saved) {
     this.shard = shard;
     placement = saved.placement();
     index = placement.shards().indexOf(shard.index);
@@ -189,6 +132,23 @@ final class LaneState {
 
   @Nullable Next next() {
     return next;
+  }
+
+  @Nullable Failure failure() {
+    return failure;
+  }
+
+  @Nullable Watch watched() {
+    return watch;
+  }
+
+  long freshSeq() {
+    return freshSeq;
+  }
+
+  /** Whether it is live, or has a copy that does not empty it. */
+  boolean mirrorsItsTable() {
+    return copy == null ? state == TableState.LIVE : !copy.empties();
   }
 
   boolean isJoining() {
@@ -321,65 +281,6 @@ final class LaneState {
   void setNext(Shape shape) {
     Capture capture = new Capture(shape, placement, capture().settings(), List.of());
     next = new Next(new Lane(capture, index), new RowHasher(shape.key()));
-  }
-
-  Saved save() {
-    Long eventsTo = following.eventsTo();
-    return new Saved(
-        placement,
-        hasCapture() ? capture() : null,
-        unstarted,
-        next == null ? null : next.lane().capture().shape(),
-        state,
-        generation,
-        following.isActive(),
-        following.isJoining(),
-        eventsTo == null ? 0 : eventsTo,
-        written,
-        approved,
-        paused,
-        damage,
-        failure,
-        following.gap(),
-        emitter.save(),
-        copy == null ? null : copy.save(),
-        fingerprint,
-        watch,
-        refusedMillis,
-        freshSeq,
-        owesTruncate,
-        debts.equals(Debts.NONE) ? null : debts,
-        following.isVacant());
-  }
-
-  LaneProgress report() {
-    unreported = false;
-    following.reported();
-    LaneEmitter.Saved emitted = emitter.save();
-    return new LaneProgress(
-        placement,
-        index,
-        state,
-        isKnown() && (copy == null || !copy.retracting()) ? capture().shape().relation() : 0,
-        isKnown() ? capture().shape().layout() : 0,
-        isKnown() ? capture().settings() : null,
-        generation,
-        emitted.seq(),
-        emitted.earlySeq(),
-        emitted.firstSeq(),
-        emitted.digest(),
-        copy != null && copy.repair() ? copy.terms.frozen() : null,
-        copy == null ? 0 : copy.copiedRows(),
-        copy == null ? 0 : copy.copiedBytes(),
-        copy == null ? 0 : copy.estimatedRows(),
-        paused || shard.paused,
-        copy == null ? watch != null && generation == 0 : !copy.isPastBarrier(),
-        failure == null ? null : failure.reason(),
-        failure != null && failure.retry(),
-        following.gap(),
-        following.eventsTo(),
-        copy == null ? "" : copy.map(),
-        copy == null ? 0 : copy.scanPercent());
   }
 
   /** Whether the table has ever been started. */

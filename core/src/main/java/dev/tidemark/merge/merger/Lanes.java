@@ -20,7 +20,7 @@ final class Lanes {
   private final Map<Long, List<LaneState>> byRelation = new HashMap<>();
   private boolean indexed;
 
-  Lanes(ShardContext shard, List<LaneState.Saved> saved) {
+  Lanes(ShardContext shard, List<SavedLane> saved) {
     this.shard = shard;
     saved.forEach(lane -> byName.put(lane.placement().table(), new LaneState(shard, lane)));
   }
@@ -42,7 +42,7 @@ final class Lanes {
 
   LaneState of(Placement placement) {
     if (!has(placement)) {
-      byName.put(placement.table(), new LaneState(shard, LaneState.Saved.of(placement)));
+      byName.put(placement.table(), new LaneState(shard, SavedLane.of(placement)));
     }
     return requireNonNull(byName.get(placement.table()));
   }

@@ -236,7 +236,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.followingChanged = false;
     shard.resumed = false;
     replayable = true;
-    List<LaneState.Saved> saved = lanes.all().stream().map(LaneState::save).toList();
+    List<SavedLane> saved = lanes.all().stream().map(SavedLane::of).toList();
     return shard.state(changes, saved);
   }
 
@@ -245,7 +245,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     List<LaneProgress> reported = new ArrayList<>();
     for (LaneState lane : lanes.all()) {
       if (full || lane.unreported) {
-        reported.add(lane.report());
+        reported.add(LaneReporter.report(lane));
       }
     }
     long commitMicros = shard.transaction.commitMicros();

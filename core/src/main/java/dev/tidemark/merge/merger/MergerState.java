@@ -27,7 +27,7 @@ public record MergerState(
     long emitted,
     boolean paused,
     boolean orphaned,
-    List<LaneState.Saved> lanes) {
+    List<SavedLane> lanes) {
 
   public static final MergerState EMPTY =
       new MergerState(0, 1, new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
@@ -61,11 +61,11 @@ public record MergerState(
   public List<Placement> started() {
     return lanes.stream()
         .filter(lane -> lane.capture() != null && !lane.unstarted())
-        .map(LaneState.Saved::placement)
+        .map(SavedLane::placement)
         .toList();
   }
 
-  private static LaneState.Saved salvaged(LaneProgress lane, long pos) {
+  private static SavedLane salvaged(LaneProgress lane, long pos) {
     // A report has no columns, and a truncate needs none.
     Shape bare =
         new Shape(
@@ -76,7 +76,7 @@ public record MergerState(
             List.of(),
             List.of());
     boolean stopped = lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED;
-    return new LaneState.Saved(
+    return new SavedLane(
         lane.placement(),
         lane.settings() == null
             ? null

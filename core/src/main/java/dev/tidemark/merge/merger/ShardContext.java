@@ -86,7 +86,7 @@ final class ShardContext {
     orphaned = state.orphaned();
   }
 
-  MergerState state(long changes, List<LaneState.Saved> lanes) {
+  MergerState state(long changes, List<SavedLane> lanes) {
     return new MergerState(
         epoch, unnamedEpoch, transaction, changes, emitted, paused, orphaned, lanes);
   }

@@ -62,7 +62,7 @@ final class TableEvents {
                   .formatted(
                       before == TableState.REPAIRING ? "repair" : "copy",
                       lane.emitter.save().digest().rows());
-          case FAILED -> "has failed: " + Objects.requireNonNull(lane.save().failure()).reason();
+          case FAILED -> "has failed: " + Objects.requireNonNull(lane.failure()).reason();
           case RETIRED ->
               entry instanceof Entry.Marked(long _, Mark.Retire retire) && !retire.dropped()
                   ? "is no longer captured and its output stands, as " + whyItStands(lane)

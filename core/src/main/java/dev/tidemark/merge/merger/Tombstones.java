@@ -32,7 +32,13 @@ final class Tombstones {
       long micros = shard.transaction.commitMicros();
       ShardProgress last =
           new ShardProgress(
-              shard.index, shard.epoch, shard.pos(), micros, 0, false, List.of(lane.report()));
+              shard.index,
+              shard.epoch,
+              shard.pos(),
+              micros,
+              0,
+              false,
+              List.of(LaneReporter.report(lane)));
       lane.emitter.schema(new Lane(lane.capture(), lane.index, lane.lane().freshSeq(), last));
     }
     shard.forgotten.add(lane.placement.table());
