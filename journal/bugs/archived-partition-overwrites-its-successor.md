@@ -1,11 +1,13 @@
-# An archived partition overwrites its successor's rows (open)
+# An archived partition overwrote its successor's rows
 
-**Found by** an outside tester of the latest fixes.
+**Found by** an outside tester of this release's fixes. No release had it.
 
-**Seen.** The old partition was attached to an archive table. After a repair of the new one, a sink had the old values of all 99 rows, and `verify` passed. 0.4.0 does not have this.
+**Seen.** The old partition was attached to an archive table. After a repair of the new one, a sink had the old values of all 99 rows, and `verify` passed.
 
-**Cause.** `KeyCheckJob` asks whether a table is attached to anything, and not whether it is attached to this root.
+**Cause.** The key check asked whether a table is attached to anything, and not whether it is attached to its own root.
 
-**Not tried yet.** Comparing the roots.
+**Fix.** A table whose first root is still there, and which now has another, restates nothing. If the first root is gone, it is taken for renamed.
 
-**Test.** `SharedKeysIT.anArchivedPartitionsRowsDoNotOverwriteItsSuccessors`, marked as a known issue.
+**Cost.** None.
+
+**Test.** `SharedKeysIT.anArchivedPartitionsRowsDoNotOverwriteItsSuccessors`.

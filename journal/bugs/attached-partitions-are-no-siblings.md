@@ -1,12 +1,23 @@
-# A table that is attached later is not always a sibling (open)
+# A table that was attached later or renamed was no sibling (partly open)
 
-**Found by** an outside tester of this release's fixes for consumers that go by key.
+**Found by** two outside testers of this release's fixes for consumers that go by key.
 
-**Seen.** Two partitions were each made as a table, filled and attached, in one `debezium` topic. The second replaced the first, which was dropped. A sink that goes by key lost all their rows.
+**Seen.** A sink that goes by key lost rows in three cases, each with one `debezium` topic for the partitions:
+a partition had been made as a table and attached, or had been detached and renamed, or its root had been renamed. The rows went when it was dropped, or when they moved to another partition.
 
-**Cause.** A placement does not learn of an attach. So nothing tells such a table, once it is detached or dropped, from a plain one in the topic. Two of them can also get different shards, and a move between them is not followed.
+**Cause.** A placement has the names of the parents that the table had when it was first seen, and never learns of a change. Siblings were told by those names alone.
 
-**Tried.** Taking every table without parents for a sibling, which [harmed plain tables](key-check-hit-other-tables.md). The key check now asks the source, which helps only while the table is attached.
-A fix needs the attach in the journal and in the lane's state, and a way to move a table to other shards. That was not attempted.
+**Fix.** Where the names say nothing, the columns decide: in the key check, for a table with no root that is still there, and in the merger, for a move.
+All `debezium` tables in a topic that a section spells out share their shards. That is how a late or renamed table gets into its siblings' topic.
 
-**Test.** `SharedKeysIT.aKeySurvivesTheDropOfAPartitionThatWasAttachedLater`.
+**Failed first.** Taking every table without parents for a sibling [harmed plain tables](key-check-hit-other-tables.md). It does so no longer, since only an attached partition restates.
+An attach in the journal was turned down: it would miss one inside a gap, and a table still could not move to other shards.
+
+**Cost.** A spelled-out topic for many unrelated `debezium` tables is merged by as many shards as each has `partitions`. Dropping a plain table that has a partition's columns, topic and keys has that partition restate its rows.
+
+**Still open.** The old partition is dropped while its successor is not attached yet. Nothing then tells the successor from a backup, whose stale rows must not be restated.
+A fix needs a key check at the attach, which the log does not announce.
+
+**Tests.** In `SharedKeysIT`: `aKeySurvivesTheDropOfAPartitionThatWasAttachedLater`, `…ThatWasRenamedAside`, `…WhoseRootWasRenamed` and `aRowSurvivesItsMoveBetweenTablesThatWereBothAttachedLater`.
+`aKeySurvivesADropThatPrecedesTheAttachOfItsNewPartition` is marked as a known issue.
+`aPlainTableAndAPartitionWithEqualKeysLeaveEachOtherAlone` demanded that a sink lose a partition's row when a table with its columns is dropped. It now demands the row, and no restating for a table with other columns.

@@ -1,4 +1,4 @@
-# Equal `numeric` keys can have two lanes (open)
+# Equal `numeric` keys can have two lanes (open for earlier releases' tables)
 
 **Found by** an outside tester of the clients, by reading the code. A unit test confirms it, and no sink was run.
 
@@ -7,7 +7,13 @@ If a row's key is rewritten from one to the other, a sink that goes by key may g
 
 **Cause.** A lane follows the key's text, and the format drops trailing zeros, as Debezium does.
 
-**Weighed, and not built.** A `__text_` member would change the keys of ordinary values such as 1.50, and a sink that reads the key by its schema would not see it.
-Hashing the value without its zeros is right, but the hash is part of the stored format, so it needs a setting for each table and a new copy of existing ones.
+**Fix.** Such a table is refused at its start, with the remedy. `check` does not say so beforehand, as it cannot describe columns until the source is set up.
 
-**Test.** `LanesOfKeysTest`, marked as a known issue.
+**Turned down.** A `__text_` member would change the keys of ordinary values such as 1.50, and a sink that reads the key by its schema would not see it.
+Hashing the value without its zeros is right, but the hash is part of the stored format, and the relay picks lanes without knowing a table's format.
+
+**Cost.** A new table with these settings needs a scale or `decimal_strings`.
+
+**Still open.** A table that an earlier release began goes on. Failing it at the upgrade would cost its events, and most never rewrite a key.
+
+**Tests.** `FormerKeysTest.aNewTableIsRefusedIfOneKafkaKeyCouldHaveTwoLanes`. `LanesOfKeysTest` is marked as a known issue.

@@ -11,7 +11,7 @@ In another case a partition had been replaced, and the old one was kept, detache
 
 **Turned down.** Comparing columns, as unrelated tables can have the same ones. Restating only the lost keys, which would not keep a plain table out, and needs a mark of unlimited size.
 
-**Cost.** One listing for each check. Part of the earlier fix is undone: a table that was placed without parents counts only [while it is attached](attached-partitions-are-no-siblings.md).
+**Cost.** One listing for each check. A table that was placed without parents [needed a rule of its own](attached-partitions-are-no-siblings.md).
 A partition that is detached between the check and its restatement still restates its rows.
 
 **Tests.** `SharedKeysIT.aPlainTableAndAPartitionWithEqualKeysLeaveEachOtherAlone` and `aDetachedPartitionsRowsDoNotOverwriteItsSuccessors`.

@@ -45,6 +45,14 @@ public record TopicNaming(
                 .formatted(placed.table(), placed.topic(), wanted.topic()));
   }
 
+  /** Whether a section spells the table's topic out, as it must for one that is attached later. */
+  public boolean isPinned(Placement placement) {
+    return templates
+        .of(placement.table(), placement.parents())
+        .filter(template -> template.text().replace("{name}", pipeline).equals(placement.topic()))
+        .isPresent();
+  }
+
   /** Whether a {@code topic} key applies to the table. */
   public boolean hasTemplate(Placement placement) {
     TopicTemplate template = templates.of(placement.table(), placement.parents()).orElse(fallback);

@@ -44,6 +44,9 @@ class SharedKeysIT {
             .set("tables.\"public.mixed_*\".topic", "rig.public.mixed")
             .set("tables.\"public.late_*\".topic", "rig.public.late")
             .set("tables.\"public.rebuilt_*\".topic", "rig.public.rebuilt")
+            .set("tables.\"public.filled_*\".topic", "rig.public.filled")
+            .set("tables.\"public.named*\".topic", "rig.public.named")
+            .set("tables.\"public.slow_*\".topic", "rig.public.slow")
             .build();
     server = ((TestPostgres) rig.source()).server();
     for (String root : List.of("moved", "merged", "merged_back", "emptied", "renamed")) {
@@ -133,18 +136,24 @@ class SharedKeysIT {
     server.execute(
         """
         CREATE TABLE mixed_plain (LIKE mixed INCLUDING ALL); ALTER TABLE mixed_plain REPLICA IDENTITY FULL;
-        INSERT INTO mixed_plain TABLE mixed
+        CREATE TABLE mixed_other (id int PRIMARY KEY, note text); ALTER TABLE mixed_other REPLICA IDENTITY FULL;
+        INSERT INTO mixed_plain TABLE mixed; INSERT INTO mixed_other TABLE mixed
         """);
     awaitLive();
     server.execute("DROP TABLE mixed_1");
     awaitLive();
-    server.execute("DROP TABLE mixed_plain");
+    server.execute("DROP TABLE mixed_other");
     awaitLive();
 
     assertThat(records("mixed"))
         .map(record -> record.get("op").asString())
         .contains("d")
         .doesNotContain("u");
+
+    // With the partitions' columns, it may have been one of them.
+    server.execute("DROP TABLE mixed_plain");
+
+    assertSinkHas("mixed", "2a");
   }
 
   @Test
@@ -181,7 +190,6 @@ class SharedKeysIT {
   }
 
   @Test
-  @KnownIssue("a table that was attached later is no sibling once it is gone")
   void aKeySurvivesTheDropOfAPartitionThatWasAttachedLater() {
     server.execute(
         """
@@ -204,7 +212,6 @@ class SharedKeysIT {
   }
 
   @Test
-  @KnownIssue("a partition that has moved to another partitioned table still restates its rows")
   void anArchivedPartitionsRowsDoNotOverwriteItsSuccessors() {
     replaceAPartition("archived");
     server.execute(
@@ -216,7 +223,6 @@ class SharedKeysIT {
   }
 
   @Test
-  @KnownIssue("a partition that was detached and renamed is no sibling")
   void aKeySurvivesTheDropOfAPartitionThatWasRenamedAside() {
     server.execute(
         """
@@ -235,6 +241,67 @@ class SharedKeysIT {
     server.execute("DROP TABLE rebuilt_old");
 
     assertSinkHas("rebuilt", "1b");
+  }
+
+  @Test
+  void aRowSurvivesItsMoveBetweenTablesThatWereBothAttachedLater() {
+    server.execute("CREATE TABLE filled (id int, depot text) PARTITION BY LIST (depot)");
+    for (String depot : List.of("a", "b")) {
+      server.execute(
+          "CREATE TABLE filled_%1$s (id int PRIMARY KEY, depot text); ALTER TABLE filled_%1$s REPLICA IDENTITY FULL"
+              .formatted(depot));
+    }
+    server.execute("INSERT INTO filled_a VALUES (1, 'a'); INSERT INTO filled_b VALUES (2, 'b')");
+    awaitLive();
+
+    server.execute(
+        "ALTER TABLE filled ATTACH PARTITION filled_a FOR VALUES IN ('a')",
+        "ALTER TABLE filled ATTACH PARTITION filled_b FOR VALUES IN ('b')",
+        "UPDATE filled SET depot = 'b' WHERE id = 1; INSERT INTO filled VALUES (3, 'b')",
+        "UPDATE filled SET depot = 'a' WHERE id = 2; INSERT INTO filled VALUES (4, 'a')");
+
+    assertSinkHas("filled", "1b", "2a", "3b", "4a");
+  }
+
+  @Test
+  void aKeySurvivesTheDropOfAPartitionWhoseRootWasRenamed() {
+    server.execute(
+        """
+        CREATE TABLE named (id int PRIMARY KEY, depot text) PARTITION BY LIST (id);
+        CREATE TABLE named_a PARTITION OF named DEFAULT; INSERT INTO named VALUES (1, 'a');
+        ALTER TABLE named_a REPLICA IDENTITY FULL
+        """);
+    awaitLive();
+    server.execute(
+        """
+        ALTER TABLE named RENAME TO named_anew; ALTER TABLE named_anew DETACH PARTITION named_a;
+        CREATE TABLE named_b PARTITION OF named_anew DEFAULT; INSERT INTO named_b VALUES (1, 'b');
+        ALTER TABLE named_b REPLICA IDENTITY FULL
+        """);
+    awaitLive();
+
+    server.execute("DROP TABLE named_a");
+
+    assertSinkHas("named", "1b");
+  }
+
+  @Test
+  @KnownIssue("an attach leads to no key check")
+  void aKeySurvivesADropThatPrecedesTheAttachOfItsNewPartition() {
+    server.execute(
+        """
+        CREATE TABLE slow (id int PRIMARY KEY, depot text) PARTITION BY LIST (id);
+        CREATE TABLE slow_a PARTITION OF slow DEFAULT; INSERT INTO slow VALUES (1, 'a');
+        CREATE TABLE slow_b (LIKE slow INCLUDING ALL); INSERT INTO slow_b VALUES (1, 'b');
+        ALTER TABLE slow_a REPLICA IDENTITY FULL; ALTER TABLE slow_b REPLICA IDENTITY FULL
+        """);
+    awaitLive();
+    server.execute("DROP TABLE slow_a");
+    awaitLive();
+
+    server.execute("ALTER TABLE slow ATTACH PARTITION slow_b DEFAULT");
+
+    assertSinkHas("slow", "1b");
   }
 
   /** Comes last, as it leaves a topic that {@code verify} finds fault with. */
@@ -290,7 +357,7 @@ class SharedKeysIT {
       if (after.isNull()) {
         sink.remove(record.at("/before/id").asInt());
       } else {
-        sink.put(after.get("id").asInt(), after.get("id") + after.get("depot").asString());
+        sink.put(after.get("id").asInt(), after.get("id") + after.path("depot").asString());
       }
     }
     assertThat(sink.values()).containsExactlyInAnyOrder(rows);

@@ -11,20 +11,15 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
-import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.debezium.KeyedView;
 import dev.tidemark.output.encoding.LatestByKey;
-import dev.tidemark.source.Session.Listing;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -32,9 +27,6 @@ import java.util.function.Consumer;
  * Finds the partitions that have lost one of a lane's keys, in the eyes of a consumer that goes by
  * key. Those are the tables whose own last record of a key is a row, where the partition's last is
  * a delete. Any record that comes after this reading comes after the deletes too.
- *
- * <p>Only a table that is attached to the same root can lose a row. Any other in the topic has
- * equal keys by chance, or has been replaced, and would restate old rows on top of its successor's.
  */
 final class KeyCheckJob implements Job {
   /** Of the filter that keeps most keys that the lane never had out of the sort. */
@@ -73,37 +65,20 @@ final class KeyCheckJob implements Job {
   }
 
   private List<Mark.Restate> restatements(List<LaneProgress> lanes) {
-    Map<TableName, TableName> attached = new HashMap<>();
-    for (Listing table : context.session().list()) {
-      if (!table.parents().isEmpty()) {
-        attached.put(table.name(), table.parents().getLast());
-      }
-    }
-    Set<TableName> ownRoots = roots(own, attached);
+    Siblings siblings = new Siblings(context.session(), context.capture());
     Map<Slice, Placement> family = new HashMap<>();
-    lanes.stream()
-        .map(LaneProgress::placement)
-        .filter(other -> other.topic().equals(own.topic()))
-        .filter(other -> !Collections.disjoint(ownRoots, roots(other, attached)))
-        .forEach(other -> family.put(nameOf(other), other));
+    siblings
+        .among(lanes.stream().map(LaneProgress::placement).toList())
+        .forEach(sibling -> family.put(nameOf(sibling), sibling));
+    family.put(nameOf(own), own);
     if (family.size() < 2) {
       return List.of();
     }
     return losers(family.keySet()).stream()
         .map(name -> requireNonNull(family.get(name)))
-        .filter(loser -> attached.containsKey(loser.table()))
+        .filter(siblings::holdsCurrentRows)
         .map(Mark.Restate::new)
         .toList();
-  }
-
-  /** What the table was a partition of when it was placed, and what it is one of now. */
-  private static Set<TableName> roots(Placement table, Map<TableName, TableName> attached) {
-    Set<TableName> roots = new HashSet<>();
-    if (!table.parents().isEmpty()) {
-      roots.add(table.parents().getLast());
-    }
-    Optional.ofNullable(attached.get(table.table())).ifPresent(roots::add);
-    return roots;
   }
 
   private Set<Slice> losers(Set<Slice> tables) {

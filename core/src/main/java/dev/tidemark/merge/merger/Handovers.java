@@ -63,7 +63,7 @@ final class Handovers {
     Key taken = after == null || (left == null && byKey.isEmpty()) ? null : keyOf(lane, after);
     if (after != null && taken != null) {
       for (Removal held : byKey.getOrDefault(taken, List.of())) {
-        if (held.lane.placement.isSiblingOf(lane.placement)) {
+        if (held.lane.capture().mayPassKeysTo(lane.capture())) {
           held.successor = new Row(lane, Slice.of(after.toArray()), lane.emitter.save().seq());
         }
       }

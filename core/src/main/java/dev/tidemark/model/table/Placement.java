@@ -38,7 +38,14 @@ public record Placement(
     }
     return (parents.isEmpty() || other.parents.isEmpty())
         ? parents.isEmpty() != other.parents.isEmpty() && !isInTopicForAll()
-        : parents.getLast().equals(other.parents.getLast());
+        : hasRootOf(other);
+  }
+
+  /** Whether both were placed as partitions of one table. */
+  public boolean hasRootOf(Placement other) {
+    return !parents.isEmpty()
+        && !other.parents.isEmpty()
+        && parents.getLast().equals(other.parents.getLast());
   }
 
   /** Whether some table could be its {@linkplain #isSiblingOf sibling}. */

@@ -70,6 +70,16 @@ public record Shape(
         || (columns.size() > older.columns.size() && omitted.size() < older.omitted.size());
   }
 
+  /**
+   * Whether both could be partitions of one table, or have been. One that has left it misses the
+   * columns that were added or dropped since.
+   */
+  public boolean resembles(Shape other) {
+    List<String> own = columns.stream().map(Column::name).toList();
+    List<String> others = other.columns.stream().map(Column::name).toList();
+    return own.containsAll(others) || others.containsAll(own);
+  }
+
   /** Whether an image under {@code older} means the same, and hashes the same, under this shape. */
   public boolean continues(Shape older) {
     if (!name.equals(older.name) || !key.equals(older.key)) {

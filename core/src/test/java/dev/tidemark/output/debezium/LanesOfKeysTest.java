@@ -17,12 +17,12 @@ import org.junit.jupiter.api.Test;
 /** Kafka keeps order within a partition, so a sink that goes by key needs each key in just one. */
 class LanesOfKeysTest {
   @Test
-  @KnownIssue("a lane follows the key's text, of which the debezium format drops trailing zeros")
+  @KnownIssue("a table that an earlier release began is not refused if its key can have two lanes")
   void aKafkaKeyHasOneLane() {
     Capture capture =
         Samples.capture(
             Samples.placement("p", "t", 0),
-            new Settings(Format.DEBEZIUM, false, false, false, false).withPipeline("p"),
+            new Settings(Format.DEBEZIUM, false, false, false, false),
             List.of(Samples.column("k", "numeric")),
             List.of(0));
     Map<String, Integer> lanes = new HashMap<>();

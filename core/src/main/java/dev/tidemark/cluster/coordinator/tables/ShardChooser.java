@@ -47,8 +47,10 @@ final class ShardChooser {
    * Places a table on the {@code chosen} shards, unless it shares a debezium topic with the other
    * partitions of its table. A row can move between those, and a consumer that goes by key needs
    * its delete and its return in one Kafka partition, which in a shared topic is the shard. So it
-   * joins a sibling among those {@code placed}. If none has as many lanes as its config asks for, a
-   * {@code keyed} partition still does, and is then refused until that config agrees.
+   * joins a sibling among those {@code placed}. Where a section spells the topic out, any table
+   * there may be one, as it may be attached later or have a root that was renamed. If none has as
+   * many lanes as its config asks for, a {@code keyed} partition still does, and is then refused
+   * until that config agrees.
    */
   static Placement place(
       Config config,
@@ -62,15 +64,18 @@ final class ShardChooser {
     if (!placement.mayHaveSiblings() || config.table(table).format() != Format.DEBEZIUM) {
       return placement;
     }
+    boolean pinned = config.topics().isPinned(placement);
     List<Integer> lanes =
         placed.get().stream()
-            .filter(placement::isSiblingOf)
+            .filter(other ->
+                placement.isSiblingOf(other) || (pinned && other.topic().equals(placement.topic())))
             .min(
-                Comparator.comparing((Placement sibling) -> sibling.parents().isEmpty())
-                    .thenComparing(sibling -> sibling.lanes() != chosen.size()))
+                Comparator.comparing((Placement sibling) -> !placement.hasRootOf(sibling))
+                    .thenComparing(sibling -> sibling.lanes() != chosen.size())
+                    .thenComparing(sibling -> sibling.parents().isEmpty()))
             .filter(sibling ->
                 sibling.lanes() == chosen.size()
-                    || (!parents.isEmpty() && !sibling.parents().isEmpty() && keyed.getAsBoolean()))
+                    || (placement.hasRootOf(sibling) && keyed.getAsBoolean()))
             .map(Placement::shards)
             .orElse(parents.isEmpty() ? chosen : byName(parents.getLast(), chosen.size(), shards));
     return config.topics().place(table, parents, lanes);

@@ -62,7 +62,6 @@ class SiblingPlacementTest {
   }
 
   @Test
-  @KnownIssue("a placement keeps the name that its root had")
   void aNewPartitionJoinsItsSiblingsThoughTheirRootWasRenamed() {
     List<TableName> renamed = List.of(new TableName("public", "renamed"));
     for (int shard = 0; shard < 4; shard++) {
@@ -70,6 +69,19 @@ class SiblingPlacementTest {
           .map(Placement::shards)
           .containsOnly(List.of(shard));
     }
+  }
+
+  @Test
+  void tablesThatAreAllYetToBeAttachedShareTheirShards() {
+    assertThat(place("debezium", TOPIC, List.of()).stream().map(Placement::shards).distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void theTablesOfASchemasTopicAreSpread() {
+    assertThat(place("debezium", "n.{schema}", List.of()))
+        .map(Placement::shards)
+        .doesNotHaveDuplicates();
   }
 
   private static Placement earlier(String table, Integer... shards) {
@@ -89,7 +101,8 @@ class SiblingPlacementTest {
             name = 'n'
             kafka.bootstrap = 'k:1'
             source.url = 'store://s:1'
-            output = { format = '%s', topic = '%s' }
+            output.format = '%s'
+            tables.'public.*'.topic = '%s'
             """
                 .formatted(format, topic));
     Placements placements = new Placements(new FakeWorld(), 4);
