@@ -100,6 +100,7 @@ public final class Samples {
         null,
         null,
         "",
+        0,
         0);
   }
 }

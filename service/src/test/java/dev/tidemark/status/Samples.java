@@ -47,6 +47,7 @@ final class Samples {
         null,
         null,
         map,
+        0,
         0);
   }
 

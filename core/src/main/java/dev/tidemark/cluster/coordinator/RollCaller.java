@@ -63,7 +63,8 @@ public final class RollCaller {
     return lane != null
         && switch (lane.state()) {
           case PENDING, RETIRED -> false;
-          case FAILED, COPYING, REPAIRING, LIVE -> lane.relation() == table.relation();
+          case FAILED -> lane.hasFailedFor(table.relation());
+          case COPYING, REPAIRING, LIVE -> lane.relation() == table.relation();
         };
   }
 }

@@ -57,7 +57,7 @@ final class LaneLifecycle {
       case Mark.Retire retire -> retire(lane, retire);
       case Mark.Refuse refuse -> {
         if (heeds(lane, refuse.basis())) {
-          lane.fail(refuse.reason(), refuse.retry());
+          lane.fail(new LaneState.Failure(refuse.reason(), refuse.retry(), refuse.relation()));
         }
       }
       case Mark.Resnapshot _ -> LaneRestarter.resnapshot(lane, false);

@@ -37,6 +37,7 @@ final class LaneReporter {
         lane.following.gap(),
         lane.following.eventsTo(),
         copy == null ? "" : copy.map(),
-        copy == null ? 0 : copy.scanPercent());
+        copy == null ? 0 : copy.scanPercent(),
+        failure == null ? 0 : failure.relation());
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.merge.merger;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
@@ -33,7 +34,9 @@ final class LaneState {
   /** The table's present shape, for early changes, while the lane holds rows of an older one. */
   record Next(Lane lane, RowHasher hasher) {}
 
-  record Failure(String reason, boolean retry) {}
+  /** {@code relation} is zero unless a mark has named one. */
+  record Failure(
+      String reason, boolean retry, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long relation) {}
 
   /** The log has said nothing about this relation since {@code pos}, and has had no gap. */
   record Watch(long relation, long pos) {}
@@ -341,8 +344,12 @@ final class LaneState {
   }
 
   void fail(String reason, boolean retry) {
+    fail(new Failure(reason, retry, 0));
+  }
+
+  void fail(Failure cause) {
     move(Transition.FAIL);
-    failure = new Failure(reason, retry);
+    failure = cause;
     approved = false;
   }
 

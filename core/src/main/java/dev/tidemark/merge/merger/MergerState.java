@@ -92,7 +92,9 @@ public record MergerState(
         true,
         lane.paused(),
         LaneState.Damage.LOST,
-        lane.error() == null ? null : new LaneState.Failure(lane.error(), lane.retry()),
+        lane.error() == null
+            ? null
+            : new LaneState.Failure(lane.error(), lane.retry(), lane.refusedRelation()),
         lane.gap(),
         new LaneEmitter.Saved(lane.seq(), lane.earlySeq(), lane.firstSeq(), lane.digest()),
         null,

@@ -127,9 +127,22 @@ public sealed interface Mark {
     }
   }
 
-  /** The table cannot be captured. With {@code retry}, the coordinator keeps asking the source. */
-  record Refuse(Placement placement, long basis, String reason, boolean retry)
-      implements ForTable {}
+  /**
+   * The table cannot be captured. With {@code retry}, the coordinator keeps asking the source.
+   *
+   * @param relation the one that had the name; zero if the writer does not say
+   */
+  record Refuse(
+      Placement placement,
+      long basis,
+      String reason,
+      boolean retry,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long relation)
+      implements ForTable {
+    public Refuse(Placement placement, long basis, String reason, boolean retry) {
+      this(placement, basis, reason, retry, 0);
+    }
+  }
 
   /**
    * The table is no longer captured. With {@code dropped} its output is emptied, and else it

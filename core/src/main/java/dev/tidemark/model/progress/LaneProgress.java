@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventsTo changes above this position may have no events; null while every change has one
  * @param map a {@link dev.tidemark.model.chunk.CopyMap}; empty outside a copy or a repair
  * @param scanPercent how much of a scan has been read, while that goes on; else zero
+ * @param refusedRelation the one for which it has failed, started or not; else zero
  */
 public record LaneProgress(
     Placement placement,
@@ -47,7 +48,8 @@ public record LaneProgress(
     @Nullable Gap gap,
     @Nullable Long eventsTo,
     String map,
-    int scanPercent) {
+    int scanPercent,
+    long refusedRelation) {
 
   public LaneProgress withSeq(long lastSeq) {
     return new LaneProgress(
@@ -73,7 +75,13 @@ public record LaneProgress(
         gap,
         eventsTo,
         map,
-        scanPercent);
+        scanPercent,
+        refusedRelation);
+  }
+
+  /** Whether it is known to have failed for this relation, and not for a namesake. */
+  public boolean hasFailedFor(long table) {
+    return state == TableState.FAILED && (relation == table || refusedRelation == table);
   }
 
   /** Whether the lane is deleting what it has emitted, row by row. */

@@ -131,6 +131,7 @@ public final class ProgressJson {
       long estimatedRows,
       @Nullable String map,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int scanPercent,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long refusedRelation,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
@@ -178,6 +179,7 @@ public final class ProgressJson {
           lane.estimatedRows(),
           lane.map().isEmpty() ? null : lane.map(),
           lane.scanPercent(),
+          lane.refusedRelation(),
           placement.shared(),
           lane.paused(),
           lane.waiting(),
@@ -237,7 +239,8 @@ public final class ProgressJson {
           gap == null ? null : new LaneProgress.Gap(gap.from(), gap.to()),
           eventsTo,
           map == null ? "" : map,
-          scanPercent);
+          scanPercent,
+          refusedRelation);
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.RollCall;
@@ -29,15 +28,15 @@ class RollCallerTest {
     assertThat(RollCaller.accountsFor(failed(7), TABLE)).isTrue();
     assertThat(RollCaller.accountsFor(failed(6), TABLE)).isFalse();
     assertThat(RollCaller.accountsFor(failed(0), TABLE)).isFalse();
+    assertThat(RollCaller.accountsFor(failed(PLACEMENT, 0, 6), TABLE)).isFalse();
   }
 
   /** A full list makes a consumer doubt every dropped table that it names. */
   @Test
-  @KnownIssue("ten tables that failed before they were started fill the roll call for good")
   void failedTablesLeaveRoomInTheRollCall() {
     List<LaneProgress> lanes =
         IntStream.range(0, RollCall.MOST_NAMES)
-            .mapToObj(index -> failed(Samples.placement("p", "t" + index, 0), 0))
+            .mapToObj(index -> failed(Samples.placement("p", "t" + index, 0), 0, 7 + index))
             .toList();
     List<Listing> tables =
         IntStream.range(0, lanes.size())
@@ -48,8 +47,7 @@ class RollCallerTest {
     RollCaller caller =
         new RollCaller(_ -> true, answering(ProgressView.class, Optional.of(report)), 1);
 
-    assertThat(caller.call(answering(Session.class, tables), 0))
-        .hasSizeLessThan(RollCall.MOST_NAMES);
+    assertThat(caller.call(answering(Session.class, tables), 0)).isEmpty();
   }
 
   private static <T> T answering(Class<T> type, Object answer) {
@@ -58,10 +56,10 @@ class RollCallerTest {
   }
 
   private static LaneProgress failed(long relation) {
-    return failed(PLACEMENT, relation);
+    return failed(PLACEMENT, relation, 0);
   }
 
-  private static LaneProgress failed(Placement placement, long relation) {
+  private static LaneProgress failed(Placement placement, long relation, long refusedRelation) {
     return new LaneProgress(
         placement,
         0,
@@ -85,6 +83,7 @@ class RollCallerTest {
         null,
         null,
         "",
-        0);
+        0,
+        refusedRelation);
   }
 }

@@ -67,6 +67,7 @@ class GenerationTest {
             null,
             null,
             "",
+            0,
             0);
     progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(repairing)));
   }

@@ -157,6 +157,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
             null,
             null,
             "",
+            0,
             0));
   }
 

@@ -55,6 +55,7 @@ class ProgressJsonTest {
             new LaneProgress.Gap(100, 200),
             null,
             "09",
+            0,
             0);
     ShardProgress progress = new ShardProgress(5, 1, 900, 77, 12, true, List.of(lane));
     assertThat(new String(ProgressJson.encode(progress), UTF_8)).isEqualTo(SAVED);

@@ -83,8 +83,15 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
             switch (mark) {
               case Mark.Start start -> lane(start.capture(), lane, TableState.LIVE, logPos);
               case Mark.Refuse refuse ->
-                  lane(mark.placement(), null, lane, TableState.FAILED, logPos, refuse.reason());
-              default -> lane(mark.placement(), null, lane, TableState.RETIRED, logPos, null);
+                  lane(
+                      mark.placement(),
+                      null,
+                      lane,
+                      TableState.FAILED,
+                      logPos,
+                      refuse.reason(),
+                      refuse.relation());
+              default -> lane(mark.placement(), null, lane, TableState.RETIRED, logPos, null, 0);
             });
       }
       lanes.put(mark.placement().table(), states);
@@ -93,7 +100,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   }
 
   static LaneProgress lane(Capture capture, int lane, TableState state, long generation) {
-    return lane(capture.placement(), capture, lane, state, generation, null);
+    return lane(capture.placement(), capture, lane, state, generation, null, 0);
   }
 
   private static LaneProgress lane(
@@ -102,7 +109,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
       int lane,
       TableState state,
       long generation,
-      @Nullable String refusal) {
+      @Nullable String refusal,
+      long refusedRelation) {
     return new LaneProgress(
         placement,
         lane,
@@ -126,7 +134,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
         null,
         null,
         "",
-        0);
+        0,
+        refusedRelation);
   }
 
   @Override

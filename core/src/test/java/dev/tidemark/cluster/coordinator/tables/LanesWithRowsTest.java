@@ -91,6 +91,7 @@ class LanesWithRowsTest {
         null,
         null,
         "",
+        0,
         0);
   }
 }
