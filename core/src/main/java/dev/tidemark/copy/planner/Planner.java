@@ -108,6 +108,12 @@ public final class Planner implements Planning {
       pace.setAlone(LagShare.isAlone(progress, shard, dispatcher.shards()));
     }
     Optional<TablePlan> scanner = scanner();
+    if (scanner.isPresent()) {
+      // An earlier planner's scan may be heard of late, and must not keep the readers.
+      tables.values().stream()
+          .filter(table -> table.hasScanTasks() && !table.equals(scanner.get()))
+          .forEach(TablePlan::giveUpScan);
+    }
     restEndMillis = Math.max(restEndMillis, nowMillis + pace.takeRestMillis());
     if (dispatcher.readerCount() > 0 && nowMillis >= restEndMillis) {
       issue(scanner);
@@ -169,11 +175,16 @@ public final class Planner implements Planning {
 
   /**
    * The one table that may use the shard's room for runs: the one that has begun, or the largest.
+   * After a pause two may have begun. A scan holds its readers until it is given its last piece,
+   * whereas the folds of a finished one need only readers, so the scan comes first.
    */
   private Optional<TablePlan> scanner() {
     return tables.values().stream()
         .filter(TablePlan::needsScan)
-        .max(Comparator.comparing(TablePlan::scanning).thenComparingLong(Planner::size));
+        .max(
+            Comparator.comparing(TablePlan::hasScanTasks)
+                .thenComparing(TablePlan::scanning)
+                .thenComparingLong(Planner::size));
   }
 
   /**

@@ -119,7 +119,7 @@ final class ScanPlan {
     return free.size();
   }
 
-  private List<IssuedTask> tasks() {
+  List<IssuedTask> tasks() {
     return issuedTasks
         .all()
         .filter(issued -> issued.is(Kind.SCAN) && !issued.status().phase().ended())

@@ -187,6 +187,14 @@ final class TablePlan {
         || issuedTasks.all().anyMatch(issued -> issued.is(Kind.SCAN));
   }
 
+  boolean hasScanTasks() {
+    return !scans.tasks().isEmpty();
+  }
+
+  void giveUpScan() {
+    scans.reset();
+  }
+
   /**
    * Returns how many tasks were issued.
    *

@@ -1,5 +1,7 @@
 package dev.tidemark.copy.reader;
 
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -220,6 +222,24 @@ class CopyingTest {
     crew.replacePlanner();
     crew.runUntil(crew.copy::complete);
     assertThat(crew.table.rowsRead).isLessThan(ROWS * 3 / 2);
+  }
+
+  @Test
+  void aScanThatBeganWhileALargerTableWasPausedGoesOnWhenThatResumes() {
+    Crew crew = crew(NO_INDEX, 20 * BYTES, row -> (long) row);
+    Shape shape = FakeTable.SHAPE;
+    TableName name = new TableName("public", "smaller");
+    crew.runUntil(() -> !crew.copy.scans().isEmpty());
+    crew.copy.paused = true;
+    crew.neighbour =
+        new FakeCopy(NO_INDEX, new Shape(name, 2, 1, shape.columns(), List.of(), List.of()));
+    crew.neighbour.estimatedBytes = 19 * BYTES;
+    crew.runUntil(() -> crew.table.rowsRead > ROWS * 3 / 2);
+    crew.copy.paused = false;
+
+    crew.runUntil(crew.neighbour::complete);
+    finish(crew);
+    assertThat(crew.neighbour.output).isEqualTo(crew.copy.output);
   }
 
   @Test

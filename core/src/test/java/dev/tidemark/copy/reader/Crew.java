@@ -1,5 +1,9 @@
 package dev.tidemark.copy.reader;
 
+import java.util.stream.Stream;
+import dev.tidemark.merge.merger.CopyView;
+import dev.tidemark.copy.staging.StagingWriter;
+import dev.tidemark.model.table.Placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -41,6 +45,10 @@ final class Crew implements RunStore {
 
   final FakeTable table = new FakeTable();
   final FakeCopy copy;
+
+  /** If set, a second table of the shard, with the same rows. */
+  FakeCopy neighbour;
+
   final Map<String, Node> nodes = new TreeMap<>();
   final Map<Long, byte[]> blocks = new HashMap<>();
   final Set<Object> closed = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -83,7 +91,12 @@ final class Crew implements RunStore {
     for (long deadline = nowMillis + 600_000; !done.getAsBoolean(); nowMillis += TICK_MILLIS) {
       assertThat(nowMillis).as("the copy makes progress").isLessThan(deadline);
       eachTick.run();
-      planner.plan(copy.complete() ? List.of() : List.of(copy), copy.pos, copy.pos(0), nowMillis);
+      List<CopyView> copies =
+          Stream.of(copy, neighbour)
+              .filter(one -> one != null && !one.complete())
+              .map(CopyView.class::cast)
+              .toList();
+      planner.plan(copies, copy.pos, copy.pos(0), nowMillis);
       while (!mail.isEmpty()) {
         mail.remove().run();
       }
@@ -159,7 +172,15 @@ final class Crew implements RunStore {
     if (failEvery > 0 && mark instanceof Mark.High high) {
       assertThat(takers.get(high.token())).as("the token's own session").isSameAs(session);
     }
+    if (mark instanceof Mark.ForTable one && !copyOf(one.placement()).equals(copy)) {
+      neighbour.apply(mark);
+      return ++copy.pos;
+    }
     return copy.apply(mark);
+  }
+
+  private FakeCopy copyOf(Placement placement) {
+    return placement.equals(copy.capture().placement()) ? copy : neighbour;
   }
 
   /** A stuck node still reports, but its readers stand still. */
@@ -172,8 +193,9 @@ final class Crew implements RunStore {
 
     Node(String name) {
       this.name = name;
+      StagingWriter staging = (placement, lanes) -> copyOf(placement).stage(placement, lanes);
       ReadingPorts ports =
-          new ReadingPorts(only(Source.class), this, copy, Crew.this, copy, copy, random);
+          new ReadingPorts(only(Source.class), this, staging, Crew.this, copy, copy, random);
       Limits limits = new Limits(CHUNK_BYTES, 64 * CHUNK_BYTES, spills);
       while (runners.size() < READERS) {
         runners.add(

@@ -1,5 +1,6 @@
 package dev.tidemark.copy.reader;
 
+import dev.tidemark.model.table.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -61,13 +62,14 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
   private List<List<String>> regions;
 
   FakeCopy(List<Integer> chunkColumns) {
-    Placement placement = new Placement(FakeTable.SHAPE.name(), "topic", false, List.of(0));
+    this(chunkColumns, FakeTable.SHAPE);
+  }
+
+  FakeCopy(List<Integer> chunkColumns, Shape shape) {
+    Placement placement = new Placement(shape.name(), "topic", false, List.of(0));
     capture =
         new Capture(
-            FakeTable.SHAPE,
-            placement,
-            new Settings(Format.JSON, false, false, false, false),
-            chunkColumns);
+            shape, placement, new Settings(Format.JSON, false, false, false, false), chunkColumns);
     axis = new ValueAxis(FakeTable.SHAPE, chunkColumns);
     coverage = new Coverage(axis, List.of());
   }
