@@ -9,10 +9,15 @@ catalog that had gone back in time.
 
 **Fix.** A relay that found no binding looks again once it has read the journal, and starts over if there is one. It costs nothing.
 
-**Open.** The same follows if the source restarts before each shard has had a batch, as an empty journal looks like a lost one. The other shards'
-heads could vouch for the log, but a shard that has lost its journal and its checkpoints may have gone further than they, and its gap would begin too late.
-So that was not done. Each later history begins with no batch too, so a restart just after a restore passes for a second one. The simulator showed
-that in two seeds, and still fails there: it excuses only a journal that is empty.
+**A second cause.** The same followed if the source restarted before each shard had had a batch, as an empty journal looks like a lost one. Each later
+history begins with no batch too, so a restart just after a restore passed for a second one. The simulator showed that in two seeds.
 
-**Tests.** `RestoreDetectorTest.aFirstRelayThatAnotherHasOvertakenBeginsNoEpoch`, and `aRestartIsNoRestoreThoughAShardHasHadNoBatchYet` and
-`norIsItASecondRestoreJustAfterOne`, which are expected to fail.
+**Fix.** The first relay of a history gives each shard an empty batch that names the first transaction, and waits until all are stored before it sends an entry.
+From then on a restarted source is compared like any other. Before then a restart still begins an epoch, but no merger has had a transaction of the last one, so no
+record or report shows it.
+
+**Turned down.** Keeping the epoch when a shard has no batch. Nothing tells that restart from a restore, and a shard that has lost its journal and its checkpoints may have gone further than the others.
+
+**Cost.** One round trip to Kafka at the start of a history. The first epoch that consumers see can be higher than 1.
+
+**Tests.** `RestoreDetectorTest.aFirstRelayThatAnotherHasOvertakenBeginsNoEpoch`, and `RestartInANewHistoryTest`.

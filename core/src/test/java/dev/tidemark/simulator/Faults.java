@@ -123,13 +123,7 @@ final class Faults {
       case CUT_FROM_SOURCE -> host.cutFromSourceUntil = until;
       case CUT_FROM_KAFKA -> host.cutFromKafkaUntil = until;
       case KAFKA_DOWN -> broker.downUntil = until;
-      case SOURCE_CRASH -> {
-        database.crash();
-        // A known issue: this passes for a restore, as the empty journal passes for a lost one.
-        if (broker.shards.stream().anyMatch(one -> one.journal.end() == 0)) {
-          database.brokenAt = Math.max(database.brokenAt, database.pos);
-        }
-      }
+      case SOURCE_CRASH -> database.crash();
       case LOG_EXPIRY -> database.expireLog();
       case ALTER -> simulation.application.alter(world.pick(simulation.setup.names()));
       case TRUNCATE ->

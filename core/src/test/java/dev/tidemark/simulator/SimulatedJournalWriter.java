@@ -73,5 +73,12 @@ final class SimulatedJournalWriter implements JournalWriter {
   }
 
   @Override
+  public void awaitDurable() {
+    while (durable() < appends) {
+      broker.world.sleep(2);
+    }
+  }
+
+  @Override
   public void close() {}
 }

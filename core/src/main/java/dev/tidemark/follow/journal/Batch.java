@@ -72,6 +72,24 @@ public record Batch(
       this(epoch, boot, comparedPos, headPos, headStamp, timeline, forkPos, 0, 0);
     }
 
+    /** Whether its shard had no batch, in the epoch's first run of the source. */
+    public boolean isFirst() {
+      return headPos == 0 && headStamp == FIRST_RUN;
+    }
+
+    public Lineage withHead(Entry.Begin head) {
+      return new Lineage(
+          epoch,
+          boot,
+          comparedPos,
+          head.pos(),
+          head.stamp(),
+          timeline,
+          forkPos,
+          openedPos,
+          journaledPos);
+    }
+
     public Lineage journaled(long pos) {
       return new Lineage(
           epoch,

@@ -26,6 +26,9 @@ public interface JournalWriter extends AutoCloseable {
    */
   long durable();
 
+  /** Blocks until all of its appends are durable. Throws if one failed. */
+  void awaitDurable();
+
   @Override
   void close();
 }

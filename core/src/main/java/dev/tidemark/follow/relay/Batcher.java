@@ -69,7 +69,26 @@ final class Batcher {
   }
 
   void begin(Entry.Begin begin) {
+    if (transaction.pos() == 0) {
+      introduce(begin);
+    }
     transaction = begin;
+  }
+
+  /**
+   * A shard with no batch cannot be compared with a source that has restarted, which then costs a
+   * new epoch. So each gets an empty one that names a transaction, before any gets an entry. Until
+   * then no merger has anything of this epoch to commit, and to replace it costs nothing.
+   */
+  private void introduce(Entry.Begin first) {
+    for (Feed feed : feeds) {
+      if (feed.lineage.isFirst()) {
+        Batch.Lineage lineage = feed.lineage.withHead(first);
+        outbox.append(
+            feed.shard, feed.builder.finish(lineage, floor, feed.from, feed.from, 0), feed.from);
+      }
+    }
+    outbox.awaitDurable();
   }
 
   /** The builder to which this shard's entry with this number is to be added. */

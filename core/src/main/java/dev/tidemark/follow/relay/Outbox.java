@@ -106,6 +106,11 @@ final class Outbox implements AutoCloseable {
     }
   }
 
+  /** Blocks until all is durable that is not held on disk. */
+  void awaitDurable() {
+    journal.awaitDurable();
+  }
+
   /** How many of the appends, counted from the first, are durable. */
   long durable() {
     long durable = journal.durable();

@@ -50,6 +50,11 @@ class OutboxTest {
     }
 
     @Override
+    public void awaitDurable() {
+      assertThat(shards).as("what it waits for").allMatch(List::isEmpty);
+    }
+
+    @Override
     public long durable() {
       return durable;
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
@@ -31,7 +30,6 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   private static final long HEAD_POS = 200;
   private static final long HEAD_TXID = 7;
 
-  private int shards = 1;
   private Binding binding = new Binding("address", "identity", 1);
   private Batch.Lineage last = new Batch.Lineage(1, 1, 0, 0, 0);
 
@@ -232,23 +230,6 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
-  @KnownIssue("a restart of the source passes for a restore until each shard has had a batch")
-  void aRestartIsNoRestoreThoughAShardHasHadNoBatchYet() {
-    shards = 2;
-
-    assertThat(relay(new Tail(100, HEAD_TXID)).epoch()).isEqualTo(1);
-  }
-
-  @Test
-  @KnownIssue("a restart of the source passes for a second restore until each shard has a batch")
-  void norIsItASecondRestoreJustAfterOne() {
-    assertThat(relay(Tail.withNewSlot(2, 0, Timeline.NONE)).epoch()).isEqualTo(2);
-
-    Tail restarted = new Tail(250, HEAD_TXID, "identity", 400, 3, 0, Timeline.NONE);
-    assertThat(relay(restarted).epoch()).as("the epoch after the restart").isEqualTo(2);
-  }
-
-  @Test
   void aFirstRelayThatAnotherHasOvertakenBeginsNoEpoch() {
     Binding others = binding;
     binding = null;
@@ -310,7 +291,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Override
   public Optional<Slice> last(int shard) {
-    if (last == null || shard > 0) {
+    if (last == null) {
       return Optional.empty();
     }
     Cursor head = Cursor.after(HEAD_POS);
@@ -356,7 +337,7 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
 
   @Override
   public int shards() {
-    return shards;
+    return 1;
   }
 
   @Override
@@ -373,6 +354,9 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   public long durable() {
     return 0;
   }
+
+  @Override
+  public void awaitDurable() {}
 
   @Override
   public void close() {}

@@ -124,6 +124,11 @@ public final class KafkaJournalWriter implements JournalWriter {
   }
 
   @Override
+  public void awaitDurable() {
+    sender.awaitEmpty();
+  }
+
+  @Override
   public boolean hasBacklog() {
     sender.check();
     return sender.holds(backlogBytes);

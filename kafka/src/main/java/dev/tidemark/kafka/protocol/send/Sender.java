@@ -89,6 +89,11 @@ public final class Sender implements PendingBatches.Outlet, AutoCloseable {
     await(() -> buffers.hasRoom(heldBytes));
   }
 
+  /** Blocks until the worker has released all that it has been given. */
+  public synchronized void awaitEmpty() {
+    await(() -> heldBytes == 0);
+  }
+
   /** Blocks until all that it has been given is done. */
   synchronized void awaitIdle() {
     await(() -> jobs.isEmpty() && !working);
