@@ -1,7 +1,5 @@
 package dev.tidemark.copy.reader;
 
-import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,8 @@ import dev.tidemark.copy.task.Work;
 import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;

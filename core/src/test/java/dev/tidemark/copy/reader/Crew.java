@@ -1,9 +1,5 @@
 package dev.tidemark.copy.reader;
 
-import java.util.stream.Stream;
-import dev.tidemark.merge.merger.CopyView;
-import dev.tidemark.copy.staging.StagingWriter;
-import dev.tidemark.model.table.Placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -11,10 +7,13 @@ import dev.tidemark.cluster.Assignment;
 import dev.tidemark.cluster.Mailbox;
 import dev.tidemark.copy.planner.Planner;
 import dev.tidemark.copy.staging.RunStore;
+import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.copy.task.Message;
+import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.RunAddress;
 import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.Source;
@@ -36,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A planner and three reader nodes on one thread and one clock, copying one table. */
 final class Crew implements RunStore {

@@ -1,6 +1,5 @@
 package dev.tidemark.copy.reader;
 
-import dev.tidemark.model.table.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
@@ -24,6 +23,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputReader;
