@@ -6,8 +6,8 @@
 
 **Cause.** A `failed` report accounted for any table of that name, however old the report was.
 
-**Fix.** Like any other, it accounts only for the relation that it names. A table that failed before it was started names none, and so is `absent`.
+**Fix.** Like any other, it accounts only for the relation that it names.
 
-**Cost.** While ten such tables exist, `absent` is full, and a subscription that names a retired table gets no exact cut.
+**Cost.** At first, tables that failed before their start [filled the roll call](failed-tables-fill-the-roll-call.md).
 
 **Test.** `RollCallerTest`.

@@ -3,7 +3,6 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
@@ -164,11 +163,13 @@ final class MarkChooser {
   }
 
   private static Decision refuse(PendingTable table, String reason) {
+    long relation = table.listing().relation();
     boolean said =
         table.lanes().size() == table.placement().lanes()
             && table.lanes().stream()
-                .allMatch(lane -> lane.state() == TableState.FAILED && reason.equals(lane.error()));
-    Mark refusal = said ? null : new Mark.Refuse(table.placement(), table.basis(), reason, true);
+                .allMatch(lane -> lane.hasFailedFor(relation) && reason.equals(lane.error()));
+    Mark refusal =
+        said ? null : new Mark.Refuse(table.placement(), table.basis(), reason, true, relation);
     return new Decision(table.placement(), refusal, POLL_MILLIS);
   }
 }
