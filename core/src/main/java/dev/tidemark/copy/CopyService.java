@@ -76,6 +76,11 @@ public final class CopyService implements AutoCloseable {
     pool.resize(readerCount);
   }
 
+  /** Why reads are being tried again and again, if they are. */
+  public Optional<String> lastingFailure() {
+    return pool.lastingFailure();
+  }
+
   public int activeReads() {
     return pool.activeReads();
   }

@@ -89,7 +89,7 @@ final class RoleHealth {
             .findFirst()
             .or(pipeline::trimRefusal)
             .orElse(null),
-        gates.health.warning().orElse(null));
+        reading.lastingFailure().or(gates.health::warning).orElse(null));
   }
 
   /** Puts the error of the coordinator's last failing duty, if any, on its coordinator state. */

@@ -2,7 +2,8 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
+import dev.tidemark.kafka.Observe;
+import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.Test;
 
 class UnprintableRowIT {
   @Test
-  @KnownIssue("a row that PostgreSQL cannot print is read for ever")
   void itFailsItsTableWithTheCause() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
       ((TestPostgres) rig.source())
@@ -24,6 +24,28 @@ class UnprintableRowIT {
       rig.startNodes();
 
       assertThat(rig.run("status", "--wait-live=15").out()).containsPattern("alerts +failed");
+    }
+  }
+
+  @Test
+  void anyOtherErrorThatLastsIsNamedUntilItIsMended() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      // A type whose extension's library is missing.
+      server.execute(
+          "CREATE FUNCTION tag_in(cstring) RETURNS tag LANGUAGE internal STRICT AS 'textin'",
+          "CREATE FUNCTION tag_out(tag) RETURNS cstring LANGUAGE internal STRICT AS 'textout'",
+          "CREATE TYPE tag (INPUT = tag_in, OUTPUT = tag_out, LIKE = text)",
+          "CREATE TABLE tags AS SELECT 'a'::tag; ALTER TABLE tags REPLICA IDENTITY FULL",
+          "UPDATE pg_proc SET prolang = 13, probin = 'gone' WHERE proname = 'tag_out'");
+      rig.startNodes();
+
+      Observe.await(
+          () -> rig.run("status").out().matches("(?s).*reads of public.tags keep failing.*gone.*"));
+
+      server.execute("UPDATE pg_proc SET prolang = 12, probin = NULL WHERE proname = 'tag_out'");
+      assertThat(rig.run("status", "--wait-live=60").out()).containsPattern("tags +live");
+      Observe.await(() -> !rig.run("status").out().contains("keep failing"));
     }
   }
 }

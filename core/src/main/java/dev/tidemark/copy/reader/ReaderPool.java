@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -68,6 +69,10 @@ public final class ReaderPool implements AutoCloseable {
 
   public ReadCaps caps() {
     return caps;
+  }
+
+  public Optional<String> lastingFailure() {
+    return workers.stream().flatMap(worker -> worker.runner.lastingFailure().stream()).findFirst();
   }
 
   public int activeReads() {

@@ -35,6 +35,9 @@ public final class TaskRunner implements AutoCloseable {
   private static final long IDLE_SESSION_MILLIS = 2_000;
   private static final long MAX_REST_MILLIS = 5_000;
 
+  /** A failure that has not come back in this time is over, or is another reader's. */
+  private static final long FAILURE_MILLIS = 3 * MAX_REST_MILLIS;
+
   /** What a step came to. */
   public enum Step {
     /** Step again at once. */
@@ -71,6 +74,7 @@ public final class TaskRunner implements AutoCloseable {
   private volatile boolean retiring;
   private long busyMillis;
   private long restMillis;
+  private volatile @Nullable String lastingFailure;
 
   /**
    * {@code pace} is told of the bytes read, and may block. {@code aside} stages chunks, and closes
@@ -98,6 +102,9 @@ public final class TaskRunner implements AutoCloseable {
       if (nowMillis - busyMillis > IDLE_SESSION_MILLIS) {
         disconnect();
       }
+      if (nowMillis - busyMillis > FAILURE_MILLIS) {
+        lastingFailure = null;
+      }
       return Step.IDLE;
     }
     busyMillis = nowMillis;
@@ -115,6 +122,7 @@ public final class TaskRunner implements AutoCloseable {
         return step;
       }
       restMillis = 0;
+      lastingFailure = null;
       end(errand, TaskStatus.Phase.FINISHED);
     } catch (ShapeChangedException e) {
       Task task = errand.localTask.task();
@@ -146,6 +154,11 @@ public final class TaskRunner implements AutoCloseable {
   String readsFrom() {
     Session open = session;
     return open == null ? Source.PRIMARY : open.readsFrom();
+  }
+
+  /** Why its latest reads have all failed, if that was several. */
+  Optional<String> lastingFailure() {
+    return Optional.ofNullable(lastingFailure);
   }
 
   /** How much would be lost if the tasks in hand were ended; zero if there are none. */
@@ -226,6 +239,11 @@ public final class TaskRunner implements AutoCloseable {
       // The failure may lie in this node's disk or connections. Resting leaves the next tasks to
       // other nodes.
       restMillis = Math.clamp(2 * restMillis, 100, MAX_REST_MILLIS);
+      if (restMillis == MAX_REST_MILLIS) {
+        lastingFailure =
+            "reads of %s keep failing: %s"
+                .formatted(current.task().capture().name(), cause.getMessage());
+      }
       LOG.warn(
           "A read of {} failed and will be retried: {}",
           current.task().capture().name(),

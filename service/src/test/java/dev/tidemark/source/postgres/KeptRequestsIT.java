@@ -116,7 +116,6 @@ class KeptRequestsIT {
   }
 
   @Test
-  @KnownIssue("after any request, an open ANALYZE keeps a new relay from starting")
   void anOpenAnalyzeStopsNoRelay() throws SQLException {
     request(1);
     try (Connection other = SERVER.connect(database.name);

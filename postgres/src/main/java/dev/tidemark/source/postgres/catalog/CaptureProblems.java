@@ -209,6 +209,12 @@ public final class CaptureProblems {
         "correct it, or put its column in exclude_columns");
   }
 
+  public static Problem unprintable(TableName name, String sqlState) {
+    return problem(
+        "%s has a value that PostgreSQL cannot print (error %s)".formatted(name, sqlState),
+        "correct it, or put its column in exclude_columns");
+  }
+
   public static Problem rowTooLarge(TableName name) {
     return problem(
         "%s has a row over the limit of %d MiB of text".formatted(name, Image.MAX_BYTES >> 20),

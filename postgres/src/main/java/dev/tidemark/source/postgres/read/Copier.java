@@ -104,8 +104,12 @@ public final class Copier {
     if (ServerErrors.isBadText(error)) {
       return new TableException(CaptureProblems.reason(CaptureProblems.badText(table)));
     }
-    return ServerErrors.isTooLarge(error)
-        ? new TableException(CaptureProblems.reason(CaptureProblems.rowTooLarge(table)))
+    if (ServerErrors.isTooLarge(error)) {
+      return new TableException(CaptureProblems.reason(CaptureProblems.rowTooLarge(table)));
+    }
+    return ServerErrors.isCausedByData(error)
+        ? new TableException(
+            CaptureProblems.reason(CaptureProblems.unprintable(table, ServerErrors.state(error))))
         : error;
   }
 

@@ -65,6 +65,10 @@ END $$;
 CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_requests (scope bytea, pos bigint, marks bytea[])
 WITH (vacuum_truncate = false);
 
+-- Callers take turns by locking this. Every user can take an advisory lock, and ANALYZE locks every
+-- table until its transaction ends.
+CREATE OR REPLACE VIEW @name@.tidemark_turn AS SELECT true AS taken;
+
 -- Logs an operator's marks, and keeps them until a relay has confirmed them. Any that the slot or the
 -- calling relay has passed over are first logged again, so they take effect in order.
 CREATE OR REPLACE FUNCTION @name@.request(wanted bytea[], passed bigint DEFAULT 0) RETURNS void
@@ -77,8 +81,7 @@ BEGIN
   IF wanted = '{}' AND NOT EXISTS (SELECT FROM @name@.tidemark_scratch_requests) THEN
     RETURN;
   END IF;
-  -- Callers take turns. Unlike an advisory lock, this is not open to every user.
-  LOCK @name@.tidemark_scratch_requests IN EXCLUSIVE MODE;
+  LOCK @name@.tidemark_turn IN EXCLUSIVE MODE;
   passed := greatest(passed, (SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
                               WHERE slot_name = '@name@' AND database = current_database()));
   confirmed := (@name@.relayed()).at_least;
