@@ -147,8 +147,13 @@ final class SimulatedProducer implements Takeover.Partitions {
   public Set<Destination> destinations() {
     Set<Destination> all = new TreeSet<>();
     started.forEach(table -> all.add(broker.destination(table.table(), false, shard)));
-    all.add(broker.destination(null, true, shard));
+    all.add(early());
     return all;
+  }
+
+  @Override
+  public Destination early() {
+    return broker.destination(null, true, shard);
   }
 
   @Override

@@ -8,13 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
+import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.shard.ShardLog;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Lane;
@@ -26,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,15 +66,15 @@ class PartitionGoesBackIT {
     running.takeOver();
     putBack(all);
 
-    assertThat(stopped.takeOver().tails.lost()).containsExactly("public.t");
+    assertThat(stopped.takeOver().tails.holes().tables()).containsExactly("public.t");
     for (int takeovers = 0; takeovers < 6; takeovers++) {
-      assertThat(plain.takeOver().tails.lost()).containsExactly("public.t");
+      assertThat(plain.takeOver().tails.holes().tables()).containsExactly("public.t");
     }
 
     // These records fill the partition up beyond the saved offset.
     assertThatThrownBy(() -> running.commitUpTo(5, 20))
         .hasMessageContaining("lost its last records");
-    assertThat(running.takeOver().tails.lost()).containsExactly("public.t");
+    assertThat(running.takeOver().tails.holes().tables()).containsExactly("public.t");
     assertThat(running.seqs()).containsExactly(1L, 2L);
 
     forgetful.takeOver().tails.beginAfter(Cursor.after(20));
@@ -80,13 +83,12 @@ class PartitionGoesBackIT {
     for (Case one : List.of(forgetful, untouched)) {
       await(() -> one.seqs().contains(5L));
       assertThat(one.seqs()).containsExactly(1L, 2L, 3L, 4L, 5L);
-      assertThat(one.tails.lost()).isEmpty();
+      assertThat(one.tails.holes().tables()).isEmpty();
       assertThat(one.tails.broken()).isEmpty();
     }
   }
 
   @Test
-  @KnownIssue("a partition of early that goes back in time is no gap")
   void aLossInEarlyConcernsTheShardsTables() {
     Case early = new Case("copying", "early", true);
     early.takeOver().commitEarly(1);
@@ -94,11 +96,10 @@ class PartitionGoesBackIT {
     early.takeOver().commitEarly(2);
     putBack(List.of(early));
 
-    assertThat(early.takeOver().tails.lost()).containsExactly("public.t");
+    assertThat(early.takeOver().tails.holes()).isEqualTo(new Holes(Set.of(), Set.of(), true));
   }
 
   @Test
-  @KnownIssue("a dropped table's topic goes back in time unnoticed")
   void aLossInADroppedTablesTopicConcernsTheNextOfThatName() {
     Case dropped = new Case("dropped", "public.t", true);
     dropped.takeOver().commitUpTo(1, 2);
@@ -114,6 +115,34 @@ class PartitionGoesBackIT {
     dropped.takeOver();
 
     assertThat(dropped.seqs()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aForgottenTableIsWatchedThroughTakeoversAndFoundByItsTopic() {
+    List<Case> both =
+        List.of(new Case("gone", "public.t", true), new Case("loose", "public.t", false));
+    both.forEach(one -> one.takeOver().commitUpTo(1, 2));
+    both.forEach(one -> await(() -> one.seqs().size() == 2));
+    copy(both);
+    for (Case one : both) {
+      one.takeOver().commitUpTo(3, 4);
+      one.forget(4);
+      for (int pos = 50; pos < 53; pos++) {
+        assertThat(one.takeOver(List.of()).tails.holes()).isEqualTo(Holes.NONE);
+        commit(one.pipeline, one.log, pos);
+      }
+    }
+    putBack(both);
+
+    for (Case one : both) {
+      one.takeOver(List.of());
+      Set<String> topics = one.takeOver(List.of()).tails.holes().topics();
+      assertThat(topics).containsExactly(one.table.topic());
+      assertThat(one.log.forgottenIn(topics))
+          .map(report -> report.lanes().getFirst().seq())
+          .containsExactly(4L);
+      assertThat(one.log.forgottenIn(Set.of("another"))).isEmpty();
+    }
   }
 
   private void copy(List<Case> cases) {
@@ -183,6 +212,14 @@ class PartitionGoesBackIT {
         log.output().change(lane, insert(seq, 10 * seq, image("" + seq)), RecordFlags.LAST);
       }
       commit(pipeline, log, 10 * lastSeq);
+    }
+
+    void forget(long lastSeq) {
+      Capture capture = Samples.capture(table, Format.JSON);
+      ShardProgress last =
+          new ShardProgress(0, 1, 45, 0, 0, false, List.of(Samples.live(capture, lastSeq)));
+      log.output().schema(new Lane(capture, 0, 0, last), lastSeq + 1, 45);
+      commit(pipeline, log, 45);
     }
 
     void commitEarly(long seq) {

@@ -25,12 +25,12 @@ public final class Tails {
   private final Set<Key> matched = new HashSet<>();
   private final Set<Destination> doubted = new HashSet<>();
   private final Set<String> givenUp = new HashSet<>();
-  private final Set<String> lost;
   private final long journalEnd;
+  private Holes holes;
   private long lastPos;
 
-  Tails(Map<Destination, ? extends Scan> scans, Set<String> lost, long journalEnd) {
-    this.lost = new HashSet<>(lost);
+  Tails(Map<Destination, ? extends Scan> scans, Holes holes, long journalEnd) {
+    this.holes = holes;
     this.journalEnd = journalEnd;
     scans.forEach((destination, scan) -> {
       scan.tables().forEach((table, last) -> awaited.put(new Key(destination, table), last));
@@ -41,7 +41,7 @@ public final class Tails {
   }
 
   public static Tails none() {
-    return new Tails(Map.of(), Set.of(), 0);
+    return new Tails(Map.of(), Holes.NONE, 0);
   }
 
   /** Call first. A topic that was made again is read whole, with records that were committed. */
@@ -70,7 +70,9 @@ public final class Tails {
 
   /** Whether the lane's next record for this partition is left out. */
   public boolean open(Destination destination, Lane lane) {
-    if (!lost.isEmpty() && lost.contains(key(destination, lane).table())) {
+    if (!holes.topics().isEmpty()
+        && (holes.topics().contains(destination.topic())
+            || holes.tables().contains(key(destination, lane).table()))) {
       return true;
     }
     if (awaited.isEmpty() && doubted.isEmpty()) {
@@ -101,13 +103,13 @@ public final class Tails {
   public Set<String> broken() {
     Set<String> tables = new HashSet<>(givenUp);
     awaited.keySet().forEach(key -> tables.add(key.table()));
-    tables.removeAll(lost);
+    tables.removeAll(holes.tables());
     return tables;
   }
 
-  /** The tables whose topics lack records that were committed, from who knows when. */
-  public Set<String> lost() {
-    return Set.copyOf(lost);
+  /** No record of a table whose topic has one is written until {@link #close}. */
+  public Holes holes() {
+    return holes;
   }
 
   /** From now on every record is written. */
@@ -116,7 +118,7 @@ public final class Tails {
     matched.clear();
     doubted.clear();
     givenUp.clear();
-    lost.clear();
+    holes = Holes.NONE;
   }
 
   private static Key key(Destination destination, Lane lane) {

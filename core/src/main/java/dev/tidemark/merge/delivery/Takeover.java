@@ -32,6 +32,9 @@ public final class Takeover {
     /** All that an earlier owner can have written to. */
     Set<Destination> destinations();
 
+    /** The one of them that has early changes. */
+    Destination early();
+
     /** The tables whose rows are in this partition. */
     Set<String> tablesIn(Destination destination);
 
@@ -82,9 +85,17 @@ public final class Takeover {
    */
   public Tails run(boolean hasCheckpoint, @Nullable Offsets saved, boolean plain) {
     Set<Destination> all = partitions.destinations();
-    Map<Destination, Offsets.Next> ends = partitions.ends(all);
     Map<Destination, Offsets.Next> counted = new TreeMap<>(saved == null ? Map.of() : saved.next());
-    counted.keySet().retainAll(all);
+    Set<Destination> watched = new TreeSet<>(all);
+    watched.addAll(counted.keySet());
+    Map<Destination, Offsets.Next> ends = partitions.ends(watched);
+    // A table that was dropped and forgotten is watched for as long as its topic lasts.
+    counted
+        .entrySet()
+        .removeIf(one ->
+            !all.contains(one.getKey())
+                && !ends.getOrDefault(one.getKey(), Offsets.Next.START)
+                    .isInTopicOf(one.getValue()));
     counted.forEach((one, at) -> {
       if (ends.getOrDefault(one, at).isBefore(at)) {
         wentBack.add(one);
@@ -93,16 +104,17 @@ public final class Takeover {
     if (saved != null && !saved.producers().isEmpty()) {
       Map<Destination, TailScan> scans =
           shutOut(hasCheckpoint, saved.producers(), counted, ends, plain);
-      return new Tails(scans, lostTables(), partitions.journalEnd());
+      return new Tails(scans, holes(), partitions.journalEnd());
     }
     Map<Destination, CommitScan> scans = check(counted, ends);
     if (!wentBack.isEmpty() || scans.values().stream().anyMatch(scan -> !scan.tables().isEmpty())) {
       // This owner keeps to transactions, as a fence would save other offsets before it has
       // answered.
-      return new Tails(scans, lostTables(), partitions.journalEnd());
+      return new Tails(scans, holes(), partitions.journalEnd());
     }
     if (plain) {
-      shutOut(hasCheckpoint, List.of(), Map.of(), ends, true);
+      counted.keySet().removeAll(all);
+      shutOut(hasCheckpoint, List.of(), counted, ends, true);
     }
     return Tails.none();
   }
@@ -149,7 +161,7 @@ public final class Takeover {
       producers.add(own);
     }
     Set<Destination> all = partitions.destinations();
-    Offsets start = new Offsets(producers, new TreeMap<>());
+    Offsets start = new Offsets(producers, new TreeMap<>(counted));
     SortedMap<Destination, TailScan> scans = new TreeMap<>();
     for (Destination one : all) {
       Offsets.Next from = counted.getOrDefault(one, Offsets.Next.START);
@@ -169,6 +181,10 @@ public final class Takeover {
     fenceAndRead(scans, hasCheckpoint ? start : null);
     boolean goesPlain = plain && partitions.epochsLeft() >= LAST_EPOCHS;
     Map<Destination, Offsets.Next> next = new TreeMap<>();
+    if (goesPlain) {
+      next.putAll(counted);
+      next.keySet().removeAll(wentBack);
+    }
     scans.forEach((destination, scan) -> {
       if (goesPlain || scan.isFenced()) {
         next.put(destination, scan.end());
@@ -181,13 +197,16 @@ public final class Takeover {
     return scans;
   }
 
-  private Set<String> lostTables() {
+  private Holes holes() {
+    Set<String> topics = new TreeSet<>();
     Set<String> tables = new TreeSet<>();
     for (Destination one : wentBack) {
       LOG.warn("Partition {} of {} lacks records that it had", one.partition(), one.topic());
+      topics.add(one.topic());
       tables.addAll(partitions.tablesIn(one));
     }
-    return tables;
+    boolean inEarly = topics.remove(partitions.early().topic());
+    return new Holes(topics, tables, inEarly);
   }
 
   private void fenceAndRead(SortedMap<Destination, TailScan> scans, @Nullable Offsets offsets) {

@@ -47,6 +47,18 @@ final class Lanes {
     return requireNonNull(byName.get(placement.table()));
   }
 
+  /** Puts back a lane that was forgotten, unless a namesake has been started since. */
+  void bringBack(SavedLane saved) {
+    sweep();
+    LaneState present = byName.get(saved.placement().table());
+    if (present == null || !present.isKnown()) {
+      LaneState lane = new LaneState(shard, saved);
+      lane.paused = present != null && present.paused;
+      byName.put(lane.placement.table(), lane);
+      reindex();
+    }
+  }
+
   /** A table's first lane plans its copy. After a gap, only a lane itself knows its rows' shape. */
   List<CopyView> planned() {
     List<CopyView> copies = new ArrayList<>();

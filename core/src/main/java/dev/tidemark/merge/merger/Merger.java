@@ -12,7 +12,6 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.Output;
-import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -95,18 +93,13 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     shard.committedPos = pos;
   }
 
-  /** The changes to these tables above {@code pos} may not have reached their topics. */
-  public void outputBroken(Set<String> brokenTables, long pos) {
-    for (LaneState lane : lanes.all()) {
-      if (brokenTables.contains(lane.placement.table().toString())) {
-        events.broken(lane);
-        lane.emitter.release(RecordFlags.LAST);
-        lane.interrupt(Math.max(0, Math.min(pos, shard.pos() - 1)), LaneState.Damage.LOST);
-        damaged = true;
-        // A replay from the saved state would take the records that were just dropped for sent
-        // ones, so the next commit must save the state.
-        replayable = false;
-      }
+  public void outputBroken(OutputLosses losses) {
+    if (losses.inflict(lanes, events)) {
+      damaged = true;
+      eventful = true;
+      reshaped = true;
+      // A replay would take the records that were just dropped for sent ones, and has no such gap.
+      replayable = false;
     }
   }
 

@@ -72,7 +72,12 @@ final class TableEvents {
   }
 
   void broken(LaneState lane) {
-    add(true, name(lane) + " is copied again, as its topic does not end where it should");
+    String effect = lane.state() == TableState.RETIRED ? " gets a gap" : " is copied again";
+    add(true, name(lane) + effect + ", as its topic does not end where it should");
+  }
+
+  void lostEarly(LaneState lane) {
+    add(true, name(lane) + " gets a gap, as the topic of early changes has lost records");
   }
 
   /** A change of columns under which the emitted rows stay right. */

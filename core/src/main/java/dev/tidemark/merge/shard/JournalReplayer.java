@@ -8,8 +8,10 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.follow.journal.Sequencer;
+import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.merger.Merger;
+import dev.tidemark.merge.merger.OutputLosses;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import java.util.ArrayDeque;
@@ -249,8 +251,13 @@ final class JournalReplayer implements AutoCloseable {
     merger.setOutput(log.output().muted(), true);
     JournalPosition last = committed.at();
     boolean sameHistory = Epochs.shareHistory(sequencer.epoch(), last.epoch());
-    merger.outputBroken(tails.broken(), sameHistory ? last.cursor().pos() - 1 : 0);
-    merger.outputBroken(tails.lost(), 0);
+    Holes holes = tails.holes();
+    merger.outputBroken(
+        new OutputLosses(
+            tails.broken(),
+            sameHistory ? last.cursor().pos() - 1 : 0,
+            holes,
+            holes.topics().isEmpty() ? List.of() : log.forgottenIn(holes.topics())));
     tails.close();
   }
 

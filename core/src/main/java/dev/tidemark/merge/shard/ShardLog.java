@@ -10,6 +10,7 @@ import dev.tidemark.output.Output;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ public interface ShardLog extends AutoCloseable {
    * no sign of an earlier commit.
    */
   Optional<ShardProgress> lastReport();
+
+  /** The last report of each of the shard's lanes in these topics that has been forgotten. */
+  default List<ShardProgress> forgottenIn(Set<String> topics) {
+    return List.of();
+  }
 
   /** Gives each batch that the journal holds now. */
   void scanJournal(Consumer<Slice> batches);

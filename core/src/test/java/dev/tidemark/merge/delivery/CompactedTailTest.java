@@ -7,7 +7,6 @@ import dev.tidemark.output.Lane;
 import dev.tidemark.output.Samples;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A tail of an update, a delete and its tombstone at the offsets 10 to 12, after compaction. */
@@ -49,7 +48,7 @@ class CompactedTailTest {
 
   private Tails fence() {
     scan.marker(13, 1, 2, true);
-    return new Tails(Map.of(TOPIC, scan), Set.of(), 100);
+    return new Tails(Map.of(TOPIC, scan), Holes.NONE, 100);
   }
 
   private List<Boolean> replay(Tails tails) {

@@ -2,7 +2,6 @@ package dev.tidemark.merge.delivery;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** For the tests of other packages. */
 public final class UnmatchedTails {
@@ -14,6 +13,10 @@ public final class UnmatchedTails {
     scan.begin(0);
     scan.record(0, 1, table, Long.MAX_VALUE, 1_000_000, 0);
     scan.marker(1, 1, 2, true);
-    return new Tails(Map.of(new Destination("topic", 0), scan), Set.of(), journalEnd);
+    return new Tails(Map.of(new Destination("topic", 0), scan), Holes.NONE, journalEnd);
+  }
+
+  public static Tails of(Holes holes, long journalEnd) {
+    return new Tails(Map.of(), holes, journalEnd);
   }
 }

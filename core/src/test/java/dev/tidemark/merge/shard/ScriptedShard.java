@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -65,6 +66,7 @@ final class ScriptedShard implements ShardLog, Output {
   private final List<Runnable> afterCommit = new ArrayList<>();
   private LatestProgress progress = new LatestProgress();
   private long nowMillis = 1_800_000_000_000L;
+  private List<ShardProgress> forgotten = List.of();
   private long start;
   private long offset;
   private byte[] place;
@@ -252,6 +254,11 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
+  public List<ShardProgress> forgottenIn(Set<String> topics) {
+    return forgotten;
+  }
+
+  @Override
   public void scanJournal(Consumer<Slice> batches) {
     journal.stream().skip(start).map(Slice::of).forEach(batches);
   }
@@ -371,7 +378,11 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public void schema(Lane lane, long seq, long pos) {}
+  public void schema(Lane lane, long seq, long pos) {
+    if (lane.lastReport() != null) {
+      forgotten = List.of(lane.lastReport());
+    }
+  }
 
   private void send(Sent record) {
     sent.add(record);

@@ -38,6 +38,7 @@ record KafkaPartitions(
     Transactions transactions,
     Committer committer,
     Map<TopicPartition, Set<String>> tables,
+    Destination early,
     TopicPartition journal,
     Function<Offsets, PendingBatch> save)
     implements Takeover.Partitions {

@@ -13,6 +13,7 @@ import dev.tidemark.kafka.protocol.connection.BrokerProduct;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.read.CommittedReads;
 import dev.tidemark.kafka.protocol.send.Committer;
+import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.Dispatcher;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
@@ -36,7 +37,9 @@ import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.TopicReader.Stored;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -182,6 +186,7 @@ public final class KafkaShardLog implements ShardLog {
               transactions,
               committer,
               tablesByPartition(started),
+              Destinations.of(partition(Topic.EARLY)),
               partition(Topic.JOURNAL),
               save);
       Tails tails =
@@ -238,6 +243,25 @@ public final class KafkaShardLog implements ShardLog {
     return latest
         .shard(shard)
         .or(() -> hasRun() ? Optional.of(ShardProgress.none(shard)) : Optional.empty());
+  }
+
+  @Override
+  public List<ShardProgress> forgottenIn(Set<String> tableTopics) {
+    Map<TableName, ShardProgress> latest = new TreeMap<>();
+    reads.committed(
+        partition(Topic.SCHEMAS),
+        0,
+        record -> {
+          SchemaJson.lastReport(Slice.of(record.value()))
+              .ifPresent(report -> {
+                Placement table = report.lanes().getFirst().placement();
+                if (tableTopics.contains(table.topic())) {
+                  latest.put(table.table(), report);
+                }
+              });
+          return true;
+        });
+    return List.copyOf(latest.values());
   }
 
   @Override

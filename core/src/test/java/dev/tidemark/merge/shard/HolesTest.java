@@ -1,0 +1,106 @@
+package dev.tidemark.merge.shard;
+
+import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.merge.delivery.Holes;
+import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.merge.delivery.UnmatchedTails;
+import dev.tidemark.merge.shard.ScriptedShard.Sent;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress.Gap;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Tombstone;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A takeover finds that early, or the topic of a forgotten table, has lost its last records. */
+class HolesTest {
+  private static final Holes IN_EARLY = new Holes(Set.of(), Set.of(), true);
+  private static final Holes IN_ITS_TOPIC = new Holes(Set.of(PLACEMENT.topic()), Set.of(), false);
+
+  private ScriptedShard shard;
+  private ScriptedTable table;
+
+  @BeforeEach
+  void takeAShard(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    table = new ScriptedTable(shard);
+  }
+
+  @Test
+  void oneInEarlyIsAGapWithNoNewCopy() {
+    table.beginRead();
+    shard.insert("early");
+    long pos = shard.cursor.pos();
+    table.finishRead();
+    find(IN_EARLY);
+    shard.takeOver();
+    shard.insert("later");
+    shard.settle();
+
+    Gap gap = shard.lane().gap();
+    assertThat(gap).isNotNull();
+    assertThat(pos).isBetween(gap.from() + 1, gap.to());
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+    assertThat(table.values()).containsExactly("early", "later");
+  }
+
+  @Test
+  void itSparesATableThatHadNoEarlyChange() {
+    table.goLive();
+    find(IN_EARLY);
+
+    assertThat(shard.gaps).isEmpty();
+  }
+
+  @Test
+  void aForgottenTableGetsItsTruncateAgain() {
+    dropAndForget();
+    find(IN_ITS_TOPIC);
+
+    assertThat(table.values()).containsExactly("old", "truncate", "truncate");
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().seq()).isEqualTo(shard.committed.getLast().seq());
+  }
+
+  @Test
+  void aNamesakeThatHasYetToStartGoesOnFromThatTruncate() {
+    Tombstone dead = dropAndForget();
+    shard.mark(new Mark.Revive(dead));
+    shard.settle();
+    find(IN_ITS_TOPIC);
+    shard.mark(new Mark.Revive(dead));
+    table.goLive();
+    shard.insert("new");
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("old", "truncate", "truncate", "new");
+    assertThat(shard.committed).map(Sent::seq).isSorted().doesNotHaveDuplicates();
+    assertThat(shard.lane().gap().from()).isZero();
+  }
+
+  private Tombstone dropAndForget() {
+    table.goLive();
+    shard.insert("old");
+    shard.drop();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
+    shard.settle();
+    Tombstone dead = Tombstone.of(PLACEMENT, List.of(1L)).raised(0, shard.lane().seq(), 0, false);
+    shard.mark(new Mark.Forget(dead));
+    shard.settle();
+    return dead;
+  }
+
+  private void find(Holes holes) {
+    shard.tails = UnmatchedTails.of(holes, shard.journalEnd());
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+    shard.tails = Tails.none();
+  }
+}
