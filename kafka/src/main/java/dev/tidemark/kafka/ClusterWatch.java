@@ -62,11 +62,14 @@ public final class ClusterWatch implements AutoCloseable {
   /** Waits until it has heard every node, or would have. Quick if it was called a moment ago. */
   public ClusterView view() {
     try {
-      if (!listening || nowMillis() - lastViewMillis > LISTEN_MILLIS) {
+      boolean afresh = !listening || nowMillis() - lastViewMillis > LISTEN_MILLIS;
+      if (afresh) {
         listenAfresh();
       }
       if (listening) {
-        if (listen() || (!hasHeardAll() && isThrottled())) {
+        if (listen()
+            || (!hasHeardAll()
+                && ((afresh && wasThrottled()) || pipeline.isOverQuota(partitions)))) {
           return recall();
         }
       }
@@ -118,11 +121,14 @@ public final class ClusterWatch implements AutoCloseable {
         && beats.size() >= clusterState.message().nodes();
   }
 
-  /** Kafka forgets an excess sooner than it lets the node that caused it speak again. */
-  private boolean isThrottled() {
+  /**
+   * Whether the last word before the listening began says so. Kafka forgets an excess sooner than
+   * it lets the node that caused it speak again. What is said during this look goes unheard.
+   */
+  private boolean wasThrottled() {
     boolean[] said = {false};
     readRecent(1, record -> said[0] |= isThrottled(record));
-    return said[0] || pipeline.isOverQuota(partitions);
+    return said[0];
   }
 
   private static boolean isThrottled(ConsumerRecord<byte[], byte[]> record) {
