@@ -125,10 +125,7 @@ final class LaneLifecycle {
         lane.vacate();
       }
       case Description.Dropped _ -> {
-        if (!lane.capture().settings().keepOnDrop()) {
-          lane.tryToEmpty();
-        }
-        leaveKeptRows(lane);
+        KeptRows.dropped(lane);
         lane.freeze();
         lane.vacate();
       }
@@ -170,10 +167,9 @@ final class LaneLifecycle {
       return;
     }
     LaneRestarter.resume(lane);
-    // A table that had failed or was left out may not have been logged when it was dropped.
-    if (start.replacesDropped()
-        && (lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED)) {
-      leaveKeptRows(lane);
+    boolean afterKeptRows = KeptRows.precede(lane, start);
+    if (afterKeptRows) {
+      KeptRows.leave(lane);
     }
     Capture next = start.capture();
     // A truncate is needed in every lane if any has rows. Without truncates, only a lane with rows
@@ -195,6 +191,7 @@ final class LaneLifecycle {
       }
       boolean outdated =
           abandoned
+              || (afterKeptRows && lane.canTruncate())
               || !sameRows
               || Codecs.changesValues(old, next)
               || Codecs.changesKeys(old, next);
@@ -220,13 +217,6 @@ final class LaneLifecycle {
         start.estimatedRows());
   }
 
-  /** Otherwise a table that took the name would be repaired against these rows. */
-  private static void leaveKeptRows(LaneState lane) {
-    if (lane.isWritten() && lane.capture().settings().keepOnDrop() && !lane.canTruncate()) {
-      lane.abandonOutput();
-    }
-  }
-
   private static void retire(LaneState lane, Mark.Retire retire) {
     // Leaving a table out ends any failure, but what a failed table has emitted is not taken back.
     if (retire.dropped() ? !heeds(lane, retire.basis()) : lane.generation() > retire.basis()) {
@@ -234,8 +224,9 @@ final class LaneLifecycle {
     }
     lane.agreeOnWritten(retire.written());
     lane.vacate();
-    if (!retire.dropped() || LaneRestarter.isKeptThroughALoss(lane) || empty(lane)) {
+    if (!retire.dropped() || KeptRows.haveOutlastedALoss(lane) || empty(lane)) {
       lane.move(Transition.RETIRE);
+      lane.renamed = false;
     }
   }
 
@@ -301,7 +292,9 @@ final class LaneLifecycle {
     if (lane.isKnown() && lane.capture().settings().stopOnSchemaChange() && !lane.isApproved()) {
       lane.fail(SHAPE_CHANGED, false);
     } else {
-      lane.tryToEmpty();
+      if (!KeptRows.outlastAChange(lane)) {
+        lane.tryToEmpty();
+      }
       lane.freeze();
     }
   }

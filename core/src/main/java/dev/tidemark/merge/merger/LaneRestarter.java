@@ -4,7 +4,6 @@ import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
-import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import java.util.Collection;
@@ -36,7 +35,7 @@ final class LaneRestarter {
   static void heal(LaneState lane, boolean isNew) {
     boolean lost = lane.damage() == LaneState.Damage.LOST;
     if (lane.isKnown() && lane.refusedMillis == 0) {
-      if (keepsRows(lane)) {
+      if (KeptRows.outlastALoss(lane)) {
         lane.noteWritten();
         lane.owesTruncate = true;
         lane.refusedMillis = lost ? lane.shard.wallMillis.getAsLong() : 0;
@@ -54,6 +53,9 @@ final class LaneRestarter {
           abandon(lane);
         }
       }
+    } else if (lane.isKnown() && lost) {
+      // What is lost may have had the truncate that was put off, so the next jumps further.
+      lane.refusedMillis = Math.max(lane.refusedMillis + 1, lane.shard.wallMillis.getAsLong());
     } else if (!lane.isKnown() && lane.emitter.save().seq() > 0) {
       // It goes on from a tombstone, whose records have positions of the earlier history.
       lane.owesTruncate |= !lost;
@@ -91,7 +93,7 @@ final class LaneRestarter {
   static void recall(Collection<LaneState> lanes, Supplier<Optional<ShardProgress>> lastReport) {
     Map<Placement, LaneState> keeping =
         lanes.stream()
-            .filter(LaneRestarter::keepsOnDrop)
+            .filter(KeptRows::areWanted)
             .collect(Collectors.toMap(lane -> lane.placement, lane -> lane));
     if (keeping.isEmpty()) {
       return;
@@ -102,22 +104,6 @@ final class LaneRestarter {
         lane.emitter.catchUp(reported);
       }
     }
-  }
-
-  /** Whether a table that is no longer there leaves its rows, though it may have been renamed. */
-  static boolean isKeptThroughALoss(LaneState lane) {
-    return lane.owesTruncate && keepsOnDrop(lane);
-  }
-
-  /** A table's drop may lie in what was lost, or in the part of another history that is unseen. */
-  private static boolean keepsRows(LaneState lane) {
-    return lane.canTruncate()
-        && lane.emitter.save().digest().rows() != 0
-        && (lane.state() == TableState.RETIRED || keepsOnDrop(lane));
-  }
-
-  private static boolean keepsOnDrop(LaneState lane) {
-    return lane.isKnown() && lane.capture().settings().keepOnDrop();
   }
 
   static void resnapshot(LaneState lane, boolean fresh) {

@@ -13,6 +13,7 @@ import dev.tidemark.model.table.Fingerprint;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Lane;
+import dev.tidemark.source.Description;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,9 @@ final class LaneState {
   /** Whether its rows were kept through a restore or a loss, so that no record can follow them. */
   boolean owesTruncate;
 
+  /** Whether it has seen its table take another name, and has not been started or retired since. */
+  boolean renamed;
+
   Debts debts;
 
   /** The latest that the emitted rows are known to agree with. */
@@ -99,6 +103,7 @@ final class LaneState {
     refusedMillis = saved.refusedMillis();
     freshSeq = saved.freshSeq();
     owesTruncate = saved.owesTruncate();
+    renamed = saved.renamed();
     debts = requireNonNullElse(saved.debts(), Debts.NONE);
     written = saved.written();
     approved = saved.approved();
@@ -173,6 +178,8 @@ final class LaneState {
   void overhear(Entry.Altered altered) {
     if (altered.now().isOf(placement.table())) {
       following.doubtVacancy();
+    } else if (hasCapture() && capture().shape().relation() == altered.relation()) {
+      renamed |= !(altered.now() instanceof Description.Dropped);
     }
     if (watch != null && watch.relation() == altered.relation()) {
       watch = null;
@@ -213,6 +220,7 @@ final class LaneState {
     next = null;
     watch = null;
     unstarted = false;
+    renamed = false;
   }
 
   /** As {@link #follow}, for a table that has yet to be started. */

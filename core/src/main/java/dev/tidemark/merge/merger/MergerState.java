@@ -104,6 +104,7 @@ public record MergerState(
         0,
         false,
         null,
+        false,
         false);
   }
 }

@@ -37,7 +37,8 @@ record SavedLane(
     long freshSeq,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean vacant) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean vacant,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed) {
 
   static SavedLane of(Placement placement) {
     return new SavedLane(
@@ -64,6 +65,7 @@ record SavedLane(
         0,
         false,
         null,
+        false,
         false);
   }
 
@@ -94,6 +96,7 @@ record SavedLane(
         lane.freshSeq(),
         lane.owesTruncate,
         lane.debts.equals(Debts.NONE) ? null : lane.debts,
-        lane.following.isVacant());
+        lane.following.isVacant(),
+        lane.renamed);
   }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.merge.merger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.chunk.Chunk;
@@ -219,31 +218,46 @@ class ConsumerFactsTest implements Output {
     commit(
         new Entry.Altered(
             1, RELATION, new Description.Refused(CAPTURE.name(), "no identity"), false));
-    mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true));
+    startANamesake(kept);
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
   }
 
   @Test
-  @KnownIssue("a resnapshot lets a namesake delete a failed debezium table's kept rows")
   void soDoesOneThatGetsAResnapshotMeanwhile() {
     Capture kept = liveAndKept();
     mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true));
     mark(new Mark.Resnapshot(CAPTURE.placement()));
-    mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true));
+    startANamesake(kept);
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
   }
 
   @Test
-  @KnownIssue("a swap under on_drop = \"keep\" passes for a drop if the new table fails at first")
   void aKeptTableThatIsSwappedIsRepairedThoughTheNewOneFailsAtFirst() {
     Capture kept = liveAndKept();
     commit(renamedTo("aside"));
     mark(new Mark.Refuse(CAPTURE.placement(), pos, "no identity", true));
+    startANamesake(kept);
+
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  /** The mark goes by the report of another lane, which is behind. */
+  @Test
+  void aSecondStartOfANamesakeRepairsIt() {
+    Capture kept = liveAndKept();
     mark(new Mark.Start(kept, 0, pos, false, 0, 0, 0, true, true));
 
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  private void startANamesake(Capture kept) {
+    Shape old = kept.shape();
+    Shape shape =
+        new Shape(old.name(), RELATION + 1, old.layout(), old.columns(), old.key(), List.of());
+    Capture namesake = new Capture(shape, kept.placement(), kept.settings(), List.of());
+    mark(new Mark.Start(namesake, 0, pos, false, 0, 0, 0, true, true));
   }
 
   private Capture liveAndKept() {

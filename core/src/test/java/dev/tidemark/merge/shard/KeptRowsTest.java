@@ -10,9 +10,11 @@ import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import java.nio.file.Path;
 import java.util.List;
@@ -166,23 +168,167 @@ class KeptRowsTest {
   }
 
   @Test
-  @KnownIssue("a namesake deletes a debezium table's kept rows if the drop lies in a gap")
   void aDropInAGapKeepsADebeziumTablesRowsFromItsNamesake() {
-    Settings keep = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
-    Shape old = table.capture.shape();
-    table.capture = capture(PLACEMENT, keep, old.columns(), List.of());
-    table.goLive();
-    shard.insert("kept");
+    goLiveKeepingRows(Format.DEBEZIUM);
     shard.cursor = Cursor.after(shard.cursor.pos() + 10);
-    Shape namesake = new Shape(old.name(), 2, 1, old.columns(), List.of(), List.of());
-    table.start(new Capture(namesake, PLACEMENT, keep, List.of()), true);
-    shard.settle();
+    startANamesake();
 
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+    assertThat(shard.lane().firstSeq()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownIssue("a kept debezium table's swap passes for a drop if its rename is not logged")
+  void aSwapInAGapIsRepairedThoughTheOldTableIsGone() {
+    goLiveKeepingRows(Format.DEBEZIUM);
+    // The rename lies in this gap.
+    shard.cursor = Cursor.after(shard.cursor.pos() + 10);
+    startANamesake();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+  }
+
+  @Test
+  void aRenameCountsBetweenTwoGapsAndAcrossATakeover() {
+    goLiveKeepingRows(Format.DEBEZIUM);
+    shard.cursor = Cursor.after(shard.cursor.pos() + 10);
+    rename();
+    shard.settle();
+    shard.takeOver();
+    shard.cursor = Cursor.after(shard.cursor.pos() + 10);
+    startANamesake();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    assertThat(shard.lane().firstSeq()).isEqualTo(1);
+  }
+
+  @Test
+  void aNamesakeThatComesAtOnceBeginsWithATruncateToo() {
+    goLiveKeepingRows();
+    shard.drop();
+    startANamesake();
+
+    assertThat(table.values()).containsExactly("kept", "truncate");
     assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
   }
 
+  @Test
+  @KnownIssue("a table that is dropped just after on_drop = \"keep\" was set is emptied")
+  void aDropThatPrecedesTheStartMarkObeysTheNewSetting() {
+    table.goLive();
+    shard.insert("kept");
+    shard.drop();
+    retireKeepingRows();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
+  void aRewriteJustBeforeADropKeepsTheRows() {
+    goLiveKeepingRows();
+    shard.rewrite(table.capture.shape());
+    shard.drop();
+    retireKeepingRows();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
+  void rewrittenRowsStayWhileTheyAreRepaired() {
+    goLiveKeepingRows();
+    shard.rewrite(table.capture.shape());
+    table.beginRead();
+    shard.settle();
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    shard.drop();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
+  void rowsOfOtherColumnsStayUntilTheNewCopyStarts() {
+    changeAColumn();
+    shard.insert("early");
+    shard.settle();
+    assertThat(table.values()).containsExactly("kept");
+    assertThat(shard.earlyChanges).isEqualTo(1);
+
+    table.goLive();
+    assertThat(table.values()).containsExactly("kept", "truncate");
+  }
+
+  @Test
+  @KnownIssue("a kept table that is dropped during the copy of its new columns has been emptied")
+  void theyOutlastADropDuringThatCopy() {
+    changeAColumn();
+    table.beginRead();
+    shard.drop();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
+  void aRenameEmptiesTheTableAtOnce() {
+    changeAColumn();
+    rename();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept", "truncate");
+  }
+
+  /** A consumer that reads aborted records too has seen the first. */
+  @Test
+  void aTruncateThatKafkaLosesLeavesItsSeqUnused() {
+    goLiveKeepingRows();
+    table.loseABatch();
+    shard.settle();
+    table.start(table.capture, false);
+    shard.step();
+    shard.loseJournal();
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+    table.goLive();
+
+    assertThat(shard.sent).map(Sent::what).containsExactly("kept", "truncate", "truncate");
+    assertThat(shard.sent).map(Sent::seq).isSorted().doesNotHaveDuplicates();
+  }
+
+  private void retireKeepingRows() {
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
+    shard.settle();
+  }
+
+  private void changeAColumn() {
+    goLiveKeepingRows();
+    List<Column> columns = capture(PLACEMENT, Format.JSON, "other").shape().columns();
+    table.capture = capture(PLACEMENT, table.capture.settings(), columns, List.of());
+    shard.rewrite(table.capture.shape());
+  }
+
+  private void rename() {
+    List<Column> columns = table.capture.shape().columns();
+    shard.rewrite(new Shape(new TableName("public", "aside"), 1, 1, columns, List.of(), List.of()));
+  }
+
+  /** The coordinator has found the first table gone. */
+  private void startANamesake() {
+    Shape old = table.capture.shape();
+    Shape shape = new Shape(old.name(), 2, 1, old.columns(), List.of(), List.of());
+    Capture namesake = new Capture(shape, PLACEMENT, table.capture.settings(), List.of());
+    shard.mark(
+        new Mark.Start(namesake, shard.lineage.epoch(), Long.MAX_VALUE, true, 0, 0, 0, true, true));
+    shard.settle();
+  }
+
   private void goLiveKeepingRows() {
-    Settings keep = new Settings(Format.JSON, false, false, false, false, false, true);
+    goLiveKeepingRows(Format.JSON);
+  }
+
+  private void goLiveKeepingRows(Format format) {
+    Settings keep = new Settings(format, false, false, false, false, false, true);
     table.capture = capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
     table.goLive();
     shard.insert("kept");

@@ -1,14 +1,10 @@
 package dev.tidemark.merge.shard;
 
-import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
-import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
-import dev.tidemark.model.table.Format;
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.RecordFlags;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,17 +36,6 @@ class OpenBugsOfLossesTest {
     shard.settle();
 
     assertThat(table.values()).doesNotContain("truncate");
-  }
-
-  @Test
-  @KnownIssue("a table that is dropped just after on_drop = \"keep\" was set is emptied")
-  void aDropThatPrecedesTheStartMarkObeysTheNewSetting() {
-    table.goLive();
-    shard.insert("kept");
-    shard.drop();
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("kept");
   }
 
   @Test
@@ -112,21 +97,6 @@ class OpenBugsOfLossesTest {
   }
 
   @Test
-  @KnownIssue("a change that has a table copied again empties it, though a drop follows")
-  void aRewriteJustBeforeADropKeepsTheRows() {
-    Settings keep = new Settings(Format.JSON, false, false, false, false, false, true);
-    table.capture =
-        ScriptedTable.capture(PLACEMENT, keep, table.capture.shape().columns(), List.of());
-    table.goLive();
-    shard.insert("kept");
-    shard.rewrite(table.capture.shape());
-    shard.drop();
-    retireKeepingRows();
-
-    assertThat(table.values()).containsExactly("kept");
-  }
-
-  @Test
   @KnownIssue("a restore's truncate comes again at its pos if the checkpoints are lost just then")
   void onlyOneTruncateIsTheLastAtItsPosition() {
     table.goLive();
@@ -145,10 +115,5 @@ class OpenBugsOfLossesTest {
         .as("%s", shard.committed)
         .map(Sent::pos)
         .doesNotHaveDuplicates();
-  }
-
-  private void retireKeepingRows() {
-    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false));
-    shard.settle();
   }
 }
