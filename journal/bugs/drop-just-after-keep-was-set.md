@@ -7,4 +7,4 @@
 **Thought through, but not built.** The truncate could wait for the coordinator's retire mark. But a table that is dropped and made again in one transaction would then lose its first events, and a replay of 0.4.0's journal would differ.
 Nor would it be enough: the key is usually set on the parent, and nothing records the parents of a partition that is gone.
 
-**Test.** `OpenBugsOfLossesTest.aDropThatPrecedesTheStartMarkObeysTheNewSetting`, marked as a known issue.
+**Test.** `KeptRowsTest.aDropThatPrecedesTheStartMarkObeysTheNewSetting`, marked as a known issue.

@@ -8,8 +8,9 @@
 
 **Fix.** The start mark says whether the lane's relation is gone, and a failed or retired lane then stops counting its kept rows. A table that is replaced between the coordinator's list and its description waits for the next list; without that, the script failed in one run of two.
 
-**Still open.** If the drop lies in a gap, nothing tells it from a swap whose old table was dropped, after which a repair is right.
+**What that missed.** An outside tester of the fix ran `resnapshot` before the namesake's start, which made the lane `pending`. So does a gap. Now any lane stops counting its kept rows,
+unless it has [seen a rename](swap-of-a-kept-table-passes-for-a-drop.md). In other formats a namesake that came within seconds was also repaired against them, and now begins with a `truncate`.
 
-**Cost.** Such a swap of a failed table gives a fresh copy, and no repair.
+**Cost.** A swap whose rename is not logged, and whose old table is dropped, gives a fresh copy and no repair.
 
-**Test.** `ConsumerFactsTest.aFailedDebeziumTableThatIsDroppedKeepsItsRowsFromItsNamesake`, and `KeptRowsTest` for what is open.
+**Test.** `ConsumerFactsTest.aFailedDebeziumTableThatIsDroppedKeepsItsRowsFromItsNamesake` and the one after it, and `KeptRowsTest`.
