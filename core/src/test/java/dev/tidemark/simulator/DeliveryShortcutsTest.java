@@ -86,7 +86,16 @@ class DeliveryShortcutsTest {
         "DELETE_TAIL LOSE_STAGING RESNAPSHOT",
         "merge/shard/JournalReplayer",
         "tails.hasDoubts()",
-        "false"),
+        "false",
+        // As in 0.4.0, a replay then needs chunks, and fails without them. That alone is safe.
+        "merge/shard/ShardRunner",
+        "|| merger.hasUnsavedChunk()",
+        ""),
+    PASS_OVER_A_CHUNK_THAT_WAS_SENT(
+        "LOSE_STAGING KILL RESNAPSHOT",
+        "merge/shard/JournalReplayer",
+        "tails.areBlank() && committed.isFurthest()",
+        "true"),
     RECORDS_BEFORE_THEIR_SCHEMA(
         "ALTER",
         "merge/merger/LaneEmitter",

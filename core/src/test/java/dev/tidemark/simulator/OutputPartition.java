@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 final class OutputPartition {
   record Producer(long id, int epoch) {}
 
-  /** What one offset holds. A marker has no record. */
+  /** What one offset holds. A marker has no record, and is not transactional if it aborts. */
   record Stored(Producer producer, boolean transactional, Oracle.Sent record) {}
 
   /** The latest epoch of a producer id. */
@@ -36,6 +36,9 @@ final class OutputPartition {
 
   /** Requests that have passed their first check of the lease, and have not arrived. */
   int underWay;
+
+  /** How many records its owner has made for a transaction that is yet to be committed. */
+  int uncommitted;
 
   private final World world;
   private final Consumer<Oracle.Sent> consumer;
@@ -74,8 +77,17 @@ final class OutputPartition {
   /** Stores a committed transaction's records, if it has any here, and its marker. */
   long commit(Producer producer, List<Oracle.Sent> records) {
     append(producer, true, records);
+    uncommitted -= records.size();
     log.append(new Stored(producer, true, null));
     return log.end();
+  }
+
+  /** Of an aborted transaction it keeps only the marker. */
+  void abort(Producer producer) {
+    if (uncommitted > 0) {
+      log.append(new Stored(producer, false, null));
+    }
+    uncommitted = 0;
   }
 
   Lease.Replica replica() {

@@ -45,6 +45,8 @@ final class SimulatedProducer implements Takeover.Partitions {
                 world.count("producer id expired");
                 topics.nextOwnerGetsNewId = true;
               }
+              var last = new OutputPartition.Producer(topics.producerId, topics.owner);
+              topics.output.values().forEach(partition -> partition.abort(last));
               topics.committedAt = world.now();
               topics.producerId += topics.nextOwnerGetsNewId ? 1 : 0;
               topics.inLastEpochs &= !topics.nextOwnerGetsNewId;
@@ -212,7 +214,8 @@ final class SimulatedProducer implements Takeover.Partitions {
         OutputPartition.Stored stored = log.get(offset).orElseThrow();
         Oracle.Sent sent = stored.record();
         if (sent == null) {
-          scan.marker(offset, stored.producer().id(), stored.producer().epoch(), true);
+          scan.marker(
+              offset, stored.producer().id(), stored.producer().epoch(), stored.transactional());
         } else if (scan.wants(stored.producer().id(), stored.transactional())) {
           scan.record(
               offset,

@@ -257,6 +257,7 @@ final class SimulatedShardLog implements ShardLog, Output {
       broker.oracle.sent(sent);
     }
     if (tails.admits(destination, lane, row.seq(), row.pos())) {
+      broker.partition(destination).uncommitted += producer.isOwner() && !isPlain() ? 1 : 0;
       sender.write(destination, sent);
     } else {
       broker.world.count("left out");

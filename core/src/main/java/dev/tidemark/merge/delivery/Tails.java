@@ -27,6 +27,7 @@ public final class Tails {
   private final Set<String> givenUp = new HashSet<>();
   private final long journalEnd;
   private Holes holes;
+  private boolean blank;
   private long lastPos;
 
   Tails(Map<Destination, ? extends Scan> scans, Holes holes, long journalEnd) {
@@ -42,6 +43,23 @@ public final class Tails {
 
   public static Tails none() {
     return new Tails(Map.of(), Holes.NONE, 0);
+  }
+
+  /** For partitions that end exactly where the last commit did. */
+  static Tails blank(long journalEnd) {
+    Tails tails = new Tails(Map.of(), Holes.NONE, journalEnd);
+    tails.blank = true;
+    return tails;
+  }
+
+  /** Whether no record follows the last commit in a started table's topic, even an aborted one. */
+  public boolean areBlank() {
+    return blank;
+  }
+
+  /** No record in any topic was made from the journal at this offset or beyond. */
+  public long journalEnd() {
+    return journalEnd;
   }
 
   /** Call first. A topic that was made again is read whole, with records that were committed. */

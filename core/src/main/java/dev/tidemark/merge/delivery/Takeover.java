@@ -112,11 +112,18 @@ public final class Takeover {
       // answered.
       return new Tails(scans, holes(), partitions.journalEnd());
     }
+    boolean blank =
+        saved != null && all.stream().allMatch(one -> endsAt(ends.get(one), counted.get(one)));
     if (plain) {
       counted.keySet().removeAll(all);
       shutOut(hasCheckpoint, List.of(), counted, ends, true);
     }
-    return Tails.none();
+    long journalEnd = partitions.journalEnd();
+    return blank ? Tails.blank(journalEnd) : new Tails(Map.of(), Holes.NONE, journalEnd);
+  }
+
+  private static boolean endsAt(Offsets.@Nullable Next end, Offsets.@Nullable Next saved) {
+    return end != null && (saved == null ? end.offset() == 0 : end.equals(saved));
   }
 
   /** After an owner that kept to transactions, which its successor's producer epoch has ended. */

@@ -187,6 +187,11 @@ final class LaneMerger {
     Staged staged = high.stagedFor(lane.shard.index);
     Optional<List<Segment>> rows =
         staged.equals(Staged.NOTHING) ? Optional.of(List.of()) : lane.shard.staging.fetch(staged);
+    lane.shard.hasUnsavedChunk |= !staged.equals(Staged.NOTHING);
+    if (rows.isEmpty() && lane.shard.novelty.includes(lane)) {
+      passOver(lane);
+      return;
+    }
     if (rows.isEmpty() || !copy.windows.fetch(high)) {
       lane.interrupt(lane.shard.pos() - 1, LaneState.Damage.LOST);
       return;
@@ -222,6 +227,18 @@ final class LaneMerger {
     }
     if (copy.isComplete()) {
       SharedKeys.covered(lane, copy);
+    }
+  }
+
+  /** A lost chunk stays uncovered, so it is read again. */
+  private static void passOver(LaneState lane) {
+    lane.shard.output.withhold();
+    lane.shard.events.lostChunk(lane);
+    if (lane.placement.lanes() > 1) {
+      // Other lanes may have their parts of it, and one lane plans for all. So a repair must
+      // follow.
+      lane.noteWritten();
+      lane.freeze();
     }
   }
 }

@@ -66,7 +66,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
             wallMillis);
     shard.resume(state);
     lanes = new Lanes(shard, state.lanes());
-    events = new TableEvents(shard);
+    events = shard.events;
     changes = state.changes();
   }
 
@@ -86,6 +86,10 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
 
   public void setJournalIsCurrent(boolean current) {
     shard.journalIsCurrent = current;
+  }
+
+  public void setNovelty(Novelty novelty) {
+    shard.novelty = novelty;
   }
 
   /** An earlier owner has committed the events up to this position, whatever is lost since. */
@@ -228,6 +232,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     reshaped = false;
     shard.followingChanged = false;
     shard.resumed = false;
+    shard.hasUnsavedChunk = false;
     replayable = true;
     List<SavedLane> saved = lanes.all().stream().map(SavedLane::of).toList();
     return shard.state(changes, saved);
@@ -273,6 +278,11 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   /** Whether the next commit must save the state, as a replay might not lead to it. */
   public boolean mustSave() {
     return reshaped || shard.followingChanged || shard.resumed;
+  }
+
+  /** Whether a replay from the saved state would need staging, which Kafka may lose. */
+  public boolean hasUnsavedChunk() {
+    return shard.hasUnsavedChunk;
   }
 
   /** False if Kafka has lost data since the state was saved, so that no replay would lead here. */

@@ -26,6 +26,7 @@ final class ShardContext {
   final Set<TableName> forgotten = new HashSet<>();
 
   final Handovers handovers = new Handovers();
+  final TableEvents events = new TableEvents(this);
 
   Output output;
   Entry.Begin transaction = new Entry.Begin(0, 0, 0);
@@ -46,6 +47,11 @@ final class ShardContext {
 
   /** Whether seq has jumped at a mark since the state was saved. A later jump must clear that. */
   boolean resumed;
+
+  /** Whether a staged chunk has been asked for since the state was saved. */
+  boolean hasUnsavedChunk;
+
+  Novelty novelty = Novelty.NONE;
 
   /** Counts the seqs handed out, so that a replay can be checked against the first run. */
   long emitted;

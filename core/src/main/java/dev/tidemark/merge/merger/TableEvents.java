@@ -76,6 +76,10 @@ final class TableEvents {
     add(true, name(lane) + effect + ", as its topic does not end where it should");
   }
 
+  void lostChunk(LaneState lane) {
+    add(true, name(lane) + " has a chunk read again, as Kafka has lost it from staging");
+  }
+
   void lostEarly(LaneState lane) {
     add(true, name(lane) + " gets a gap, as the topic of early changes has lost records");
   }

@@ -175,10 +175,12 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
    *
    * @param stateIsBehind whether a lane may have ceased to emit events since the state was saved,
    *     as a commit inside a transaction cannot save it
+   * @param isFurthest whether it is known that no earlier owner's records, even aborted ones, go
+   *     beyond it
    */
-  record Place(JournalPosition at, long emitted, boolean stateIsBehind) {
+  record Place(JournalPosition at, long emitted, boolean stateIsBehind, boolean isFurthest) {
     Place(JournalPosition at, long emitted) {
-      this(at, emitted, false);
+      this(at, emitted, false, false);
     }
 
     byte[] encode() {

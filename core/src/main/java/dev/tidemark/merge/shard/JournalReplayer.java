@@ -11,6 +11,7 @@ import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.merger.Merger;
+import dev.tidemark.merge.merger.Novelty;
 import dev.tidemark.merge.merger.OutputLosses;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
@@ -97,6 +98,11 @@ final class JournalReplayer implements AutoCloseable {
     return phase == Phase.EMIT && !isAtRest();
   }
 
+  /** Whether it has come at least as far as any earlier owner did. */
+  boolean isFurthest() {
+    return offset >= tails.journalEnd();
+  }
+
   /** Whether a transaction comes next that may be long, and a new table is yet to be saved. */
   boolean awaitsSave() {
     return merger.mustSave()
@@ -141,6 +147,7 @@ final class JournalReplayer implements AutoCloseable {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
       merger.setJournalIsCurrent(next.version() >= FIRST_CURRENT);
+      merger.setNovelty(novelty(next.offset()));
       sequencer.accept(next.batch(), phase == Phase.REFILL ? refill : merger);
       if (!sequencer.cursor().betweenTransactions()) {
         merger.parkHeldChanges();
@@ -159,6 +166,16 @@ final class JournalReplayer implements AutoCloseable {
   @Override
   public void close() {
     merger.close();
+  }
+
+  private Novelty novelty(long batchOffset) {
+    if (phase != Phase.EMIT) {
+      return Novelty.NONE;
+    }
+    if (batchOffset >= tails.journalEnd()) {
+      return Novelty.ALL;
+    }
+    return tails.areBlank() && committed.isFurthest() ? Novelty.STARTED : Novelty.NONE;
   }
 
   private void fetch(int waitMillis) {

@@ -36,7 +36,7 @@ public final class ShardRunner implements AutoCloseable {
    */
   private static final int BEHIND_MILLIS = 400;
 
-  /** Bounds the replay after a takeover. A chunk takes far longer to replay than a change. */
+  /** Bounds the replay after a takeover. */
   private static final int SAVE_MILLIS = 2000;
 
   private static final int BUSY_SAVE_MILLIS = 500;
@@ -244,7 +244,8 @@ public final class ShardRunner implements AutoCloseable {
       hasState = true;
       JournalPosition here = replayer.here();
       log.commitPart(
-          new Checkpoint.Place(here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave())
+          new Checkpoint.Place(
+                  here, stateIsPartial ? -1 : merger.emitted(), merger.mustSave(), false)
               .encode(),
           stateIsPartial ? new Checkpoint(here, here, merger.save()).encode() : null);
       committedEmitted = merger.emitted();
@@ -261,6 +262,7 @@ public final class ShardRunner implements AutoCloseable {
     boolean moved = !here.equals(reported);
     boolean save =
         merger.mustSave()
+            || merger.hasUnsavedChunk()
             || stateIsPartial
             || (moved && nowMillis >= savedMillis + SAVE_MILLIS)
             || (merger.emitted() >= savedEmitted + BUSY_SEQS
@@ -279,7 +281,7 @@ public final class ShardRunner implements AutoCloseable {
     long emitted = merger.emitted();
     log.afterNextCommit(() -> storedEmitted = emitted);
     log.commit(
-        new Checkpoint.Place(here, merger.emitted()).encode(),
+        new Checkpoint.Place(here, merger.emitted(), false, replayer.isFurthest()).encode(),
         checkpoint == null ? null : checkpoint.encode(),
         report ? merger.report(here.cursor().pos(), full) : null);
     committedEmitted = merger.emitted();

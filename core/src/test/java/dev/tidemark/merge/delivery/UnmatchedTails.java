@@ -16,6 +16,10 @@ public final class UnmatchedTails {
     return new Tails(Map.of(new Destination("topic", 0), scan), Holes.NONE, journalEnd);
   }
 
+  public static Tails blank(long journalEnd) {
+    return Tails.blank(journalEnd);
+  }
+
   public static Tails of(Holes holes, long journalEnd) {
     return new Tails(Map.of(), holes, journalEnd);
   }

@@ -4,7 +4,6 @@ import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.merge.delivery.Holes;
-import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.delivery.UnmatchedTails;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
@@ -101,6 +100,6 @@ class HolesTest {
     shard.takeOver();
     table.heartbeat();
     shard.settle();
-    shard.tails = Tails.none();
+    shard.tails = null;
   }
 }

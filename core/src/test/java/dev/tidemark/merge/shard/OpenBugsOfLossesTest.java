@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
-import dev.tidemark.model.mark.Staged;
 import dev.tidemark.output.RecordFlags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,19 +21,6 @@ class OpenBugsOfLossesTest {
   void takeAShard(@TempDir Path spills) {
     shard = new ScriptedShard(spills);
     table = new ScriptedTable(shard);
-  }
-
-  @Test
-  @KnownIssue("a lost staged chunk costs a truncate")
-  void aLostChunkIsReadAgain() {
-    table.beginRead();
-    shard.settle();
-    table.offer(shard.stage("a", Map.of("a", 1L)), false);
-    shard.loseStaging();
-    table.heartbeat();
-    shard.settle();
-
-    assertThat(table.values()).doesNotContain("truncate");
   }
 
   @Test
@@ -53,29 +38,6 @@ class OpenBugsOfLossesTest {
     shard.settle();
 
     assertThat(shard.committed).map(Sent::seq).isSorted();
-  }
-
-  @Test
-  @KnownIssue("a late mark of a lost chunk has the chunks of the next copy trimmed")
-  void lostStagingCostsOneTruncateAtMost() {
-    shard.trimsStaging = true;
-    table.beginRead();
-    Staged first = shard.stage("a", Map.of("a", 1L));
-    Staged late = shard.stage("b", Map.of("b", 1L));
-    shard.loseStaging();
-    table.offer(first, false);
-    shard.settle();
-    table.offer(late, false);
-
-    table.beginRead();
-    Staged again = shard.stage("c", Map.of("c", 1L));
-    shard.stage("d", Map.of("d", 1L));
-    shard.settle();
-    table.offer(again, false);
-    table.heartbeat();
-    shard.settle();
-
-    assertThat(table.values()).containsExactly("truncate", "c");
   }
 
   @Test

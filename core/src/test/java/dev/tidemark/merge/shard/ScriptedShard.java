@@ -5,7 +5,9 @@ import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.merge.delivery.UnmatchedTails;
 import dev.tidemark.merge.merger.CopyView;
 import dev.tidemark.merge.merger.MemoryWindowStore;
 import dev.tidemark.merge.merger.WindowStore;
@@ -48,13 +50,17 @@ final class ScriptedShard implements ShardLog, Output {
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
   int patienceMillis = Integer.MAX_VALUE;
-  Tails tails = Tails.none();
+
+  /** Null for what the earlier owners have really left. */
+  Tails tails;
+
   int gapMillis;
   long commitMicros = 1;
   long clockErrorMillis;
   int earlyChanges;
   long plannedBytes;
   boolean trimsStaging;
+  long pollsUpTo = Long.MAX_VALUE;
 
   /** As in a shared topic, where another table has written last. */
   boolean lastRecordIsAnothers;
@@ -67,6 +73,7 @@ final class ScriptedShard implements ShardLog, Output {
   private LatestProgress progress = new LatestProgress();
   private long nowMillis = 1_800_000_000_000L;
   private List<ShardProgress> forgotten = List.of();
+  private boolean endsInAborted;
   private long start;
   private long offset;
   private byte[] place;
@@ -209,6 +216,7 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   void takeOver() {
+    endsInAborted |= !open.isEmpty();
     open.clear();
     nowMillis += 1000;
     owner =
@@ -265,7 +273,12 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public Tails readTails(List<Placement> started) {
-    return tails;
+    if (tails != null) {
+      return tails;
+    }
+    return endsInAborted
+        ? UnmatchedTails.of(Holes.NONE, journalEnd())
+        : UnmatchedTails.blank(journalEnd());
   }
 
   @Override
@@ -292,7 +305,7 @@ final class ScriptedShard implements ShardLog, Output {
       throw new JournalLostException("it is gone");
     }
     List<Stored> batches = new ArrayList<>();
-    for (; offset < journal.size(); offset++) {
+    for (; offset < Math.min(journal.size(), pollsUpTo); offset++) {
       batches.add(new Stored(offset, Slice.of(journal.get((int) offset))));
       polledBytes += batches.getLast().batch().length();
     }
@@ -337,6 +350,7 @@ final class ScriptedShard implements ShardLog, Output {
     place = newPlace;
     afterCommit.forEach(Runnable::run);
     afterCommit.clear();
+    endsInAborted &= open.isEmpty();
     committed.addAll(open);
     open.clear();
   }

@@ -41,12 +41,14 @@ class UnpairedRepairTest {
     table.heartbeat();
     shard.step();
     shard.step();
+    // That release did not save its state after a chunk.
+    byte[] state = shard.recover().orElseThrow().state().toArray();
     table.offer(shard.stage("1", Map.of("1", -1L, "1,new", 1L)), true);
     shard.hurry();
     assertThat(shard.lane().seq()).isEqualTo(2);
 
     Checkpoint.Place place = Checkpoint.Place.decode(shard.recover().orElseThrow().place());
-    shard.commitPart(Envelope.sealJson(ITS_VERSION, new Checkpoint.Place(place.at(), 3)), null);
+    shard.commitPart(Envelope.sealJson(ITS_VERSION, new Checkpoint.Place(place.at(), 3)), state);
     shard.takeOver();
     shard.insert("2");
     shard.settle();

@@ -144,6 +144,7 @@ public final class KafkaShardLog implements ShardLog {
     commits = new Commits(shard, topics, pendingBatches);
     output = new KafkaOutput(pendingBatches, partition(Topic.EARLY), partition(Topic.SCHEMAS));
     windowStore = new KafkaWindowStore(shard, clients, topics);
+    store.forget(shard);
     staging =
         new Prefetcher(
             staged -> store.load(shard, staged),

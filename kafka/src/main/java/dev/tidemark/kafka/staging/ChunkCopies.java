@@ -78,7 +78,7 @@ final class ChunkCopies {
 
   /**
    * Empty if every copy is gone for good. While one that may be intact cannot be reached, it waits
-   * and then throws, as a loss costs the table a fresh copy.
+   * and then throws, as a loss can cost the table a fresh copy.
    */
   Optional<Slice> read(List<Staged.Copy> copies, Predicate<Slice> isIntact) {
     return brokerClients.use(brokerClient -> {

@@ -1,0 +1,197 @@
+package dev.tidemark.merge.shard;
+
+import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.KnownIssue;
+import dev.tidemark.merge.shard.ScriptedShard.Sent;
+import dev.tidemark.model.chunk.Chunk;
+import dev.tidemark.model.chunk.Range;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Staged;
+import dev.tidemark.model.mark.Token;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Kafka loses staged chunks. The source still has their rows. */
+class LostChunkTest {
+  private ScriptedShard shard;
+  private ScriptedTable table;
+
+  @BeforeEach
+  void takeAShard(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    table = new ScriptedTable(shard);
+  }
+
+  @AfterEach
+  void noSeqHasTwoContents() {
+    assertThat(shard.sent.stream().distinct().map(Sent::seq)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLostChunkIsReadAgain() {
+    beginRead();
+    table.offer(stage("a"), false);
+    shard.loseStaging();
+    table.heartbeat();
+    shard.settle();
+    readAgain("a");
+
+    assertWhole("a");
+  }
+
+  @Test
+  void soItIsByASuccessorIfNoneOfItWasSent() {
+    beginRead();
+    table.offer(stage("a"), false);
+    shard.loseStaging();
+    shard.takeOver();
+    shard.settle();
+    readAgain("a");
+
+    assertWhole("a");
+  }
+
+  @Test
+  void aCommittedChunkIsNotNeededAgain() {
+    beginRead();
+    table.offer(stage("a"), false);
+    shard.hurry();
+    shard.loseStaging();
+    shard.takeOver();
+    shard.insert("b");
+    shard.settle();
+
+    assertWhole("a", "b");
+  }
+
+  /** The late mark has the new topic's first chunk trimmed, which is then lost as well. */
+  @Test
+  void losingAllOfStagingCostsNoTruncate() {
+    shard.trimsStaging = true;
+    beginRead();
+    Staged first = stage("a");
+    Staged late = stage("b");
+    shard.loseStaging();
+    table.offer(first, false);
+    shard.settle();
+    table.offer(late, false);
+    Staged trimmed = stage("c");
+    shard.settle();
+    openAnotherRead();
+    table.offer(trimmed, false);
+    shard.settle();
+    readAgain("c");
+
+    assertWhole("c");
+  }
+
+  @Test
+  void aTableWithSeveralLanesIsRepaired() {
+    Placement two = new Placement(PLACEMENT.table(), PLACEMENT.topic(), false, List.of(0, 1));
+    table.start(ScriptedTable.capture(two, Format.JSON, "c"), false);
+    table.heartbeat();
+    Token token = new Token(shard.cursor.pos() + 1, List.of());
+    shard.mark(new Mark.Low(two, table.generation, 1, Range.ALL));
+    List<Staged> parts = List.of(stage("a"), Staged.NOTHING);
+    shard.mark(
+        new Mark.High(two, table.generation, 1, token, Chunk.of(Range.ALL), parts, false, true));
+    shard.loseStaging();
+    shard.settle();
+    assertThat(shard.lane().state()).isEqualTo(TableState.PENDING);
+
+    table.start(ScriptedTable.capture(two, Format.JSON, "c"), true);
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    assertThat(shard.committed).isEmpty();
+    assertThat(shard.gaps).isEmpty();
+  }
+
+  @Test
+  void theSeqsOfAnAbortedChunkAreNotGivenToOtherRows() {
+    loseAnAbortedChunk();
+    table.beginRead();
+    table.offer(stage("b"), false);
+    shard.settle();
+
+    assertThat(table.values()).endsWith("b");
+  }
+
+  @Test
+  void norAreTheyOnceASuccessorHasCommittedWhatCameBeforeIt() {
+    table.goLive();
+    shard.insert("before");
+    shard.mark(new Mark.FreshCopy(PLACEMENT));
+    table.beginRead();
+    table.offer(stage("a"), false);
+    shard.step();
+    shard.loseStaging();
+    shard.pollsUpTo = shard.journalEnd() - 1;
+    shard.takeOver();
+    shard.settle();
+    shard.pollsUpTo = Long.MAX_VALUE;
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+    table.beginRead();
+    table.offer(stage("b"), false);
+    shard.settle();
+
+    assertThat(table.values()).endsWith("b");
+  }
+
+  @Test
+  @KnownIssue("a chunk that is lost while its records are aborted costs a truncate")
+  void anAbortedChunkIsReadAgainToo() {
+    loseAnAbortedChunk();
+
+    assertThat(table.values()).doesNotContain("truncate");
+  }
+
+  private void loseAnAbortedChunk() {
+    beginRead();
+    table.offer(stage("a"), false);
+    shard.step();
+    shard.loseStaging();
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+  }
+
+  private void beginRead() {
+    table.beginRead();
+    shard.settle();
+  }
+
+  private void openAnotherRead() {
+    shard.mark(new Mark.Low(PLACEMENT, table.generation, 1, Range.ALL));
+  }
+
+  private void readAgain(String row) {
+    assertThat(shard.lane().state()).isEqualTo(TableState.COPYING);
+    openAnotherRead();
+    table.offer(stage(row), false);
+    shard.settle();
+  }
+
+  private Staged stage(String row) {
+    return shard.stage(row, Map.of(row, 1L));
+  }
+
+  private void assertWhole(String... rows) {
+    assertThat(table.values()).containsExactly(rows);
+    assertThat(shard.lane().seq()).isEqualTo(rows.length);
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+    assertThat(shard.gaps).isEmpty();
+  }
+}
