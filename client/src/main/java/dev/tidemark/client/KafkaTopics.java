@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -61,13 +62,25 @@ final class KafkaTopics implements Topics {
   @Override
   public Identity identity() {
     String topic = pipeline + ".schemas";
+    TopicDescription schemas =
+        describe(topic)
+            .orElseThrow(() ->
+                new SubscriptionException(
+                    "Kafka has no topic "
+                        + topic
+                        + "; check the pipeline's name, and that it has started"));
+    TopicDescription progress = describe(pipeline + ".progress").orElse(schemas);
+    return new Identity(
+        schemas.topicId().toString(),
+        Math.min(schemas.partitions().size(), progress.partitions().size()));
+  }
+
+  private Optional<TopicDescription> describe(String topic) {
     try {
-      TopicDescription found =
-          requireNonNull(await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
-      return new Identity(found.topicId().toString(), found.partitions().size());
+      return Optional.ofNullable(
+          await(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
     } catch (UnknownTopicOrPartitionException e) {
-      throw new SubscriptionException(
-          "Kafka has no topic " + topic + "; check the pipeline's name, and that it has started");
+      return Optional.empty();
     }
   }
 

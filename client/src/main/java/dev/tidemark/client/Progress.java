@@ -21,6 +21,9 @@ final class Progress {
   private final List<Shard> shards;
   private int unnamedEpoch = 1;
 
+  /** A topic that a broker made on demand can have more partitions than there are shards. */
+  private int shardCount;
+
   private record End(LaneId lane, long epoch) {}
 
   private static final class Shard {
@@ -38,9 +41,10 @@ final class Progress {
     RollCall rollCall = new RollCall(0, 0, List.of());
   }
 
-  Progress(int shardCount, Selection selection) {
+  Progress(int partitions, Selection selection) {
     this.selection = selection;
-    shards = IntStream.range(0, shardCount).mapToObj(unused -> new Shard()).toList();
+    shardCount = partitions;
+    shards = IntStream.range(0, partitions).mapToObj(unused -> new Shard()).toList();
   }
 
   void add(int index, byte[] value) {
@@ -50,6 +54,13 @@ final class Progress {
     int epoch = (int) report.number("epoch");
     if (report.has("unnamed_epoch")) {
       unnamedEpoch = Math.max(unnamedEpoch, (int) report.number("unnamed_epoch"));
+    }
+    if (report.has("shard_count")) {
+      shardCount = (int) report.number("shard_count");
+    }
+    if (shardCount > shards.size()) {
+      throw new SubscriptionException(
+          "the pipeline's topics were still being made; subscribe again");
     }
     boolean opensEpoch = epoch != shard.epoch;
     shard.whole = full || (shard.whole && !opensEpoch);
@@ -194,7 +205,7 @@ final class Progress {
   private Set<Integer> neededShards(List<LaneReport> laneReports) {
     int placed = names(laneReports.stream()).size();
     return selection.tables().isEmpty() || placed < selection.tables().size()
-        ? IntStream.range(0, shards.size()).boxed().collect(Collectors.toSet())
+        ? IntStream.range(0, shardCount).boxed().collect(Collectors.toSet())
         : laneReports.stream()
             .flatMap(laneReport -> laneReport.shards().stream())
             .collect(Collectors.toSet());

@@ -35,12 +35,18 @@ public final class ProgressJson {
 
   private ProgressJson() {}
 
+  /** Leaves the number of shards out. */
   public static byte[] encode(ShardProgress progress) {
+    return encode(progress, 0);
+  }
+
+  public static byte[] encode(ShardProgress progress, int shardCount) {
     RollCall rollCall = progress.rollCall();
     return JSON.writeValueAsBytes(
         new Report(
             VERSION,
             progress.shard(),
+            shardCount,
             progress.epoch(),
             progress.unnamedEpoch() > 1 ? progress.unnamedEpoch() : 0,
             progress.pos(),
@@ -86,6 +92,7 @@ public final class ProgressJson {
   private record Report(
       int version,
       int shard,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shardCount,
       int epoch,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int unnamedEpoch,
       long pos,

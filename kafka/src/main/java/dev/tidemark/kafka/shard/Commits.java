@@ -25,6 +25,7 @@ final class Commits {
   private static final long NONE = -1;
 
   private final int shard;
+  private final int shardCount;
   private final Topics topics;
   private final PendingBatches pendingBatches;
   private Map<TopicPartition, Long> trims = Map.of();
@@ -38,6 +39,7 @@ final class Commits {
 
   Commits(int shard, Topics topics, PendingBatches pendingBatches) {
     this.shard = shard;
+    shardCount = topics.shards();
     this.topics = topics;
     this.pendingBatches = pendingBatches;
   }
@@ -84,7 +86,7 @@ final class Commits {
             true,
             batch -> {
               batch.header(Headers.POS, progress.pos());
-              batch.add(null, Slice.of(ProgressJson.encode(progress)));
+              batch.add(null, Slice.of(ProgressJson.encode(progress, shardCount)));
             });
     if (progress.full()) {
       pendingBatch.whenStored(offset -> {
