@@ -1,19 +1,19 @@
-# Equal `numeric` keys can have two lanes (open for earlier releases' tables)
+# Equal `numeric` keys had different hashes (open for earlier releases' tables)
 
-**Found by** an outside tester of the clients, by reading the code. A unit test confirms it, and no sink was run.
+**Found by** two outside testers of the clients. The first read it in the code, and the second showed it on a compacted topic.
 
-**Seen.** In the `debezium` format, the values 1.0 and 1.00 of a `numeric` with no scale have one Kafka key. With `partitions`, they can be in different partitions.
-If a row's key is rewritten from one to the other, a sink that goes by key may get the delete last, and lose the row.
+**Seen.** In the `debezium` format, 1.5 and 1.50 have one Kafka key if the `numeric` has no scale. A migration gave 200 keys a trailing zero, and after the repair a sink that goes by key had 92 rows.
+With `partitions`, the two forms could also be in different partitions.
 
-**Cause.** A lane follows the key's text, and the format drops trailing zeros, as Debezium does.
+**Cause.** A row's hash follows the key's text, and the format drops trailing zeros, as Debezium does. The hash picks the lane, and a repair puts a delete before an insert only among equal hashes.
 
-**Fix.** Such a table is refused at its start, with the remedy. `check` does not say so beforehand, as it cannot describe columns until the source is set up.
+**Fix.** In that format such a column is hashed without its trailing zeros.
 
-**Turned down.** A `__text_` member would change the keys of ordinary values such as 1.50, and a sink that reads the key by its schema would not see it.
-Hashing the value without its zeros is right, but the hash is part of the stored format, and the relay picks lanes without knowing a table's format.
+**Failed first.** Refusing such a table if it has `partitions`. That left the repair wrong, and was taken out again.
+A `__text_` member would change the keys of ordinary values such as 1.50, and a sink that reads the key by its schema would not see it.
 
-**Cost.** A new table with these settings needs a scale or `decimal_strings`.
+**Cost.** The hash of such a key is new in the stored format.
 
-**Still open.** A table that an earlier release began goes on. Failing it at the upgrade would cost its events, and most never rewrite a key.
+**Still open.** A table that an earlier release began keeps its hashes. Its lanes hold rows by them, and so does a copy that is under way. Changing them takes a new copy of every such table, and most never rewrite a key.
 
-**Tests.** `FormerKeysTest.aNewTableIsRefusedIfOneKafkaKeyCouldHaveTwoLanes`. `LanesOfKeysTest` is marked as a known issue.
+**Tests.** `CompactionIT.aRepairThatGivesNumericKeysTrailingZerosKeepsTheirRows` and `LanesOfKeysTest`, whose second case is marked as a known issue.

@@ -120,6 +120,23 @@ class CompactionIT extends OnGuardedKafka {
   }
 
   @Test
+  void aRepairThatGivesNumericKeysTrailingZerosKeepsTheirRows() throws Exception {
+    table("rates", 200);
+    sql("ALTER TABLE rates ALTER id TYPE numeric");
+    configure(NODE, COMPACT, "tombstones = true");
+    up();
+    operator.ok("status", "--wait-live=60");
+
+    sql("ALTER TABLE rates ALTER id TYPE numeric USING round(id, 2)");
+    operator.ok("status", "--wait-live=60");
+
+    Map<String, String> latest = new HashMap<>();
+    kafka.read(topic("rates")).forEach(one -> latest.compute(one.key(), (_, _) -> one.value()));
+    assertThat(latest).hasSize(200);
+    assertThat(operator.ok("verify")).startsWith("Exact");
+  }
+
+  @Test
   void onlyATableThatCanBearItIsCompacted() throws Exception {
     for (String table : List.of("keyed", "keyless", "counted", "whole", "unkeyed")) {
       table(table, 10);

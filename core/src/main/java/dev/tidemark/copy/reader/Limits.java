@@ -1,6 +1,5 @@
 package dev.tidemark.copy.reader;
 
-import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.RowMultiset;
 import dev.tidemark.model.table.Capture;
 import java.nio.file.Path;
@@ -36,6 +35,6 @@ public record Limits(long chunkBytes, long budgetBytes, Path spillDirectory) {
   /** It may take all of the budget that the chunk being staged does not need. */
   RowMultiset newTally(Capture capture) {
     long tallyBytes = Math.max(budgetBytes / 2, budgetBytes - 5 * chunkBytes);
-    return new RowMultiset(new RowHasher(capture.shape().key()), tallyBytes, spillDirectory);
+    return new RowMultiset(capture.hasher(), tallyBytes, spillDirectory);
   }
 }

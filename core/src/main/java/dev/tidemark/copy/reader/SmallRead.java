@@ -143,7 +143,7 @@ final class SmallRead {
   }
 
   private RowMultiset newTally() {
-    RowHasher hasher = new RowHasher(context.capture().shape().key());
+    RowHasher hasher = context.capture().hasher();
     return new RowMultiset(
         hasher, context.limits().chunkBytes() / 2, context.limits().spillDirectory());
   }

@@ -5,6 +5,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.RowCursor;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
+import dev.tidemark.model.table.Capture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,11 +31,11 @@ final class KeyReconciler {
   private boolean more;
 
   /** {@code window} has each image that was changed, with a positive count if it is there now. */
-  KeyReconciler(List<Integer> key, RowCursor window, Consumer<Segment> sink) {
-    this.key = key;
+  KeyReconciler(Capture capture, RowCursor window, Consumer<Segment> sink) {
+    key = capture.shape().key();
     this.window = window;
     this.sink = sink;
-    hasher = new RowHasher(key);
+    hasher = capture.hasher();
     builder = new Segment.Builder(sink);
     more = window.next();
   }

@@ -205,7 +205,7 @@ final class LaneCopy implements CopyView, AutoCloseable {
     try (RowMultiset unseen = shard.spills.newTally(hasher)) {
       windows.fold(high, axis.within(high.chunk().range()), unseen);
       if (windows.isByKey(high.read())) {
-        new KeyReconciler(capture.shape().key(), unseen.sorted(), sink).run(staged);
+        new KeyReconciler(capture, unseen.sorted(), sink).run(staged);
       } else {
         new Reconciler(hasher, unseen.sorted(), high.repair(), sink).run(staged);
       }

@@ -291,7 +291,7 @@ final class LaneState {
 
   void setNext(Shape shape) {
     Capture capture = new Capture(shape, placement, capture().settings(), List.of());
-    next = new Next(new Lane(capture, index), new RowHasher(shape.key()));
+    next = new Next(new Lane(capture, index), capture.hasher());
   }
 
   /** Whether the table has ever been started. */
@@ -322,7 +322,7 @@ final class LaneState {
   /** A copy under way carries on, with its covered part and windows. */
   void setCapture(Capture capture) {
     lane = new Lane(capture, index, capture.settings().format().hasTruncate() ? 0 : freshSeq);
-    hasher = new RowHasher(capture.shape().key());
+    hasher = capture.hasher();
     if (copy != null) {
       setCopy(copy.save(), copy.windows);
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.model.table;
 
+import dev.tidemark.model.row.RowHasher;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -17,6 +18,20 @@ public record Capture(
 
   public TableName name() {
     return placement.table();
+  }
+
+  /**
+   * The debezium format gives equal numbers one Kafka key. So they need one lane, and a repair must
+   * delete the one before it adds the other. A table that an earlier release began keeps its
+   * hashes.
+   */
+  public RowHasher hasher() {
+    return new RowHasher(
+        shape.key(),
+        column ->
+            settings.format() == Format.DEBEZIUM
+                && !settings.hasFormerKeys()
+                && shape.columns().get(column).type().equals("numeric"));
   }
 
   /** Whether a consumer that goes by key may take a sibling's records for this table's. */

@@ -64,7 +64,7 @@ public final class OutputSplitter {
     codec = Codecs.of(capture);
     format = capture.settings().format();
     rowWeightBytes = weigh(capture);
-    keys = capture.shape().key().isEmpty() ? null : new RowHasher(capture.shape().key());
+    keys = capture.shape().key().isEmpty() ? null : capture.hasher();
   }
 
   /**

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.KnownIssue;
 import dev.tidemark.bytes.Slice;
-import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
@@ -16,21 +15,36 @@ import org.junit.jupiter.api.Test;
 
 /** Kafka keeps order within a partition, so a sink that goes by key needs each key in just one. */
 class LanesOfKeysTest {
+  private static final Settings FORMER = new Settings(Format.DEBEZIUM, false, false, false, false);
+
   @Test
-  @KnownIssue("a table that an earlier release began is not refused if its key can have two lanes")
   void aKafkaKeyHasOneLane() {
+    assertOneHashForEachKey(FORMER.withPipeline("p"));
+  }
+
+  @Test
+  @KnownIssue("a table that an earlier release began hashes a number's trailing zeros")
+  void soItHasInATableThatAnEarlierReleaseBegan() {
+    assertOneHashForEachKey(FORMER);
+  }
+
+  private static void assertOneHashForEachKey(Settings settings) {
     Capture capture =
         Samples.capture(
             Samples.placement("p", "t", 0),
-            new Settings(Format.DEBEZIUM, false, false, false, false),
+            settings,
             List.of(Samples.column("k", "numeric")),
             List.of(0));
-    Map<String, Integer> lanes = new HashMap<>();
-    for (String value : List.of("1", "1.0", "1.00", "1.000", "1.0000")) {
+    Map<String, Long> hashes = new HashMap<>();
+
+    for (String value :
+        List.of("1", "1.0", "1.00", "10", "10.0", "0", "0.00", "-1.5", "-1.50", "1.05", "NaN")) {
       Slice row = Samples.image(value);
-      int lane = RowHasher.lane(new RowHasher(capture.shape().key()).hash(row), 4);
+      long hash = capture.hasher().hash(row);
       String key = new DebeziumCodec(capture).keys().apply(row).text();
-      assertThat(lanes.computeIfAbsent(key, _ -> lane)).as(value).isEqualTo(lane);
+
+      assertThat(hashes.computeIfAbsent(key, _ -> hash)).as(value).isEqualTo(hash);
     }
+    assertThat(hashes.values()).doesNotHaveDuplicates();
   }
 }
