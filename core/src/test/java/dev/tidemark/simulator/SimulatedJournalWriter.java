@@ -1,5 +1,6 @@
 package dev.tidemark.simulator;
 
+import java.util.List;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
@@ -48,6 +49,10 @@ final class SimulatedJournalWriter implements JournalWriter {
               Batch first = BatchParser.parse(Slice.of(batch));
               broker.oracle.excuses.beginJournal(
                   Math.max(first.from().pos(), first.lineage().openedPos()));
+            }
+            if (World.TRACE) {
+              Batch landed = BatchParser.parse(Slice.of(batch));
+              world.trace(List.of("batch", shard, landed.from(), landed.to(), landed.lineage()));
             }
             journal.append(batch);
             broker.journaled.fire();

@@ -56,7 +56,7 @@ final class World {
     }
   }
 
-  private static final boolean TRACE = Boolean.getBoolean("trace");
+  static final boolean TRACE = Boolean.getBoolean("trace");
 
   final SplittableRandom random;
   final Map<String, Long> counters = new TreeMap<>();
