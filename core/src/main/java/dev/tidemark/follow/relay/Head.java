@@ -39,14 +39,15 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
   }
 
   /**
-   * Only a head that the tail sends again can have been compared.
+   * Only a head that the tail sends again can have been compared. For any other, the slot vouches.
+   * It may be further than this head, as the last batch can be a late one of a former relay.
    *
    * @param provedPos as {@code Catalog.Binding#provedPos}
    * @param firstRun whether the epoch has had no other run, so that there was nothing to compare
    */
   Batch.Lineage lineage(int epoch, LogTail tail, boolean forked, long provedPos, boolean firstRun) {
     boolean sameRun = boot == tail.boot();
-    long comparedNow = pos > tail.start() && !forked ? pos : 0;
+    long comparedNow = forked || pos == 0 ? 0 : pos > tail.start() ? pos : tail.confirmedBefore();
     long doubtPos = !sameRun && provedPos < pos ? provedPos : 0;
     return new Batch.Lineage(
         epoch,

@@ -1,5 +1,6 @@
 package dev.tidemark.follow.relay;
 
+import dev.tidemark.follow.journal.LastTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -253,12 +254,33 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     assertThat(gapsAtARepeat(blind)).containsExactly(0L);
   }
 
-  /** Where they begin, for a merger that has gone on in the source's second run. */
+  @Test
+  void norIsALateBatchThatHidesTheHead() {
+    Batch.Lineage lineage = relay(Tail.withNewSlot(2, 250, Timeline.NONE));
+    Cursor from = Cursor.after(250);
+    Batch next =
+        new Batch(lineage, 250, from, Cursor.after(270), 0, new LastTransaction(250, 0), List.of());
+    Cursor merged = Cursor.after(260);
+
+    assertThat(gaps(new Sequencer(1, 1, merged, new LastTransaction(240, 9)), next)).isEmpty();
+    assertThat(gaps(new Sequencer(1, 1, merged, new LastTransaction(255, 9)), next))
+        .as("if the source lacks a transaction")
+        .containsExactly(250L);
+  }
+
+  /** For a merger that has gone on in the source's second run. */
   private static List<Long> gapsAtARepeat(Batch.Lineage lineage) {
+    return gaps(
+        new Sequencer(1, 2, Cursor.after(400), null),
+        new Batch(lineage, 250, Cursor.after(260), Cursor.after(270), 0, null, List.of()));
+  }
+
+  /** Where they begin. */
+  private static List<Long> gaps(Sequencer sequencer, Batch batch) {
     List<Long> gaps = new ArrayList<>();
-    new Sequencer(1, 2, Cursor.after(400), null)
+    sequencer
         .accept(
-            new Batch(lineage, 250, Cursor.after(260), Cursor.after(270), 0, null, List.of()),
+            batch,
             new Sequencer.Listener() {
               @Override
               public void accept(Entry entry) {}
