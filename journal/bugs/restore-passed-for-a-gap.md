@@ -16,3 +16,6 @@
 
 **A second case,** which the simulator found: a stand-alone backup that runs past the old position and is then promoted has the timelines of a failover that lost nothing, so the gap began too late.
 It now begins at [the last confirmation that the database knows of](replaced-slot-was-forgotten.md). `WentBackIT.aRestoreIsNoticedThroughALaterPromotion` shows it.
+
+**A third case,** found by reading the code: if that database knew of no confirmation, as a backup from before 0.5.0 does not, its zero was taken to mean that the whole log was proved. The gap now begins at the log's start.
+`RestoreDetectorTest.aTimelineThatDescendsFromTheHeadsNeedsNoSlotButVouchesOnlyForWhatWasConfirmed` shows it, and the simulator no longer spares such promotions.

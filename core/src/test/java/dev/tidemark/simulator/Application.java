@@ -58,7 +58,7 @@ final class Application {
     relation.visible.putAll(relation.logged);
     database.relations.add(relation);
     commit(List.of(), name);
-    database.alteredAt.computeIfPresent(name, (_, _) -> database.pos);
+    database.alteredMicros.computeIfPresent(name, (_, _) -> database.micros());
   }
 
   /** Makes one change of definition, unless a writer holds the table. */
@@ -128,7 +128,7 @@ final class Application {
     if (lock(relation)) {
       relation.logged.clear();
       relation.visible.clear();
-      database.truncated.add(relation.name);
+      database.truncatedMicros.put(relation.name, database.micros());
       commit(
           relation.published ? List.of(log -> log.truncate(relation.id)) : List.of(),
           relation.name);
@@ -171,7 +171,7 @@ final class Application {
 
   private void commitDdl(List<Consumer<LogListener>> entries, TableName... changed) {
     commit(entries, changed);
-    Arrays.stream(changed).forEach(name -> database.alteredAt.merge(name, database.pos, Math::max));
+    Arrays.stream(changed).forEach(name -> database.alteredMicros.put(name, database.micros()));
   }
 
   private void commit(List<Consumer<LogListener>> entries, TableName... changed) {

@@ -51,8 +51,7 @@ final class Database {
       long confirmed,
       long confirmedByTail,
       Timeline timeline,
-      NavigableMap<Long, Integer> ancestry,
-      boolean hidesRestore) {}
+      NavigableMap<Long, Integer> ancestry) {}
 
   final World world;
   final World.Bell changed;
@@ -73,14 +72,13 @@ final class Database {
   private final List<NavigableMap<Long, Integer>> ancestries =
       new ArrayList<>(List.of(new TreeMap<>(Map.of(-1L, 0))));
 
-  /** Whether its timeline has been gone over twice, and no tail has confirmed anything since. */
-  boolean hidesRestore;
+  /** When each of these last happened; negative if it never has. */
+  long crashedMicros = -1;
 
-  /** The highest position at which the log was cut or undone, and at which each name had DDL. */
-  long brokenAt = -1;
-
-  final Map<TableName, Long> alteredAt = new HashMap<>();
-  final Set<TableName> truncated = new HashSet<>();
+  long expiredMicros = -1;
+  long restoredMicros = -1;
+  final Map<TableName, Long> alteredMicros = new HashMap<>();
+  final Map<TableName, Long> truncatedMicros = new HashMap<>();
   boolean anyStarted;
   String identity = "first";
   long pos = 100;
@@ -182,6 +180,7 @@ final class Database {
   /** Ends all connections and open transactions. What was logged becomes visible. */
   void crash() {
     crashes++;
+    crashedMicros = micros();
     downUntil = world.now() + world.random.nextInt(500);
     List.copyOf(connections).forEach(Connection::kill);
     running.clear();
@@ -192,7 +191,7 @@ final class Database {
   void expireLog() {
     List.copyOf(connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
     log.clear();
-    brokenAt = Math.max(brokenAt, pos);
+    expiredMicros = micros();
     confirmed = -1;
     confirmedByTail = pos % 2 == 0 ? confirmedByTail : 0;
   }
@@ -207,14 +206,17 @@ final class Database {
         confirmed,
         confirmedByTail,
         timeline,
-        ancestries.getLast(),
-        hidesRestore);
+        ancestries.getLast());
   }
 
   /** About half of all backups stand for a standby that lagged, and is now promoted. */
   void restore(Backup backup) {
+    restore(backup, backup.txid() % 2 == 0);
+  }
+
+  void restore(Backup backup, boolean promoted) {
     crash();
-    brokenAt = Math.max(brokenAt, pos);
+    restoredMicros = micros();
     relations.clear();
     backup.relations().forEach(relation -> relations.add(relation.copy()));
     log.clear();
@@ -224,9 +226,6 @@ final class Database {
     confirmed = backup.confirmed();
     confirmedByTail = backup.confirmedByTail();
     timeline = backup.timeline();
-    // With no slot, nothing tells the standby of such a server from one of the original.
-    boolean promoted = backup.txid() % 2 == 0 && !backup.hidesRestore();
-    hidesRestore = !promoted;
     if (promoted) {
       world.count("promotion");
       Map<Integer, Long> forks = new HashMap<>(timeline.forks());

@@ -1,16 +1,25 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The faults that may cost more than time. Without one of these, the oracle allows no gap, no
  * repair and no jump in seq.
+ *
+ * <p>A fault excuses only the tables that it touches, and each only until it has settled: all its
+ * lanes are live in one generation, at a commit that is later than the fault.
  */
 final class Excuses {
   /** What Kafka has lost of one shard. */
@@ -21,9 +30,32 @@ final class Excuses {
     OUTPUT
   }
 
-  /** The lanes that have jumped for it, and those of them whose state has been saved since. */
-  private record Loss(
-      int shard, Lost what, long micros, Set<Oracle.LaneId> jumped, Set<Oracle.LaneId> saved) {}
+  /** It may show at any time until it is closed. */
+  private static final class Loss {
+    final int shard;
+    final Lost what;
+    final long micros;
+
+    /** A merger goes back no further than this for it. */
+    final long savedPos;
+
+    final Set<Oracle.LaneId> jumped = new HashSet<>();
+
+    /** When each of the lanes that have jumped for it was saved. */
+    final Map<Oracle.LaneId, Long> savedMicros = new HashMap<>();
+
+    long closedMicros = OPEN;
+
+    Loss(int shard, Lost what, long micros, long savedPos) {
+      this.savedPos = savedPos;
+      this.shard = shard;
+      this.what = what;
+      this.micros = micros;
+    }
+  }
+
+  private static final long OPEN = Long.MAX_VALUE;
+  private static final long NEVER = -1;
 
   /** No transaction of the source lasts as long, so no window reaches further back. */
   private static final long REACH_MICROS = 2_000_000;
@@ -31,11 +63,18 @@ final class Excuses {
   private final Database database;
   private final boolean canTruncate;
   private final List<Loss> losses = new ArrayList<>();
-  private final Set<Integer> shardsThatLost = new HashSet<>();
-  private final Set<TableName> askedForRepair = new HashSet<>();
-  private final Set<Long> journalStarts = new HashSet<>();
-  private boolean bindingWasLost;
-  private boolean journalWasLost;
+  private final Map<TableName, Long> askedMicros = new HashMap<>();
+  private final Map<TableName, Long> settledMicros = new HashMap<>();
+  private final Map<Oracle.LaneId, Live> live = new HashMap<>();
+  private final Map<Integer, Save> saves = new HashMap<>();
+  private long unboundMicros = NEVER;
+
+  private record Live(long generation, long micros) {}
+
+  /** A shard's last saved state, and a position below its last transaction. */
+  private record Save(long pos, long commitMicros, long before) {
+    static final Save NONE = new Save(0, 0, 0);
+  }
 
   Excuses(Database database, boolean canTruncate) {
     this.canTruncate = canTruncate;
@@ -43,76 +82,144 @@ final class Excuses {
   }
 
   void lose(int shard, Lost what) {
-    losses.add(new Loss(shard, what, database.micros(), new HashSet<>(), new HashSet<>()));
-    shardsThatLost.add(shard);
-    journalWasLost |= what == Lost.JOURNAL;
+    losses.add(
+        new Loss(shard, what, database.micros(), saves.getOrDefault(shard, Save.NONE).before));
   }
 
-  /** If shards begin at different places, one can miss a first start, and all must start again. */
-  void beginJournal(long pos) {
-    journalStarts.add(pos);
-  }
-
-  void loseBinding() {
-    bindingWasLost = true;
+  /** The catalog has no binding, or has had none until now. */
+  void setUnbound(boolean still) {
+    unboundMicros = still ? OPEN : database.micros();
   }
 
   void askForRepair(TableName table) {
-    askedForRepair.add(table);
+    askedMicros.put(table, database.micros());
   }
 
   /** Returns what opens the losses again that are open now, as a restored Kafka has them too. */
   Runnable backUp() {
-    List<Loss> open = List.copyOf(losses);
-    return () -> open.forEach(loss -> lose(loss.shard, loss.what));
+    List<Loss> open = losses.stream().filter(loss -> loss.closedMicros == OPEN).toList();
+    List<Runnable> steps =
+        List.of(
+            Backups.of(settledMicros, micros -> micros),
+            Backups.of(live, one -> one),
+            Backups.of(saves, save -> save));
+    return () -> {
+      steps.forEach(Runnable::run);
+      open.forEach(loss -> lose(loss.shard, loss.what));
+    };
   }
 
   boolean anyLoss() {
-    return !shardsThatLost.isEmpty();
+    return !losses.isEmpty();
   }
 
   boolean hasLost(int shard, Lost what) {
-    return losses.stream().anyMatch(loss -> loss.shard == shard && loss.what == what);
+    return losses.stream().anyMatch(loss -> isOpen(loss, shard) && loss.what == what);
   }
 
   boolean hasLost(int shard) {
-    return losses.stream().anyMatch(loss -> loss.shard == shard);
+    return losses.stream().anyMatch(loss -> isOpen(loss, shard));
   }
 
   boolean hasEverLost(int shard) {
-    return shardsThatLost.contains(shard);
+    return losses.stream().anyMatch(loss -> loss.shard == shard);
   }
 
-  /** A table is copied again in all its lanes, even if only one of them has lost something. */
-  boolean allowsGap(Placement table, long fromPos, long livePos) {
-    return isDisturbed(table.table(), fromPos)
+  /**
+   * A gap may take in changes that a report has vouched for only if the fault casts doubt on them.
+   *
+   * @param steadyPos up to here the lane was reported to have all its events
+   * @param livePos the same, while it was live
+   */
+  boolean allowsGap(LaneProgress lane, long steadyPos, long livePos) {
+    Placement table = lane.placement();
+    int shard = table.shards().get(lane.lane());
+    long fromPos = lane.gap().from();
+    return mayBeRestored(table)
+        || (fromPos >= steadyPos && isInterrupted(table))
         // A start can bring a description from before the DDL, which only a later row shows.
-        || livePos <= database.alteredAt.getOrDefault(table.table(), -1L)
-        || table.shards().stream().anyMatch(this::hasEverLost);
+        || (fromPos >= livePos && isRecent(table, database.alteredMicros))
+        || suffers(table, loss -> loss.shard == shard && fromPos >= soundPos(loss));
+  }
+
+  /** The batches that told of a failover may be the lost ones. */
+  private long soundPos(Loss loss) {
+    boolean hidesFork = loss.what != Lost.STAGING && database.timeline.id() > 1;
+    return loss.what == Lost.OUTPUT || hidesFork ? 0 : loss.savedPos;
   }
 
   /** A format with no truncate gets its deletes from a repair. */
-  boolean allowsRepair(TableName table) {
-    return journalStarts.size() > 1
-        || (!canTruncate && database.truncated.contains(table))
-        || askedForRepair.contains(table)
-        || anyLoss()
-        || isDisturbed(table, 0);
+  boolean allowsRepair(Placement table) {
+    return mayBeRestored(table)
+        || isInterrupted(table)
+        || isRecent(table, askedMicros)
+        || (!canTruncate && isRecent(table, database.truncatedMicros));
   }
 
-  /** A cut in the log, or DDL, explains only what began no later. */
-  private boolean isDisturbed(TableName table, long fromPos) {
-    return bindingWasLost
-        // Nothing may be left to show that a source which has restarted was not restored.
-        || (journalWasLost && database.crashes > 0)
-        || fromPos <= Math.max(database.brokenAt, database.alteredAt.getOrDefault(table, -1L));
+  /** A table is copied again in all its lanes, even if only one of them has lost something. */
+  private boolean isInterrupted(Placement table) {
+    return isRecent(table, database.expiredMicros)
+        || isRecent(table, unboundMicros)
+        || isRecent(table, database.alteredMicros)
+        || suffers(table, loss -> table.shards().contains(loss.shard));
+  }
+
+  /**
+   * Without the log or any one shard's journal, nothing shows that a restart was no restore. And
+   * without a journal, only the binding says that there was no restart.
+   */
+  private boolean mayBeRestored(Placement table) {
+    boolean restarted = isRecent(table, database.crashedMicros);
+    return isRecent(table, database.restoredMicros)
+        || (restarted && isRecent(table, database.expiredMicros))
+        || ((restarted || isRecent(table, unboundMicros))
+            && suffers(table, loss -> loss.what == Lost.JOURNAL));
+  }
+
+  private boolean suffers(Placement table, Predicate<Loss> test) {
+    return losses.stream()
+        .filter(test)
+        .anyMatch(loss -> {
+          var lane = new Oracle.LaneId(table.table(), table.shards().indexOf(loss.shard));
+          return isRecent(table, loss.savedMicros.getOrDefault(lane, loss.closedMicros));
+        });
+  }
+
+  private boolean isRecent(Placement table, Map<TableName, Long> faults) {
+    return isRecent(table, faults.getOrDefault(table.table(), NEVER));
+  }
+
+  private boolean isRecent(Placement table, long faultMicros) {
+    // The last three digits are no time.
+    return faultMicros != NEVER
+        && faultMicros / 1000 >= settledMicros.getOrDefault(table.table(), 0L) / 1000;
+  }
+
+  /** This is the lane's state at a report of its shard. */
+  void reported(LaneProgress lane, long commitMicros) {
+    TableName table = lane.placement().table();
+    Oracle.LaneId id = new Oracle.LaneId(table, lane.lane());
+    if (lane.state() != TableState.LIVE) {
+      live.remove(id);
+      return;
+    }
+    live.put(id, new Live(lane.generation(), commitMicros));
+    long micros = commitMicros;
+    for (int index = 0; index < lane.placement().lanes(); index++) {
+      Live other = live.get(new Oracle.LaneId(table, index));
+      if (other == null || other.generation != lane.generation()) {
+        return;
+      }
+      micros = Math.min(micros, other.micros);
+    }
+    settledMicros.put(table, micros);
   }
 
   /** Each loss excuses one jump in each lane of its shard, and its repeats until that is saved. */
   boolean takeJump(int shard, Oracle.LaneId lane) {
     Optional<Loss> open =
         losses.stream()
-            .filter(loss -> loss.shard == shard && !loss.saved.contains(lane))
+            .filter(loss -> isOpen(loss, shard) && !loss.savedMicros.containsKey(lane))
             .findFirst();
     open.ifPresent(loss -> loss.jumped.add(lane));
     return open.isPresent();
@@ -122,15 +229,27 @@ final class Excuses {
    * The shard has saved its state. If it copies nothing, it needs nothing that is older. But lost
    * output shows only at the partition's next write or takeover, however late that is.
    */
-  void saved(int shard, long commitMicros, boolean allLive) {
-    losses.stream()
-        // Late marks of lost chunks can have the first ones of the new topic trimmed.
-        .filter(loss -> loss.shard == shard && loss.what != Lost.STAGING)
-        .forEach(loss -> loss.saved.addAll(loss.jumped));
-    losses.removeIf(loss ->
-        allLive
-            && loss.shard == shard
-            && loss.what != Lost.OUTPUT
-            && loss.micros + REACH_MICROS < commitMicros);
+  void saved(ShardProgress report, boolean allLive) {
+    int shard = report.shard();
+    long commitMicros = report.commitMicros();
+    Save last = saves.getOrDefault(shard, Save.NONE);
+    long before = last.commitMicros == commitMicros ? last.before : last.pos;
+    saves.put(shard, new Save(report.pos(), commitMicros, before < report.pos() ? before : 0));
+    for (Loss loss : losses) {
+      if (!isOpen(loss, shard)) {
+        continue;
+      }
+      // Late marks of lost chunks can have the first ones of the new topic trimmed.
+      if (loss.what != Lost.STAGING) {
+        loss.jumped.forEach(lane -> loss.savedMicros.putIfAbsent(lane, database.micros()));
+      }
+      if (allLive && loss.what != Lost.OUTPUT && loss.micros + REACH_MICROS < commitMicros) {
+        loss.closedMicros = database.micros();
+      }
+    }
+  }
+
+  private static boolean isOpen(Loss loss, int shard) {
+    return loss.shard == shard && loss.closedMicros == OPEN;
   }
 }

@@ -217,7 +217,7 @@ final class Faults {
   private void loseBinding() {
     if (broker.binding != null) {
       broker.binding = Catalog.Binding.unknown(Epochs.renewed(broker.binding.epoch()));
-      excuses.loseBinding();
+      excuses.setUnbound(true);
       restartRelayUntilBound();
     }
   }

@@ -7,6 +7,7 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.RowHasher;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -42,7 +44,13 @@ final class Oracle {
     /** Early's seq jumps along with the table's, but that shows only at its next record. */
     boolean earlyMayJump;
 
-    /** Where a report last named it as live. */
+    /** Its shard's last report. */
+    ShardProgress report;
+
+    /** A report has said that each change is an event, up to here and for a transaction more. */
+    long steadyPos;
+
+    /** The same, while the lane was live. */
     long livePos;
 
     Mirror copy() {
@@ -50,6 +58,8 @@ final class Oracle {
       records.forEach(copy::apply);
       copy.progress = progress;
       copy.falls = falls;
+      copy.report = report;
+      copy.steadyPos = steadyPos;
       copy.livePos = livePos;
       copy.earlyMayJump = earlyMayJump;
       return copy;
@@ -152,7 +162,7 @@ final class Oracle {
       world.count("retraction in a later lane");
     }
     require(
-        row.origin() != Change.Origin.REPAIR || excuses.allowsRepair(sent.id().table()),
+        row.origin() != Change.Origin.REPAIR || excuses.allowsRepair(placement(sent, shard)),
         "a repair that no fault explains: %s",
         sent);
     mirror.earlyMayJump |= lost;
@@ -168,6 +178,17 @@ final class Oracle {
           row.commitMicros() == 0 ? IntStream.rangeClosed(history, present) : IntStream.of(named);
       compare(sent.id(), mirror, sent.lanes(), row.pos(), true, possible);
     }
+  }
+
+  /** As far as reports have named it. */
+  private Placement placement(Sent sent, int shard) {
+    TableName table = sent.id().table();
+    return IntStream.range(0, sent.lanes())
+        .mapToObj(lane -> counted.get(new LaneId(table, lane)))
+        .filter(Objects::nonNull)
+        .map(mirror -> mirror.progress.placement())
+        .findFirst()
+        .orElseGet(() -> new Placement(table, "", false, List.of(shard)));
   }
 
   private boolean isExcusedJump(int shard, Sent sent, long lastSeq) {
@@ -213,17 +234,20 @@ final class Oracle {
                     && (earlier.gap() == null
                         ? earlier.eventsTo() != null
                         : earlier.gap().from() == 0))
-                || excuses.allowsGap(lane.placement(), lane.gap().from(), mirror.livePos),
+                || excuses.allowsGap(lane, mirror.steadyPos, mirror.livePos),
             "a gap that no fault explains: %s",
+            lane);
+        require(
+            lane.gap() == null || lane.eventsTo() != null || lane.gap().to() <= report.pos(),
+            "a gap goes on though each change is an event: %s",
             lane);
         require(
             earlier.state() != TableState.LIVE
                 || lane.state() == TableState.LIVE
-                || excuses.allowsRepair(id.table()),
+                || excuses.allowsRepair(lane.placement()),
             "a second copy that no fault explains: %s",
             lane);
       }
-      mirror.livePos = lane.state() == TableState.LIVE ? report.pos() : mirror.livePos;
       while (next(id) != null && next(id).row().seq() <= lane.seq()) {
         mirror.apply(next(id));
       }
@@ -249,9 +273,18 @@ final class Oracle {
     }
     counted.forEach((id, mirror) -> {
       LaneProgress lane = mirror.progress;
-      if (lane != null
-          && lane.placement().shards().get(id.lane()) == report.shard()
-          && (lane.state() == TableState.LIVE || lane.state() == TableState.COPYING)) {
+      if (lane == null || lane.placement().shards().get(id.lane()) != report.shard()) {
+        return;
+      }
+      excuses.reported(lane, report.commitMicros());
+      if (lane.eventsTo() == null
+          && mirror.report != null
+          && mirror.report.commitMicros() != report.commitMicros()) {
+        mirror.steadyPos = mirror.report.epoch() == report.epoch() ? mirror.report.pos() : 0;
+        mirror.livePos = lane.state() == TableState.LIVE ? mirror.steadyPos : mirror.livePos;
+      }
+      mirror.report = report;
+      if (lane.state() == TableState.LIVE || lane.state() == TableState.COPYING) {
         require(
             lane.seq() == mirror.seq && mirror.closed && countsAll(id, report),
             "progress is off: %s",

@@ -60,7 +60,7 @@ class RestartInANewHistoryTest {
       run(seed);
       int undone = broker.binding.epoch();
       boolean relayed = epochsWithTransactions().size() == 2;
-      database.restore(backup);
+      database.restore(backup, false);
       finish();
 
       assertThat(!relayed || broker.binding.epoch() > undone).as("after %d ms", seed).isTrue();
@@ -69,10 +69,9 @@ class RestartInANewHistoryTest {
 
   /** Returns the backup, which no timeline tells from the original. */
   private Database.Backup restoreLater() {
-    database.hidesRestore = true;
     Database.Backup backup = database.backUp();
     run(1000);
-    database.restore(backup);
+    database.restore(backup, false);
     world.runUntil(() -> false, database.downUntil - world.now());
     return backup;
   }

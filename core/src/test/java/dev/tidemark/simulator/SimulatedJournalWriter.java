@@ -1,10 +1,10 @@
 package dev.tidemark.simulator;
 
-import java.util.List;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.JournalWriter;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 
@@ -45,11 +45,6 @@ final class SimulatedJournalWriter implements JournalWriter {
         () -> {
           if (broker.reachable(host) && !world.glitch()) {
             Partition<byte[]> journal = broker.shards.get(shard).journal;
-            if (journal.end() == 0) {
-              Batch first = BatchParser.parse(Slice.of(batch));
-              broker.oracle.excuses.beginJournal(
-                  Math.max(first.from().pos(), first.lineage().openedPos()));
-            }
             if (World.TRACE) {
               Batch landed = BatchParser.parse(Slice.of(batch));
               world.trace(List.of("batch", shard, landed.from(), landed.to(), landed.lineage()));

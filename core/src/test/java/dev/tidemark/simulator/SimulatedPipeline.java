@@ -36,6 +36,9 @@ record SimulatedPipeline(Broker broker, Host host)
         host,
         () -> {
           if (broker.binding == null || binding.supersedes(broker.binding)) {
+            if (broker.binding != null && broker.binding.isUnknown()) {
+              broker.oracle.excuses.setUnbound(false);
+            }
             broker.binding = binding;
           }
           return broker.binding;

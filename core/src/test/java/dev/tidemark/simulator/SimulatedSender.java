@@ -276,7 +276,7 @@ final class SimulatedSender {
         if (commit.state() != null) {
           boolean allLive =
               topics.lanes.values().stream().allMatch(lane -> lane.state() == TableState.LIVE);
-          broker.oracle.excuses.saved(progress.shard(), progress.commitMicros(), allLive);
+          broker.oracle.excuses.saved(progress, allLive);
         }
       }
       return null;

@@ -108,7 +108,6 @@ record SimulatedSource(Database database, Host host) implements Source {
     public void confirm(long pos) {
       connection.check();
       database.confirmedByTail = pos > database.confirmed ? pos : database.confirmedByTail;
-      database.hidesRestore = false;
       database.confirmed = Math.max(database.confirmed, pos);
       database.log.headMap(database.confirmed, true).clear();
     }

@@ -108,7 +108,8 @@ final class RestoreDetector {
     if (binding.boot() == tail.boot()) {
       provedPos = binding.provedPos();
     } else if (!heads.stream().allMatch(head -> isProved(head, tail))) {
-      provedPos = tail.confirmedAtLeast();
+      // Zero would say that all is proved.
+      provedPos = Math.max(1, tail.confirmedAtLeast());
     }
     // An unknown binding means that the catalog was lost and rebuilt, so it may lack routes, and
     // a table's changes would be dropped without a trace. A new epoch has every table repaired.

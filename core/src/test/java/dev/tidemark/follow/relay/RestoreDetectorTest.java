@@ -1,6 +1,5 @@
 package dev.tidemark.follow.relay;
 
-import dev.tidemark.follow.journal.LastTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -12,6 +11,7 @@ import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.JournalWriter;
+import dev.tidemark.follow.journal.LastTransaction;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -80,6 +80,11 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
           160,
           2,
           new ArrayList<>());
+    }
+
+    @Override
+    public long confirmedAtLeast() {
+      return 150;
     }
 
     @Override
@@ -189,13 +194,14 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
     }
   }
 
+  /** It may be a backup that ran past the head before it was promoted. */
   @Test
-  void aTimelineThatDescendsFromTheHeadsNeedsNoSlot() {
+  void aTimelineThatDescendsFromTheHeadsNeedsNoSlotButVouchesOnlyForWhatWasConfirmed() {
     last = new Batch.Lineage(1, 1, 0, 0, 0, 2, 0);
 
     assertThat(relay(Tail.withNewSlot(2, 0, new Timeline(3, Map.of(1, 150L, 2, 220L)))))
         .extracting(Batch.Lineage::epoch, Batch.Lineage::forkPos)
-        .containsExactly(1, 0L);
+        .containsExactly(1, 1L);
   }
 
   @Test
@@ -278,24 +284,23 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   /** Where they begin. */
   private static List<Long> gaps(Sequencer sequencer, Batch batch) {
     List<Long> gaps = new ArrayList<>();
-    sequencer
-        .accept(
-            batch,
-            new Sequencer.Listener() {
-              @Override
-              public void accept(Entry entry) {}
+    sequencer.accept(
+        batch,
+        new Sequencer.Listener() {
+          @Override
+          public void accept(Entry entry) {}
 
-              @Override
-              public void gap(long from, long to) {
-                gaps.add(from);
-              }
+          @Override
+          public void gap(long from, long to) {
+            gaps.add(from);
+          }
 
-              @Override
-              public void restart(int epoch, long pos) {}
+          @Override
+          public void restart(int epoch, long pos) {}
 
-              @Override
-              public void renew(int epoch, long pos) {}
-            });
+          @Override
+          public void renew(int epoch, long pos) {}
+        });
     return gaps;
   }
 

@@ -46,6 +46,10 @@ final class Cooldowns {
       return Optional.empty();
     }
     long reached = placement.shards().stream().mapToLong(progress::pos).min().orElseThrow();
+    // A shard begins where its first relay did, so until it has reported it may yet miss a start.
+    if (reached == 0 && placement.lanes() > 1) {
+      return Optional.empty();
+    }
     List<LaneProgress> lanes = progress.lanes(placement);
     for (LaneProgress lane : lanes) {
       long ownPos = progress.pos(placement.shards().get(lane.lane()));

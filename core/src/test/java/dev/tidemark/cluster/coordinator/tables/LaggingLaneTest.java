@@ -29,6 +29,7 @@ class LaggingLaneTest implements ProgressView {
 
   private final FakeWorld world = new FakeWorld();
   private int stalledShard = -1;
+  private long stalledPos = 1;
   private long nowMillis;
 
   @Test
@@ -39,6 +40,18 @@ class LaggingLaneTest implements ProgressView {
     world.lanes.put(name, List.of(started, FakeWorld.lane(capture, 1, TableState.PENDING, 0)));
 
     stalledShard = capture.placement().shards().get(1);
+    assertThat(marksOfANewCoordinator()).isEmpty();
+
+    stalledShard = -1;
+    assertThat(marksOfANewCoordinator()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  /** That shard's journal could begin above the mark, and the other lane would be repaired. */
+  @Test
+  void noLaneStartsBeforeEachOfTheShardsHasReported() {
+    world.create("t", 1);
+    stalledShard = 1;
+    stalledPos = 0;
     assertThat(marksOfANewCoordinator()).isEmpty();
 
     stalledShard = -1;
@@ -74,7 +87,7 @@ class LaggingLaneTest implements ProgressView {
 
   @Override
   public long pos(int shard) {
-    return shard == stalledShard ? 1 : world.pos(shard);
+    return shard == stalledShard ? stalledPos : world.pos(shard);
   }
 
   @Override
