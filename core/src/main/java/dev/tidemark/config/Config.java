@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.ExclusionMemory;
@@ -226,6 +227,17 @@ public record Config(
             .of(name, parents)
             .orElseGet(() -> lanes.stream().anyMatch(LaneProgress::keepsOnDrop)),
         debezium && lanes.stream().noneMatch(LaneProgress::hasFormerKeys) ? this.name : null);
+  }
+
+  /**
+   * For a table that is gone, of which only the parents that it was placed under are known. It may
+   * have moved since, so if any section says "delete", only its own counts.
+   */
+  public boolean keepsOnDrop(Placement gone) {
+    TableName name = gone.table();
+    return keepOnDrop.of(name, gone.parents()).orElse(false)
+        && (!keepOnDrop.values().contains(false)
+            || keepOnDrop.section(name, gone.parents()).equals(Optional.of(name.toString())));
   }
 
   public ExclusionRules exclusionRules() {

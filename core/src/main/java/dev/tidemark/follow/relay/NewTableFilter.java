@@ -1,6 +1,7 @@
 package dev.tidemark.follow.relay;
 
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -8,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which new tables may reach the journal before the coordinator has heard of them. */
+/**
+ * Decides which new tables may reach the journal before the coordinator has heard of them, and what
+ * holds for a table that goes before it has.
+ */
 public interface NewTableFilter {
   NewTableFilter NONE = _ -> Map.of();
 
@@ -20,4 +24,9 @@ public interface NewTableFilter {
 
   /** Those that may, by relation. Their routes are in the catalog when this returns. */
   Map<Long, Admitted> admit(List<Created> tables);
+
+  /** Whether this table's rows are to stay if it is dropped before the coordinator has said so. */
+  default boolean keepsOnDrop(Placement table) {
+    return false;
+  }
 }

@@ -86,7 +86,9 @@ public final class Relay implements AutoCloseable {
       // A batch may be nearly full when a change is added.
       long maxChangeBytes = journal.maxBatchBytes() - splitBytes * 5L / 4;
       router =
-          new NewTables(new Router(batcher, journal.shards(), routes, maxChangeBytes), admission);
+          new NewTables(
+              new Router(batcher, journal.shards(), routes, admission::keepsOnDrop, maxChangeBytes),
+              admission);
     } catch (RuntimeException e) {
       if (opened != null) {
         opened.close();

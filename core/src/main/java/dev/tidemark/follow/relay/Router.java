@@ -4,9 +4,11 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +16,19 @@ import org.jspecify.annotations.Nullable;
 final class Router implements LogListener {
   private final Batcher batcher;
 
-  private final Routes routes = new Routes();
+  private final Routes routes;
   private final int[] allShards;
   private final long maxChangeBytes;
   private long number;
   private boolean starts;
 
-  Router(Batcher batcher, int shards, List<Catalog.Route> known, long maxChangeBytes) {
+  Router(
+      Batcher batcher,
+      int shards,
+      List<Catalog.Route> known,
+      Predicate<Placement> keepsOnDrop,
+      long maxChangeBytes) {
+    routes = new Routes(keepsOnDrop);
     this.maxChangeBytes = maxChangeBytes;
     this.batcher = batcher;
 
@@ -62,10 +70,13 @@ final class Router implements LogListener {
   @Override
   public void altered(long relation, Description now, boolean imagesChanged) {
     number++;
+    boolean dropped = now instanceof Description.Dropped;
+    // A start mark that brings on_drop to the mergers may lie beyond the drop, or never come.
+    Description told = dropped ? new Description.Dropped(routes.keptAs(relation)) : now;
     for (int shard : routes.of(relation)) {
-      batcher.builder(shard, number).altered(number, relation, now, imagesChanged);
+      batcher.builder(shard, number).altered(number, relation, told, imagesChanged);
     }
-    if (now instanceof Description.Dropped) {
+    if (dropped) {
       routes.remove(relation);
     }
   }

@@ -2,6 +2,8 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Capture;
+import dev.tidemark.source.Description;
 
 /**
  * Decides when a lane's rows stay though its table is gone, as {@code on_drop = "keep"} asks.
@@ -18,7 +20,13 @@ final class KeptRows {
   }
 
   /** The log says that the table is dropped. */
-  static void dropped(LaneState lane) {
+  static void dropped(LaneState lane, Description.Dropped drop) {
+    if (drop.keptAs().contains(lane.placement.table())) {
+      Capture old = lane.capture();
+      lane.setCapture(
+          new Capture(
+              old.shape(), old.placement(), old.settings().keepingOnDrop(), old.chunkColumns()));
+    }
     if (lane.capture().settings().keepOnDrop()) {
       leave(lane);
     } else {
@@ -29,7 +37,8 @@ final class KeptRows {
   /** Whether this is the start of another table, after the lane's own was dropped and kept. */
   static boolean precede(LaneState lane, Mark.Start start) {
     return start.replacesDropped()
-        && areWanted(lane)
+        && lane.isKnown()
+        && (areWanted(lane) || start.capture().settings().keepOnDrop())
         && !lane.renamed
         // The mark may go by another lane, which is behind.
         && lane.capture().shape().relation() != start.relation();

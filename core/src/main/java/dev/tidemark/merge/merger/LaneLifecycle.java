@@ -124,8 +124,8 @@ final class LaneLifecycle {
         invalidate(lane);
         lane.vacate();
       }
-      case Description.Dropped _ -> {
-        KeptRows.dropped(lane);
+      case Description.Dropped dropped -> {
+        KeptRows.dropped(lane, dropped);
         lane.freeze();
         lane.vacate();
       }

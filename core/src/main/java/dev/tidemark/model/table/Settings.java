@@ -61,6 +61,18 @@ public record Settings(
         name);
   }
 
+  public Settings keepingOnDrop() {
+    return new Settings(
+        format,
+        stopOnSchemaChange,
+        debeziumSchemas,
+        tombstones,
+        decimalStrings,
+        compact,
+        true,
+        pipeline);
+  }
+
   /** Whether it writes debezium records as releases before 0.5.0 did. */
   public boolean hasFormerKeys() {
     return format == Format.DEBEZIUM && pipeline == null;

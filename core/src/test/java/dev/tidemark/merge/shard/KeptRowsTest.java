@@ -16,6 +16,7 @@ import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import dev.tidemark.source.Description;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -213,14 +214,16 @@ class KeptRowsTest {
   }
 
   @Test
-  @KnownIssue("a table that is dropped just after on_drop = \"keep\" was set is emptied")
   void aDropThatPrecedesTheStartMarkObeysTheNewSetting() {
     table.goLive();
     shard.insert("kept");
-    shard.drop();
+    Description drop = new Description.Dropped(List.of(PLACEMENT.table()));
+    shard.commitAndOpenAnother(batch -> batch.altered(1, 1, drop, false), "another table's");
+    shard.commitTransaction();
     retireKeepingRows();
 
     assertThat(table.values()).containsExactly("kept");
+    assertThat(shard.lane().keepsOnDrop()).isTrue();
   }
 
   @Test

@@ -47,6 +47,11 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
     return captures;
   }
 
+  @Override
+  public boolean keepsOnDrop(Placement table) {
+    return config.keepsOnDrop(table);
+  }
+
   /** A new table has no size to go by, so its name picks the shards. */
   private Route route(Created table) {
     TableName name = table.shape().name();
