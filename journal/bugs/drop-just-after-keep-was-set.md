@@ -1,10 +1,19 @@
-# A table that is dropped just after `on_drop = "keep"` was set is emptied (open)
+# A table that was dropped just after `on_drop = "keep"` was set was emptied
 
-**Found by** a review of the manual against the brief, and reproduced by the test below.
+**Found by** a review of the manual against the brief.
 
-**Cause.** Settings reach a merger in a start mark. A drop that is logged before that mark is merged under the old ones.
+**Seen.** The nodes were stopped for the new config, and a partition was dropped meanwhile. It got a `truncate`.
 
-**Thought through, but not built.** The truncate could wait for the coordinator's retire mark. But a table that is dropped and made again in one transaction would then lose its first events, and a replay of 0.4.0's journal would differ.
-Nor would it be enough: the key is usually set on the parent, and nothing records the parents of a partition that is gone.
+**Cause.** Settings reached a merger only in a start mark. A drop that was logged before that mark was merged under the old ones.
 
-**Test.** `KeptRowsTest.aDropThatPrecedesTheStartMarkObeysTheNewSetting`, marked as a known issue.
+**Fix.** The relay writes into the drop's entry whether its config keeps the table. For a drop that is not logged, the coordinator asks its config before it retires the table.
+Both go by the parents that the table was placed under.
+
+**Turned down.** Letting every `truncate` wait for the coordinator's retire mark. A table that is dropped and made again in one transaction would lose its first events.
+
+**Still open.** PostgreSQL does not say whose partition a dropped table was. So a parent's key misses a table that was attached after it was placed. And if any section says `"delete"`,
+only the table's own counts, as it may have moved under that parent, and its rows would then stay wrongly however late the drop.
+
+**Cost.** A former partition is kept if its first parent gets the key after the detach. A drop's entry in the journal has one more field, which is absent unless the table is kept.
+
+**Test.** `KeptRowsIT`, and `OnDropTest.anotherTablesDeleteDoesNotConcernIt` for what is open.
