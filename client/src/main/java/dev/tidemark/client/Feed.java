@@ -63,7 +63,10 @@ final class Feed {
         fetchedTo = record.offset();
         break;
       }
-      LaneRecord laneRecord = LaneRecord.of(record, unnamedEpoch);
+      LaneRecord laneRecord = LaneRecord.of(record, unnamedEpoch).orElse(null);
+      if (laneRecord == null) {
+        continue;
+      }
       boolean late = record.offset() < rewoundFrom && laneRecord.place().compareTo(rewoundAt) < 0;
       if (!late && selection.includes(laneRecord.lane().table())) {
         queue.add(laneRecord);
@@ -87,7 +90,7 @@ final class Feed {
   void scout(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long limitBytes) {
     List<Cursor> owed = cursors.values().stream().filter(cursor -> cursor.owes(true)).toList();
     scout.add(
-        records.stream().map(record -> LaneRecord.of(record, unnamedEpoch)).toList(),
+        records.stream().flatMap(record -> LaneRecord.of(record, unnamedEpoch).stream()).toList(),
         nextOffset,
         owed,
         limitBytes);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 
@@ -27,8 +28,11 @@ record LaneRecord(
 
   private static final int OVERHEAD_BYTES = 128;
 
-  /** A record that names no epoch counts as one of {@code unnamedEpoch}. */
-  static LaneRecord of(ConsumerRecord<byte[], byte[]> record, int unnamedEpoch) {
+  /**
+   * Empty for another program's record. It is no lane's, and hides no loss, as that shows in the
+   * seqs. A record that names no epoch counts as one of {@code unnamedEpoch}.
+   */
+  static Optional<LaneRecord> of(ConsumerRecord<byte[], byte[]> record, int unnamedEpoch) {
     String table = header(record, "table");
     String lane = header(record, "lane");
     String seq = header(record, "seq");
@@ -36,20 +40,19 @@ record LaneRecord(
     String epoch = header(record, "epoch");
     String afterSeq = header(record, "after_seq");
     try {
-      return new LaneRecord(
-          new LaneId(table, lane.isEmpty() ? 0 : Integer.parseInt(lane)),
-          record.offset(),
-          Long.parseLong(seq),
-          Long.parseLong(lastSeq.isEmpty() ? seq : lastSeq),
-          new SourcePosition(
-              epoch.isEmpty() ? unnamedEpoch : Integer.parseInt(epoch),
-              Long.parseLong(header(record, "pos"))),
-          afterSeq.isEmpty() ? UNORDERED : Long.parseLong(afterSeq),
-          Objects.requireNonNullElse(record.value(), new byte[0]));
+      return Optional.of(
+          new LaneRecord(
+              new LaneId(table, lane.isEmpty() ? 0 : Integer.parseInt(lane)),
+              record.offset(),
+              Long.parseLong(seq),
+              Long.parseLong(lastSeq.isEmpty() ? seq : lastSeq),
+              new SourcePosition(
+                  epoch.isEmpty() ? unnamedEpoch : Integer.parseInt(epoch),
+                  Long.parseLong(header(record, "pos"))),
+              afterSeq.isEmpty() ? UNORDERED : Long.parseLong(afterSeq),
+              Objects.requireNonNullElse(record.value(), new byte[0])));
     } catch (NumberFormatException e) {
-      throw new SubscriptionException(
-          "Tidemark did not write the record at offset %d of %s-%d"
-              .formatted(record.offset(), record.topic(), record.partition()));
+      return Optional.empty();
     }
   }
 
@@ -68,11 +71,16 @@ record LaneRecord(
             ? List.of(Json.parse(value, what))
             : ArrowRecord.read(value, what);
     List<Change> changes = new ArrayList<>(rows.size());
+    long next = seq;
     for (Json row : rows) {
-      row.require(row.number("seq") == seq + changes.size() && row.number("pos") == pos());
-      changes.add(change(schema, row));
+      Change change = change(schema, row);
+      boolean jumps =
+          !changes.isEmpty() && change.op() == Change.Op.TRUNCATE && change.seq() > next;
+      row.require((change.seq() == next || jumps) && row.number("pos") == pos());
+      changes.add(change);
+      next = change.seq() + 1;
     }
-    if (changes.size() != lastSeq - seq + 1) {
+    if (next != lastSeq + 1) {
       throw Json.damaged(what);
     }
     return changes;

@@ -8,6 +8,7 @@ import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,22 @@ class SeemingLossTest {
     script.resume(wanted());
     script.drain();
     assertThat(script.values()).containsExactly(1L, 2L, 0L, 1L, 2L, 3L);
+    assertThat(script.cuts.getLast().isExact()).isTrue();
+  }
+
+  @Test
+  void anotherProgramsRecordStopsNoConsumer() {
+    Table table = script.table("s.t");
+    table.insert(1);
+    script.topics.append(table.partition, "test", Map.of());
+    table.insert(2);
+    script.topics.append(table.partition, "test", Map.of("seq", "x"));
+    script.report();
+
+    script.open(wanted());
+    script.drain();
+
+    assertThat(script.values()).containsExactly(1L, 2L);
     assertThat(script.cuts.getLast().isExact()).isTrue();
   }
 

@@ -64,6 +64,17 @@ class StoredFormatsTest {
                 Change.Origin.SOURCE));
   }
 
+  /** As 0.4.0 wrote two truncates at one position. */
+  @Test
+  void seqMayJumpAtATruncateWithinAnArrowRecord() throws IOException {
+    String seqs = "040000000000000005000000000000000600000000000000";
+    String record = HexFormat.of().formatHex(saved("changes.arrow"));
+
+    assertThat(open(HexFormat.of().parseHex(record.replace(seqs, "01" + seqs.substring(2))), 1, 6))
+        .extracting(Change::seq)
+        .containsExactly(1L, 5L, 6L);
+  }
+
   @Test
   void readsCompressedBatches() throws IOException {
     assertThat(open(saved("compressed.arrow"), 1, 300))

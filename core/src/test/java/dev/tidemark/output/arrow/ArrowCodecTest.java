@@ -46,6 +46,17 @@ class ArrowCodecTest {
   }
 
   @Test
+  void aJumpInSeqBeginsARecord() {
+    out.splitter.change(new Change(5, 9, null, null, 0, 0, Change.Origin.REPAIR), RecordFlags.MORE);
+    out.splitter.change(
+        new Change(400_006, 9, null, null, 0, 0, Change.Origin.REPAIR), RecordFlags.LAST);
+
+    assertThat(out.records)
+        .map(record -> record.headers().get("seq"))
+        .containsExactly(5L, 400_006L);
+  }
+
+  @Test
   void arrowsOwnLibraryReadsCompressedSegments() throws IOException {
     List<Segment> segments = Samples.segments(3, Samples.images(5_000));
     long seq = 1;
