@@ -66,6 +66,11 @@ final class KeptRows {
         && (lane.state() == TableState.RETIRED || areWanted(lane));
   }
 
+  /** After a loss such a lane counts from its last report, so each commit of it must have one. */
+  static boolean needAReport(LaneState lane) {
+    return areWanted(lane) && lane.canTruncate();
+  }
+
   /** Whether a table that is no longer there leaves its rows, though it may have been renamed. */
   static boolean haveOutlastedALoss(LaneState lane) {
     return lane.owesTruncate && areWanted(lane);

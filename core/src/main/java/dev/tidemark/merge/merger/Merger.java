@@ -246,13 +246,12 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
         reported.add(LaneReporter.report(lane));
       }
     }
-    long commitMicros = shard.transaction.commitMicros();
     return new ShardProgress(
         shard.index,
         shard.epoch,
         shard.unnamedEpoch,
         pos,
-        commitMicros,
+        shard.transaction.commitMicros(),
         changes,
         full,
         reported,
@@ -477,6 +476,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
     for (LaneState lane : touched) {
       lane.emitter.release(LaneMerger.ending(lane));
       lane.touched = false;
+      eventful |= KeptRows.needAReport(lane);
     }
     touched.clear();
     shard.spills.clearParking();

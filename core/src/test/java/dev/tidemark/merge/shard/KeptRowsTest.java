@@ -134,7 +134,7 @@ class KeptRowsTest {
 
   @Test
   void aNamesakeUsesNoSeqThatTheLastReportHadMissed() {
-    loseTheDropAfterAnUnreportedRow();
+    loseTheDropAfterAnUnreportedPart();
     Tombstone dead = Tombstone.of(PLACEMENT, List.of(1L)).raised(0, shard.lane().seq(), 0, true);
     shard.mark(new Mark.Forget(dead));
     shard.mark(new Mark.Revive(dead));
@@ -142,24 +142,41 @@ class KeptRowsTest {
     shard.settle();
     table.goLive();
 
-    assertThat(table.values()).containsExactly("kept", "unreported", "truncate");
+    assertThat(table.values()).containsExactly("kept", "part", "truncate");
     assertThat(shard.committed).map(Sent::seq).isSorted().doesNotHaveDuplicates();
   }
 
   @Test
-  @KnownIssue("a kept table whose drop is lost with Kafka's state can be reported short")
   void theLastReportOfSuchATableAddsUp() {
-    loseTheDropAfterAnUnreportedRow();
+    goLiveKeepingRows();
+    table.heartbeat();
+    shard.hurry();
+    shard.insert("last");
+    shard.hurry();
+    loseTheDrop();
 
     assertThat(shard.lane().digest().rows()).isEqualTo(2);
   }
 
-  private void loseTheDropAfterAnUnreportedRow() {
+  @Test
+  @KnownIssue("a kept table's last report lacks the committed part of a transaction that is lost")
+  void soItDoesIfTheLossCutsATransactionShort() {
+    loseTheDropAfterAnUnreportedPart();
+
+    assertThat(shard.lane().digest().rows()).isEqualTo(2);
+  }
+
+  private void loseTheDropAfterAnUnreportedPart() {
     goLiveKeepingRows();
-    table.heartbeat();
-    shard.hurry();
-    shard.insert("unreported");
-    shard.hurry();
+    shard.patienceMillis = 0;
+    shard.insertWithoutCommit("part");
+    shard.insertWithoutCommit("held back");
+    shard.settle();
+    shard.commitTransaction();
+    loseTheDrop();
+  }
+
+  private void loseTheDrop() {
     shard.drop();
     shard.loseJournal();
     shard.takeOver();
