@@ -11,8 +11,10 @@ table and had given its id to another, so the coordinator took it for renamed.
 
 **What the fix broke.** An outside tester of the fix saw a later namesake's `truncate` reuse a `seq`, as the tombstone came from a report that was behind the topic. In a shard that has had a loss, a new table now gets its `truncate` only after the jump.
 
-**Still open.** The retired lane's report can lack the records of the last 200 ms before the loss. Only reading the topic back could count them. The fix stays, as losing the rows was worse.
+The retired lane's report could also lack the records of the last 200 ms before the loss. Each commit that touches such a lane now has a report.
 
-**Cost.** A table that was renamed within the lost stretch keeps its rows under the old name too.
+**Still open.** A commit inside a transaction can have no report, and plain batches come before theirs. Only reading the topic back could count those records, which was not tried.
+
+**Cost.** A table that was renamed within the lost stretch keeps its rows under the old name too. A shard with a busy kept table writes to `progress` at each commit, up to ten times as often.
 
 **Test.** `KeptRowsTest`.
