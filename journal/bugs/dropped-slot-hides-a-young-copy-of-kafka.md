@@ -6,6 +6,10 @@
 
 **Cause.** The slot's position is copied with each transaction of marks, so the copy lacks the confirmations since the last one.
 
-**Tried.** Nothing. To write each position down before it is confirmed would take a commit for each, and the copy would still lack records that were emitted but not yet confirmed.
+**Why it stays.** No record in the source can close it. Take a relay that has sent a transaction and dies before it tells the source, whose slot is then dropped.
+Either Kafka never stored the transaction, or it did, emitted it, and was restored to just before. The source and Kafka are the same in both cases. The first is a plain gap,
+and in the second its `seq`s have been used. Only a `truncate` at every gap would be safe, and that would empty every table whenever the log expires.
+
+Writing each position down before it is confirmed would pass the test below, at up to 20 commits a second. But it would only narrow the stretch from a heartbeat's interval to two rounds of the relay.
 
 **Test.** `SlotPositionIT.theLastConfirmationOutlastsTheSlot`.

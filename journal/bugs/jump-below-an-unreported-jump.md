@@ -9,7 +9,7 @@ clock. It fell below the first, or cleared it by so little that a consumer of ev
 
 **Fix.** It goes on from the last record of the lane's partition, if that is further.
 
-**Left.** In a shared topic, that record speaks for one table only.
+In a shared topic, that record speaks for one table only, which took [a second fix](unreported-jump-in-a-shared-topic.md).
 
 **Cost.** None, as that record was read anyway.
 

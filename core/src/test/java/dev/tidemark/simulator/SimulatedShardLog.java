@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One owner's hold on a simulated shard. */
 final class SimulatedShardLog implements ShardLog, Output {
@@ -95,7 +96,7 @@ final class SimulatedShardLog implements ShardLog, Output {
   }
 
   @Override
-  public List<LastRecord> lastRecords(List<Placement> tables) {
+  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
     return broker.call(host, () -> List.copyOf(topics.lastRecords.values()));
   }
 

@@ -15,6 +15,7 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.LargeRowLock;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.JournalWriter;
 import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.protocol.connection.Futures;
@@ -25,6 +26,7 @@ import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
@@ -211,11 +213,35 @@ class ShardLogIT extends OnOneBroker {
       try (ShardLog next = pipeline.openShard(0, "b")) {
         var tables = Stream.of(orders, empty).map(lane -> lane.capture().placement());
         var gone = Stream.of(placement(name, "gone", 0));
-        assertThat(next.lastRecords(Stream.concat(tables, gone).toList()))
+        assertThat(next.lastRecords(Stream.concat(tables, gone).toList(), _ -> false))
             .containsExactlyInAnyOrder(
                 new ShardLog.LastRecord("public.orders", false, 3, 20),
                 new ShardLog.LastRecord("public.empty", true, 1, 25));
       }
+    }
+  }
+
+  @Test
+  void inASharedTopicEachTablesLastRecordIsFoundWithNoReportToNameIt() {
+    List<Lane> lanes = new ArrayList<>();
+    for (String table : List.of("quiet", "busy")) {
+      Placement placement =
+          new Placement(new TableName("public", table), name + ".tables", true, List.of(0));
+      pipeline.catalog().add(List.of(new Catalog.Route(7 + lanes.size(), placement)));
+      pipeline.createTopics(List.of(placement));
+      lanes.add(new Lane(Samples.capture(placement, Format.JSON), 0));
+    }
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      log.output().change(lanes.getFirst(), insert(9000, 1, image("1")), RecordFlags.LAST);
+      for (int seq = 1; seq <= 500; seq++) {
+        log.output().change(lanes.getLast(), insert(seq, 1 + seq, image("2")), RecordFlags.LAST);
+      }
+      commit(pipeline, log, 501);
+
+      var busy = new ShardLog.LastRecord("public.busy", false, 500, 501);
+      assertThat(log.lastRecords(List.of(), _ -> false))
+          .containsExactlyInAnyOrder(busy, new ShardLog.LastRecord("public.quiet", false, 9000, 1));
+      assertThat(log.lastRecords(List.of(), record -> record.seq() < 490)).containsExactly(busy);
     }
   }
 

@@ -140,8 +140,8 @@ final class LaneEmitter {
     // No replay makes these seqs again, and a successor with a slower clock would jump below them.
     shard.output.withhold();
     long millis = Math.max(0, wallMillis - JUMP_EPOCH_MILLIS);
-    seq = beyond(seq + unreplayed, millis);
-    earlySeq = beyond(earlySeq + unreplayed, millis);
+    seq = beyond(Math.max(seq + unreplayed, shard.seqFloor), millis);
+    earlySeq = beyond(Math.max(earlySeq + unreplayed, shard.seqFloor), millis);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.List;
  * @param unnamedEpoch as {@link ShardProgress#unnamedEpoch}
  * @param orphaned whether state or journal was once lost, so that a new table's topic may hold
  *     records
+ * @param seqFloor the highest seq that any table of the shard had when its state was last lost
  */
 public record MergerState(
     int epoch,
@@ -27,10 +28,11 @@ public record MergerState(
     long emitted,
     boolean paused,
     boolean orphaned,
+    long seqFloor,
     List<SavedLane> lanes) {
 
   public static final MergerState EMPTY =
-      new MergerState(0, 1, new Entry.Begin(0, 0, 0), 0, 0, false, false, List.of());
+      new MergerState(0, 1, new Entry.Begin(0, 0, 0), 0, 0, false, false, 0, List.of());
 
   /** A state from before 0.5.0 has no {@code unnamedEpoch}, as no record named its epoch then. */
   public MergerState {
@@ -39,11 +41,11 @@ public record MergerState(
 
   /** Output may have gone beyond the last report, so each lane must be emptied and copied again. */
   public static MergerState salvaged(ShardProgress last) {
-    return salvaged(last, last.pos());
+    return salvaged(last, last.pos(), 0);
   }
 
   /** As above, where the events above {@code soundPos} may be of commits that are undone. */
-  public static MergerState salvaged(ShardProgress last, long soundPos) {
+  public static MergerState salvaged(ShardProgress last, long soundPos, long seqFloor) {
     return new MergerState(
         last.epoch(),
         last.unnamedEpoch(),
@@ -54,6 +56,7 @@ public record MergerState(
         last.paused()
             || (!last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused)),
         true,
+        seqFloor,
         last.lanes().stream().map(lane -> salvaged(lane, soundPos)).toList());
   }
 

@@ -36,6 +36,9 @@ final class ShardContext {
   /** As in {@link MergerState}. */
   boolean orphaned;
 
+  /** As in {@link MergerState}. */
+  long seqFloor;
+
   /** Where the last commit before this run ended. A replay is behind it. */
   long committedPos;
 
@@ -90,11 +93,12 @@ final class ShardContext {
     unnamedEpoch = state.unnamedEpoch();
     paused = state.paused();
     orphaned = state.orphaned();
+    seqFloor = state.seqFloor();
   }
 
   MergerState state(long changes, List<SavedLane> lanes) {
     return new MergerState(
-        epoch, unnamedEpoch, transaction, changes, emitted, paused, orphaned, lanes);
+        epoch, unnamedEpoch, transaction, changes, emitted, paused, orphaned, seqFloor, lanes);
   }
 
   /** The lane as the headers of a record that is emitted now describe it. */

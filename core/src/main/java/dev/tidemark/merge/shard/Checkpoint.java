@@ -7,13 +7,21 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.follow.journal.Sequencer;
 import dev.tidemark.merge.merger.MergerState;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * A merger's saved state.
@@ -41,24 +49,56 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
    * further, so the truncates come at a position that no record has had.
    */
   static Checkpoint salvaged(ShardProgress report, ShardLog log) {
-    ShardProgress last = report.epoch() == 0 ? fromJournal(report, log) : report;
-    List<ShardLog.LastRecord> unreported = unreported(last, log);
-    Cursor emitted =
-        Cursor.after(
-            unreported.stream().mapToLong(ShardLog.LastRecord::pos).reduce(last.pos(), Math::max));
+    Map<String, LaneProgress> started =
+        report.lanes().stream()
+            .filter(lane -> lane.settings() != null)
+            .collect(toMap(lane -> lane.placement().table().toString(), lane -> lane));
+    // Not every commit has a report. Records that the last one counts are passed over, as they may
+    // be from before a restore of the source.
+    Predicate<ShardLog.LastRecord> isCounted =
+        record -> {
+          LaneProgress lane = started.get(record.table());
+          return lane != null && record.seq() <= (record.early() ? lane.earlySeq() : lane.seq());
+        };
+    List<ShardLog.LastRecord> records =
+        log.lastRecords(started.values().stream().map(LaneProgress::placement).toList(), isCounted);
+    List<ShardLog.LastRecord> unreported =
+        records.stream()
+            .filter(record -> started.containsKey(record.table()) && !isCounted.test(record))
+            .toList();
+    // A table that no report names may have jumped under a clock that was fast.
+    long seqFloor =
+        LongStream.concat(
+                records.stream().mapToLong(ShardLog.LastRecord::seq),
+                report.lanes().stream().mapToLong(LaneProgress::seq))
+            .reduce(0, Math::max);
+    Optional<Batch.Lineage> later = laterHistory(report, log);
+    int epoch = later.map(Batch.Lineage::epoch).orElse(report.epoch());
+    long pos =
+        later
+            .map(Batch.Lineage::openedPos)
+            .orElse(
+                unreported.stream()
+                    .mapToLong(ShardLog.LastRecord::pos)
+                    .reduce(report.pos(), Math::max));
     JournalPosition at =
-        journalEnd(log, new JournalPosition(-1, last.epoch(), Sequencer.UNKNOWN_BOOT, emitted));
-    return new Checkpoint(
-        at, at, MergerState.salvaged(counting(last, unreported), soundPos(last, log)));
+        journalEnd(log, new JournalPosition(-1, epoch, Sequencer.UNKNOWN_BOOT, Cursor.after(pos)));
+    ShardProgress last =
+        counting(report, epoch, later.isPresent() ? pos : report.pos(), unreported);
+    long soundPos = later.isPresent() ? 0 : soundPos(report, log);
+    return new Checkpoint(at, at, MergerState.salvaged(last, soundPos, seqFloor));
   }
 
   /**
    * The journal that is passed over may tell of a failover that undid reported commits. So may what
-   * is lost of it, unless the source has never had one.
+   * is lost of it, unless the source has never had one. Only the run of the source that made the
+   * last reported commit is known to have had its fork announced.
    */
   private static long soundPos(ShardProgress last, ShardLog log) {
     long[] pos = {last.pos()};
     boolean[] reachesBack = {false};
+    Map<Long, Long> forksByBoot = new HashMap<>();
+    Set<Long> reportedBoots = new HashSet<>();
     log.scanJournal(bytes ->
         BatchParser.parseIfIntact(bytes)
             .ifPresent(batch -> {
@@ -68,34 +108,43 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
                       || (lineage.headPos() != 0 && lineage.headPos() <= last.pos());
               if (!reachesBack[0] && lineage.timeline() > 1) {
                 pos[0] = 0;
-              } else if (lineage.forkPos() != 0 && lineage.headPos() >= last.pos()) {
-                pos[0] = Math.min(pos[0], lineage.forkPos());
+              } else if (lineage.forkPos() != 0) {
+                forksByBoot.merge(lineage.boot(), lineage.forkPos(), Math::min);
+              }
+              if (batch.entries().stream().anyMatch(entry -> isLastOf(last, entry))) {
+                reportedBoots.add(lineage.boot());
               }
             }));
-    return pos[0];
+    forksByBoot.keySet().removeAll(reportedBoots);
+    return forksByBoot.values().stream().reduce(pos[0], Math::min);
+  }
+
+  private static boolean isLastOf(ShardProgress report, Entry entry) {
+    return entry instanceof Entry.Begin begin
+        && begin.pos() <= report.pos()
+        && begin.commitMicros() == report.commitMicros();
   }
 
   /**
-   * For a shard that has lost its reports too. Output may have gone as far as the source's log had
-   * when a relay began, so the start marks that the journal still has must not be obeyed again.
+   * The journal's latest history, if no report has named it. Output may have gone as far in it as
+   * the source's log had when a relay began, so neither its start nor the start marks that the
+   * journal still has may be obeyed again.
    */
-  private static ShardProgress fromJournal(ShardProgress none, ShardLog log) {
-    ShardProgress[] last = {none};
+  private static Optional<Batch.Lineage> laterHistory(ShardProgress report, ShardLog log) {
+    List<Batch.Lineage> latest = new ArrayList<>();
     log.scanJournal(bytes ->
         BatchParser.parseIfIntact(bytes)
             .map(Batch::lineage)
-            .filter(lineage -> lineage.epoch() >= last[0].epoch())
-            .ifPresent(lineage ->
-                last[0] =
-                    new ShardProgress(
-                        none.shard(),
-                        lineage.epoch(),
-                        lineage.openedPos(),
-                        0,
-                        0,
-                        true,
-                        List.of())));
-    return last[0];
+            .filter(lineage -> latest.stream().allMatch(known -> known.epoch() <= lineage.epoch()))
+            .ifPresent(lineage -> {
+              latest.clear();
+              latest.add(lineage);
+            }));
+    return latest.stream()
+        .filter(lineage ->
+            lineage.epoch() > report.epoch()
+                && !Epochs.shareHistory(lineage.epoch(), report.epoch()))
+        .findFirst();
   }
 
   /** The furthest place in the journal of the same history, or this one if none is further. */
@@ -113,25 +162,9 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
     return at[0];
   }
 
-  /**
-   * Not every commit has a report. Records that the last one counts are passed over, as they may be
-   * from before a restore of the source.
-   */
-  private static List<ShardLog.LastRecord> unreported(ShardProgress last, ShardLog log) {
-    Map<String, LaneProgress> started =
-        last.lanes().stream()
-            .filter(lane -> lane.settings() != null)
-            .collect(toMap(lane -> lane.placement().table().toString(), lane -> lane));
-    return log.lastRecords(started.values().stream().map(LaneProgress::placement).toList()).stream()
-        .filter(record -> {
-          LaneProgress lane = started.get(record.table());
-          return lane != null && record.seq() > (record.early() ? lane.earlySeq() : lane.seq());
-        })
-        .toList();
-  }
-
   /** Those records may begin with a jump, which the next one must clear. */
-  private static ShardProgress counting(ShardProgress last, List<ShardLog.LastRecord> unreported) {
+  private static ShardProgress counting(
+      ShardProgress last, int epoch, long pos, List<ShardLog.LastRecord> unreported) {
     Map<String, Long> seqs =
         unreported.stream()
             .filter(record -> !record.early())
@@ -143,9 +176,9 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
             .toList();
     return new ShardProgress(
         last.shard(),
-        last.epoch(),
+        epoch,
         last.unnamedEpoch(),
-        last.pos(),
+        pos,
         last.commitMicros(),
         last.changes(),
         last.full(),

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +47,13 @@ public interface ShardLog extends AutoCloseable {
   void scanJournal(Consumer<Slice> batches);
 
   /**
-   * The last committed record of each of the shard's partitions in these tables' topics, and in the
-   * topic of early changes.
+   * The last committed record of each of these tables in the shard's partitions, and the last in
+   * the topic of early changes. It may have other tables' too.
+   *
+   * @param tables if there is none, all that have ever been placed in the shard
+   * @param isCounted nothing before such a record is of interest
    */
-  List<LastRecord> lastRecords(List<Placement> tables);
+  List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted);
 
   /** Makes the next poll begin at this offset. A negative one means the oldest that is kept. */
   void seek(long offset);

@@ -58,6 +58,28 @@ class LostFailoverTest {
     assertGapCoversTheFork();
   }
 
+  /** The report is above the head that the relay saw, as a late batch of the old primary came. */
+  @Test
+  void aSalvageHeedsAForkWhoseRelayMissedTheLastBatch(@TempDir Path spills) {
+    shard = new ScriptedShard(spills);
+    table = new ScriptedTable(shard);
+    table.goLive();
+    forkPos = shard.cursor.pos();
+    shard.insert("undone");
+    long headPos = shard.cursor.pos();
+    shard.insert("late");
+    shard.settle();
+    shard.loseJournal();
+    shard.lineage = new Batch.Lineage(1, 2, 0, headPos, 0, 2, forkPos);
+    shard.commitMicros = 2;
+    shard.cursor = Cursor.after(500);
+    table.heartbeat();
+    shard.loseCheckpoints();
+    shard.takeOver();
+
+    assertGapCoversTheFork();
+  }
+
   private void assertGapCoversTheFork() {
     table.heartbeat();
     table.goLive();

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Shard 0 with a journal that a test writes, and owners that it starts. Ids equal positions. */
 final class ScriptedShard implements ShardLog, Output {
@@ -74,6 +75,7 @@ final class ScriptedShard implements ShardLog, Output {
   private long nowMillis = 1_800_000_000_000L;
   private List<ShardProgress> forgotten = List.of();
   private boolean endsInAborted;
+  private boolean hasRun;
   private long start;
   private long offset;
   private byte[] place;
@@ -201,7 +203,9 @@ final class ScriptedShard implements ShardLog, Output {
     start += count;
   }
 
+  /** The shard's other topics still show that it has run. */
   void loseReports() {
+    hasRun = true;
     progress = new LatestProgress();
   }
 
@@ -258,7 +262,7 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public Optional<ShardProgress> lastReport() {
-    return progress.shard(0);
+    return progress.shard(0).or(() -> Optional.of(ShardProgress.none(0)).filter(_ -> hasRun));
   }
 
   @Override
@@ -282,11 +286,9 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public List<LastRecord> lastRecords(List<Placement> tables) {
-    if (tables.isEmpty()) {
-      return List.of();
-    }
-    String table = lastRecordIsAnothers ? "public.another" : tables.getFirst().table().toString();
+  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
+    Placement placed = tables.isEmpty() ? ScriptedTable.PLACEMENT : tables.getFirst();
+    String table = lastRecordIsAnothers ? "public.another" : placed.table().toString();
     return committed.reversed().stream()
         .limit(1)
         .map(last -> new LastRecord(table, false, last.seq(), last.pos()))

@@ -52,6 +52,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,7 @@ public final class KafkaShardLog implements ShardLog {
   private final int shard;
   private final int patienceMillis;
   private final Topics topics;
+  private final Catalog catalog;
   private final TableTopicSet tables;
   private final CommittedReads reads;
   private final BrokerClientPool brokerClients;
@@ -95,6 +98,7 @@ public final class KafkaShardLog implements ShardLog {
       Catalog catalog,
       TableTopicSet tables) {
     this.shard = shard;
+    this.catalog = catalog;
     this.tables = tables;
     this.topics = topics;
     this.reads = reads;
@@ -110,7 +114,7 @@ public final class KafkaShardLog implements ShardLog {
               topics.names().transactionalId(shard),
               clients.settings().transactionTimeoutMillis(),
               new ProducerFencer.Past(
-                  () -> written(catalog), () -> topics.empty(partition(Topic.CHECKPOINTS))));
+                  this::written, () -> topics.empty(partition(Topic.CHECKPOINTS))));
       journal = new JournalReader(clients, topics, partition(Topic.JOURNAL), this::journalHas);
       committer =
           new Committer(
@@ -271,18 +275,18 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public List<LastRecord> lastRecords(List<Placement> tables) {
+  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
+    List<Placement> wanted =
+        tables.isEmpty()
+            ? catalog.history().stream().map(Catalog.Route::placement).toList()
+            : tables;
     KafkaTopicReader reader = new KafkaTopicReader(reads, topics);
-    TopicPartition early = partition(Topic.EARLY);
     List<LastRecord> lasts = new ArrayList<>();
-    for (TopicPartition partition : partitions(tables, Topic.EARLY)) {
-      reader
-          .last(partition)
-          .ifPresent(last -> {
-            String table = requireNonNull(last.table()).text();
-            lasts.add(new LastRecord(table, partition.equals(early), last.lastSeq(), last.pos()));
-          });
-    }
+    tablesByPartition(wanted)
+        .forEach((partition, names) -> {
+          boolean early = partition.equals(partition(Topic.EARLY));
+          lasts.addAll(reader.lastRecords(partition, early, names, isCounted));
+        });
     return lasts;
   }
 
@@ -295,7 +299,10 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   private boolean hasRun() {
-    AtomicBoolean any = new AtomicBoolean(topics.extent(partition(Topic.CHECKPOINTS)).start() > 0);
+    AtomicBoolean any =
+        new AtomicBoolean(
+            Stream.of(Topic.CHECKPOINTS, Topic.JOURNAL)
+                .anyMatch(trimmed -> topics.extent(partition(trimmed)).start() > 0));
     reads.committed(partition(Topic.SCHEMAS), 0, _ -> any.compareAndSet(false, true));
     return any.get();
   }
@@ -379,7 +386,7 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   /** Every partition that an owner of this shard can have written to. */
-  private Set<TopicPartition> written(Catalog catalog) {
+  private Set<TopicPartition> written() {
     List<Placement> tables = catalog.routes().stream().map(Catalog.Route::placement).toList();
     return partitions(tables, Topic.CHECKPOINTS, Topic.PROGRESS, Topic.SCHEMAS, Topic.EARLY);
   }

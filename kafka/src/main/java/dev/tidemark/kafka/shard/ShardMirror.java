@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ public final class ShardMirror implements ShardLog {
   }
 
   @Override
-  public List<LastRecord> lastRecords(List<Placement> tables) {
+  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
     throw notOwned();
   }
 

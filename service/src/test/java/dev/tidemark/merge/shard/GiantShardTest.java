@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -191,7 +192,7 @@ class GiantShardTest implements ShardLog {
   public void scanJournal(Consumer<Slice> batches) {}
 
   @Override
-  public List<LastRecord> lastRecords(List<Placement> tables) {
+  public List<LastRecord> lastRecords(List<Placement> tables, Predicate<LastRecord> isCounted) {
     return List.of();
   }
 

@@ -2,7 +2,6 @@ package dev.tidemark.merge.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.output.RecordFlags;
 import java.nio.file.Path;
@@ -12,8 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The README's known issues that one shard can show. */
-class OpenBugsOfLossesTest {
+/** A shard that has lost its checkpoints goes on beyond what its topics and its journal show. */
+class SalvageTest {
   private ScriptedShard shard;
   private ScriptedTable table;
 
@@ -24,7 +23,6 @@ class OpenBugsOfLossesTest {
   }
 
   @Test
-  @KnownIssue("with checkpoints and progress both lost, a jump in seq goes by the clock alone")
   void seqRisesAfterAFastClockThoughAllStateIsLost() {
     shard.clockErrorMillis = Duration.ofHours(2).toMillis();
     table.goLive();
@@ -41,7 +39,25 @@ class OpenBugsOfLossesTest {
   }
 
   @Test
-  @KnownIssue("in a shared topic, a salvage finds the unreported jump of one table only")
+  void alsoForATableThatStartsOnlyUnderALaterOwner() {
+    shard.clockErrorMillis = Duration.ofHours(2).toMillis();
+    table.goLive();
+    table.loseABatch();
+    shard.settle();
+    shard.clockErrorMillis = 0;
+    shard.loseCheckpoints();
+    shard.loseReports();
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+    shard.takeOver();
+    table.beginRead();
+    shard.settle();
+
+    assertThat(shard.committed).map(Sent::seq).hasSize(2).isSorted();
+  }
+
+  @Test
   void seqRisesInASharedTopicThoughCheckpointsAreLostTwice() {
     shard.lastRecordIsAnothers = true;
     table.goLive();
@@ -59,7 +75,6 @@ class OpenBugsOfLossesTest {
   }
 
   @Test
-  @KnownIssue("a restore's truncate comes again at its pos if the checkpoints are lost just then")
   void onlyOneTruncateIsTheLastAtItsPosition() {
     table.goLive();
     table.restore();
