@@ -1,5 +1,6 @@
 package dev.tidemark.output.encoding;
 
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.CountedRow;
 import dev.tidemark.model.row.RowHasher;
@@ -68,17 +69,24 @@ public final class OutputSplitter {
   }
 
   /**
-   * What a row weighs beyond its image. Its record names every column, even one that is NULL, so a
-   * wide table's can be thousands of times its size. Names compress well, and count an eighth.
+   * What a row weighs beyond its image. Its record has an envelope, and names every column, even one
+   * that is NULL, so it can be thousands of times its size. That compresses well, but a consumer
+   * opens a batch whole, and librdkafka may give up above 33 MB. So it counts half. An arrow record
+   * names its columns once, and where it is cut is part of the format.
    */
   private static long weigh(Capture capture) {
-    long perColumn = capture.settings().debeziumSchemas() ? 160 : 8;
-    long copies = capture.settings().debeziumSchemas() ? 3 : 1;
-    long bytes = 0;
+    Settings settings = capture.settings();
+    long perColumn = settings.debeziumSchemas() ? 160 : 8;
+    long copies = settings.debeziumSchemas() ? 3 : 1;
+    long names = 0;
     for (Column column : capture.shape().columns()) {
-      bytes += copies * column.name().length() + perColumn;
+      names += copies * column.name().length() + perColumn;
     }
-    return Math.max(16, bytes / 8);
+    return switch (settings.format()) {
+      case ARROW -> Math.max(16, names / 8);
+      case JSON -> (names + 128) / 2;
+      case DEBEZIUM -> (names + (settings.debeziumSchemas() ? 4096 : 640)) / 2;
+    };
   }
 
   /** What a change's record weighs, in any format. */
