@@ -128,7 +128,11 @@ public final class TaskRunner implements AutoCloseable {
       Task task = errand.localTask.task();
       stop(
           errand,
-          new Mark.Stale(task.capture().placement(), task.generation(), task.capture().shape()));
+          new Mark.Stale(
+              task.capture().placement(),
+              task.generation(),
+              task.capture().shape(),
+              e.hasOnlyNewLabels()));
     } catch (TableException e) {
       Task task = errand.localTask.task();
       String reason = String.valueOf(e.getMessage());

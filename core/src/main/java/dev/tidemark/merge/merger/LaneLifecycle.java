@@ -70,8 +70,10 @@ final class LaneLifecycle {
       }
       case Mark.Stale stale -> {
         if (isCurrent(lane, stale.generation()) && stale.shape().equals(lane.capture().shape())) {
-          // The log did not announce the change, so it may be older than this generation.
-          lane.unfollowAbove(lane.generation() - 1);
+          if (!stale.lacksOnlyLabels()) {
+            // The log did not announce the change, so it may be older than this generation.
+            lane.unfollowAbove(lane.generation() - 1);
+          }
           lane.freeze();
         }
       }
@@ -239,8 +241,10 @@ final class LaneLifecycle {
     return shape.reveals((next == null ? lane.lane() : next.lane()).capture().shape());
   }
 
-  private static void reshape(LaneState lane, Shape shape, boolean imagesChanged) {
+  private static void reshape(LaneState lane, Shape logged, boolean imagesChanged) {
     Capture old = lane.capture();
+    boolean sameTypes = !imagesChanged && lane.next() == null && lane.shard.journalIsCurrent;
+    Shape shape = sameTypes ? logged.withLabelsOf(old.shape()) : logged;
     boolean sameRows =
         !imagesChanged
             && lane.next() == null

@@ -178,8 +178,17 @@ public sealed interface Mark {
   /** Pauses or resumes the copying of one table. */
   record Pause(Placement placement, boolean paused) implements ForTable {}
 
-  /** A reader found that the table does not have this shape. */
-  record Stale(Placement placement, long generation, Shape shape) implements ForTable {}
+  /**
+   * A reader found that the table does not have this shape.
+   *
+   * @param lacksOnlyLabels whether an enum has more labels, which makes no event wrong
+   */
+  record Stale(
+      Placement placement,
+      long generation,
+      Shape shape,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksOnlyLabels)
+      implements ForTable {}
 
   /** A reader found that the retained output is not what was emitted, so it cannot be repaired. */
   record OutputLost(Placement placement, long generation) implements ForTable {}

@@ -3,6 +3,7 @@ package dev.tidemark.model.table;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,15 @@ public record Column(
   public Column(
       String name, String type, Kind kind, Order order, boolean nullable, List<String> labels) {
     this(name, type, kind, order, nullable, labels, null);
+  }
+
+  Column withLabels(List<String> others) {
+    return new Column(name, type, kind, order, nullable, others, delimiter);
+  }
+
+  /** Whether it has all the labels of {@code older}, in their order. */
+  boolean hasLabelsOf(Column older) {
+    return labels.stream().filter(Set.copyOf(older.labels)::contains).toList().equals(older.labels);
   }
 
   /** Whether a value appears in the output as it did under {@code older}. */

@@ -3,7 +3,9 @@ package dev.tidemark.model.table;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,30 @@ public record Shape(
     List<String> own = columns.stream().map(Column::name).toList();
     List<String> others = other.columns.stream().map(Column::name).toList();
     return own.containsAll(others) || others.containsAll(own);
+  }
+
+  /** Whether its enums can have come of those of {@code older} by new labels alone. */
+  public boolean hasLabelsOf(Shape older) {
+    return columns.size() == older.columns.size()
+        && IntStream.range(0, columns.size())
+            .allMatch(index -> columns.get(index).hasLabelsOf(older.columns.get(index)));
+  }
+
+  /**
+   * With the columns' further labels that {@code known} has. An enum never loses one, but a
+   * definition can be older than a label that was committed before it.
+   */
+  public Shape withLabelsOf(Shape known) {
+    List<Column> merged = new ArrayList<>(columns);
+    for (int index = 0; index < Math.min(merged.size(), known.columns.size()); index++) {
+      Column own = merged.get(index);
+      Column other = known.columns.get(index);
+      if (own.continues(other) && other.hasLabelsOf(own)) {
+        merged.set(index, own.withLabels(other.labels()));
+      }
+    }
+    return new Shape(
+        name, relation, layout, List.copyOf(merged), key, indexes, omitted, priorColumns);
   }
 
   /** Whether an image under {@code older} means the same, and hashes the same, under this shape. */

@@ -1,6 +1,5 @@
 package dev.tidemark.output.encoding;
 
-import dev.tidemark.model.table.Settings;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.CountedRow;
 import dev.tidemark.model.row.RowHasher;
@@ -8,6 +7,7 @@ import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.Output;
@@ -69,10 +69,10 @@ public final class OutputSplitter {
   }
 
   /**
-   * What a row weighs beyond its image. Its record has an envelope, and names every column, even one
-   * that is NULL, so it can be thousands of times its size. That compresses well, but a consumer
-   * opens a batch whole, and librdkafka may give up above 33 MB. So it counts half. An arrow record
-   * names its columns once, and where it is cut is part of the format.
+   * What a row weighs beyond its image. Its record has an envelope, and names every column, even
+   * one that is NULL, so it can be thousands of times its size. That compresses well, but a
+   * consumer opens a batch whole, and librdkafka may give up above 33 MB. So it counts half. An
+   * arrow record names its columns once, and where it is cut is part of the format.
    */
   private static long weigh(Capture capture) {
     Settings settings = capture.settings();

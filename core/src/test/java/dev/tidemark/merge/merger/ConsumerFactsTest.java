@@ -252,6 +252,36 @@ class ConsumerFactsTest implements Output {
     assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.REPAIRING);
   }
 
+  @Test
+  void anOlderDefinitionTakesNoLabelOutOfTheSchema() {
+    commit(altered(withEnum("in", "out")));
+
+    commit(altered(withEnum("in")));
+
+    assertThat(described.capture().shape().columns().getLast().labels())
+        .containsExactly("in", "out");
+  }
+
+  @Test
+  void aLabelThatOnlyAReaderKnowsCostsNoEvent() {
+    long generation = pos;
+    commit(altered(withEnum("in")));
+
+    mark(new Mark.Stale(CAPTURE.placement(), generation, withEnum("in"), true));
+
+    assertThat(merger.report(pos, true).lanes().getFirst())
+        .returns(TableState.PENDING, LaneProgress::state)
+        .returns(null, LaneProgress::eventsTo);
+  }
+
+  private static Shape withEnum(String... labels) {
+    Shape old = CAPTURE.shape();
+    List<Column> columns = new ArrayList<>(old.columns());
+    columns.add(
+        new Column("kind", "kind", Column.Kind.TEXT, Column.Order.LABELS, true, List.of(labels)));
+    return new Shape(old.name(), RELATION, old.layout() + 1, columns, old.key(), List.of());
+  }
+
   private void startANamesake(Capture kept) {
     Shape old = kept.shape();
     Shape shape =

@@ -78,7 +78,7 @@ class StoredFormatsTest {
           new Mark.Pause(PLACEMENT, true),
           new Mark.PauseAll(false),
           new Mark.GiveUp(PLACEMENT, 1),
-          new Mark.Stale(PLACEMENT, 100, SHAPE),
+          new Mark.Stale(PLACEMENT, 100, SHAPE, false),
           new Mark.OutputLost(PLACEMENT, 100),
           new Mark.Resnapshot(PLACEMENT),
           new Mark.Refuse(PLACEMENT, 100, "why", true),

@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,6 +9,9 @@ import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.Session;
+import dev.tidemark.source.ShapeChangedException;
+import dev.tidemark.source.Snapshot;
 import dev.tidemark.source.postgres.TestDatabase.Client;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
@@ -259,6 +263,31 @@ class OverlappingDdlIT {
     List<Column> columns = alterations.getLast().now().usableShape().orElseThrow().columns();
     assertThat(columns).extracting(Column::name).containsExactly("n", "m", "c");
     assertThat(columns.get(1).labels()).containsExactly("sad", "glad");
+  }
+
+  @Test
+  void aReaderJoinsAScanThatIsOlderThanANewLabel() {
+    try (Session joiner = database.source().connect("joiner");
+        Session leader = database.source().connect("leader");
+        Snapshot scan = leader.snapshot(shape)) {
+      String shared = scan.share();
+      database.execute("ALTER TYPE mood ADD VALUE 'glad' BEFORE 'sad'");
+      Shape announced = database.describe("t").usableShape().orElseThrow();
+
+      try (Snapshot joined = joiner.join(announced, shared).orElseThrow()) {
+        assertThat(joined.token()).isEqualTo(scan.token());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ADD VALUE 'glad', true", "RENAME VALUE 'sad' TO 'low', false"})
+  void aReaderTellsANewLabelFromOtherChanges(String change, boolean harmless) {
+    database.execute("ALTER TYPE mood " + change);
+
+    assertThatExceptionOfType(ShapeChangedException.class)
+        .isThrownBy(() -> database.session().snapshot(shape))
+        .returns(harmless, ShapeChangedException::hasOnlyNewLabels);
   }
 
   @ParameterizedTest

@@ -1,7 +1,6 @@
 package dev.tidemark.source.postgres.read;
 
 import dev.tidemark.model.mark.Token;
-import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.ShapeChangedException;
@@ -69,8 +68,12 @@ public record Snapshots(
               .getFirst();
       Definition definition =
           found.definition() == null ? null : Definition.parse(found.definition());
-      if (definition == null || !readsAlike(definition.shape(options), shape)) {
+      if (definition == null) {
         throw new ShapeChangedException(shape.name());
+      }
+      Shape now = definition.shape(options);
+      if (!readsAlike(now, shape)) {
+        throw new ShapeChangedException(shape.name(), readsAlike(now, shape.withLabelsOf(now)));
       }
       if (found.rowSecurity()) {
         throw refusal(shape, true);
@@ -81,13 +84,7 @@ public record Snapshots(
       boolean seesPlaces = admit(definition);
       database.execute(AFTER_CATALOG);
       return new PostgresSnapshot(
-          database,
-          copier,
-          shape,
-          definition.shape(options),
-          definition.captured(options),
-          found.token(),
-          seesPlaces);
+          database, copier, shape, now, definition.captured(options), found.token(), seesPlaces);
     } catch (SourceException e) {
       PostgresSnapshot.rollBack(database);
       if (ServerErrors.state(e).equals("42501") && unlockable.add(shape.relation())) {
@@ -153,16 +150,13 @@ public record Snapshots(
     return new Token(Long.parseLong(parts[1]), running);
   }
 
+  /** A snapshot can be older than a label that the log has told of, and then has no row with it. */
   static boolean readsAlike(Shape now, Shape wanted) {
     return now.name().equals(wanted.name())
         && now.relation() == wanted.relation()
         && now.layout() == wanted.layout()
         && now.key().equals(wanted.key())
-        && labels(now).equals(labels(wanted));
-  }
-
-  private static List<List<String>> labels(Shape shape) {
-    return shape.columns().stream().map(Column::labels).toList();
+        && wanted.hasLabelsOf(now);
   }
 
   private TableException refusal(Shape shape, boolean readable) {
