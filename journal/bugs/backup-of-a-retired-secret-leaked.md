@@ -8,9 +8,15 @@
 
 **Fix.** Every name on a record holds back a new table that has no section, for as long as the first name is listed.
 
-**Cost.** An unrelated new table with a column of such a name fails until it has a section.
+A developer then closed three more ways:
+- A copy whose own list has the first name emitted the column. It now withholds every name on a record too.
+- One migration renamed the column, saved it and dropped it, and the coordinator judged the backup before the relay had come that far. That leaked on real processes.
+  A table that is not routed yet is now judged twice, and the second time after its shards have passed the first.
+- Forgetting the dropped original took its names out of the catalog. The last record with such a name now stays.
 
-**Still open.** A copy whose own list has the first name is not held back, and emits the column. Withholding a former name from it would silently take a column from unrelated tables for good, so that was not tried.
-By reading, a backup also passes if the coordinator judges it before the relay has read a migration that both renames and drops the column.
+**Cost.** An unrelated new table with a column of such a name fails until it has a section. If its list has the first name, it lacks that column until the name has been listed and taken off again.
+With any exclusion in the config, a new table starts one round of marks later.
 
-**Test.** `ExclusionReviewTest.aNameThatTheColumnHasGivenUpStillHoldsABackupBack`. `soItIsWithheldFromACopyThatListsTheFirstName` is expected to fail. The race has no test.
+**Limit.** A name that came and went within a gap is in no log, so nothing holds its copy back.
+
+**Test.** `ExclusionReviewTest.aNameThatTheColumnHasGivenUpStillHoldsABackupBack` and `soItIsWithheldFromACopyThatListsTheFirstName`, `LateRelayIT`, `WithholdingsTest`.

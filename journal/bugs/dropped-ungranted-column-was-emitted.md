@@ -10,6 +10,6 @@
 
 **Cost.** Such a migration gets a gap, even if it granted the column in between, as grants are told only at the commit.
 
-**Still open.** If the transaction drops the whole table, its rows are emitted with the column. A refusal would follow the drop, and that was not tried.
+The same holds if it drops the whole table. Refusals then only take the changes' places, so that the drop stays the last word.
 
-**Test.** `ColumnGrantsIT.aTransactionThatLeavesAColumnUngrantedRefusesItsTable`. `aColumnThatGoesWithItsTableNeedsAGrantToo` is expected to fail.
+**Test.** `ColumnGrantsIT.aTransactionThatLeavesAColumnUngrantedRefusesItsTable` and `aColumnThatGoesWithItsTableNeedsAGrantToo`.

@@ -11,6 +11,10 @@
 
 **Cost.** A transaction with a `REVOKE` on any table goes once through the published ones. Revoking in one transaction and granting again in the next costs a gap and a repair.
 
-**Still open.** PostgreSQL fires no trigger when a role loses a membership or an attribute, and `DROP OWNED` and `REASSIGN OWNED` are not followed. A poll could bound the delay but not remove it, and was not built.
+**Rights that go unannounced.** PostgreSQL fires no trigger when a role loses a membership or an attribute, and `DROP OWNED` and `REASSIGN OWNED` are not followed. Such a column stayed for good.
+The coordinator now asks for rights as it goes round for fingerprints, and logs what it finds. A relay that starts asks too, and leaves the column out of its whole backlog, so the gap can begin before the right went.
 
-**Test.** `GrantedColumnsIT.aRevokedColumnReachesNoTopicUntilItIsGrantedAgain`, `ColumnGrantsIT`. For what is open, `aColumnThatGoesWithAMembershipLeavesTheLog` is expected to fail.
+**Still open.** Changes from between the loss and the next round have the column: about a second for each 500 tables. The log does not show the loss, so the relay would have to ask the catalog after
+every commit that it reads. Its connection cannot take queries, and a second one does not fit the five that are set aside for roles. That was not built.
+
+**Test.** `GrantedColumnsIT.aRevokedColumnReachesNoTopicUntilItIsGrantedAgain` and `aColumnThatGoesWithAMembershipFailsItsTable`, `ColumnGrantsIT`. For what is open, `aColumnThatGoesWithAMembershipLeavesTheLog` is expected to fail.

@@ -25,7 +25,7 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
       record.formerNames().forEach(former -> byFormerName.put(former, record));
       for (Withholding.Withheld column : record.columns()) {
         String cause = column.listedAs();
-        if (cause != null && column.inForce() && column.isAlias()) {
+        if (cause != null && column.isAlias()) {
           aliases.computeIfAbsent(cause, _ -> new HashSet<>()).add(column.name());
         }
       }

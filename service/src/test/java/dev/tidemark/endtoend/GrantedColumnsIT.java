@@ -8,6 +8,8 @@ import dev.tidemark.testing.TestPostgres;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No event lacks a column unless a gap says so, and none has one that the role may not read. */
 class GrantedColumnsIT {
@@ -47,6 +49,31 @@ class GrantedColumnsIT {
 
     assertThat(secrets.lanes("t").getFirst().gap()).isNotNull();
     secrets.assertNoLeak();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aColumnThatGoesWithAMembershipFailsItsTable(boolean whileNoNodeRuns) {
+    String write = "UPDATE t SET memo = 'withheld'; UPDATE t SET memo = ''";
+    secrets.sql("GRANT pg_read_all_data TO capture", "REVOKE SELECT (memo) ON t FROM capture");
+    secrets.awaitLive();
+
+    if (whileNoNodeRuns) {
+      secrets.rig.killNodes();
+    }
+    secrets.sql("REVOKE pg_read_all_data FROM capture");
+    if (whileNoNodeRuns) {
+      secrets.sql(write);
+      secrets.rig.startNodes();
+      secrets.assertNoLeak();
+    }
+    secrets.await("t", lane -> String.valueOf(lane.error()).contains("may not read memo"));
+    secrets.sql(write);
+    secrets.assertNoLeak();
+
+    secrets.sql("GRANT pg_read_all_data TO capture");
+    secrets.awaitLive();
+    secrets.rig.run("verify").succeeded();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The part of the catalog's state that says which columns are withheld. */
 final class Withholdings {
@@ -41,9 +42,32 @@ final class Withholdings {
     }
   }
 
+  /** A copy of the table may outlive it, so the last record that has an alias stays. */
   void bury(Tombstone dead) {
-    dead.relations().forEach(byRelation::remove);
-    byName.remove(dead.placement().table());
+    for (long relation : dead.relations()) {
+      if (!hasOwnAlias(byRelation.get(relation))) {
+        byRelation.remove(relation);
+      }
+    }
+    if (!hasOwnAlias(byName.get(dead.placement().table()))) {
+      byName.remove(dead.placement().table());
+    }
+  }
+
+  private boolean hasOwnAlias(@Nullable Withholding record) {
+    return record != null
+        && aliases(record)
+            .anyMatch(alias ->
+                all().stream()
+                    .filter(other -> !other.equals(record))
+                    .flatMap(Withholdings::aliases)
+                    .noneMatch(alias::equals));
+  }
+
+  private static Stream<String> aliases(Withholding record) {
+    return record.columns().stream()
+        .filter(Withholding.Withheld::isAlias)
+        .map(column -> column.listedAs() + '\0' + column.name());
   }
 
   void forgetRelations() {

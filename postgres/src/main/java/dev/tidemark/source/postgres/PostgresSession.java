@@ -15,6 +15,7 @@ import dev.tidemark.source.TableColumns;
 import dev.tidemark.source.postgres.catalog.ColumnLookup;
 import dev.tidemark.source.postgres.catalog.Definition;
 import dev.tidemark.source.postgres.catalog.Fingerprints;
+import dev.tidemark.source.postgres.catalog.GrantWatch;
 import dev.tidemark.source.postgres.catalog.Inventory;
 import dev.tidemark.source.postgres.catalog.PartitionedTables;
 import dev.tidemark.source.postgres.connection.Database;
@@ -49,6 +50,7 @@ final class PostgresSession implements Session {
   private final Watchdog watchdog;
   private final StandbyReads standbyReads;
   private final Protection protection;
+  private final GrantWatch grantWatch;
   private @Nullable MarkWriter markWriter;
   private final Set<Long> unlockable = new HashSet<>();
   private @Nullable Copier copier;
@@ -69,6 +71,7 @@ final class PostgresSession implements Session {
     protection =
         new PostgresProtection(
             database, names, watchdog, standbyReads, failover, options.maxConnections());
+    grantWatch = new GrantWatch(database, names);
     identity = database.identity();
   }
 
@@ -163,9 +166,12 @@ final class PostgresSession implements Session {
   @Override
   public List<Fingerprint> fingerprints(List<Long> relations) {
     options.exclusions().refresh();
-    return relations.isEmpty()
-        ? List.of()
-        : new Fingerprints(database, names, options).take(relations);
+    if (relations.isEmpty()) {
+      return List.of();
+    }
+    // Like fingerprints, this is for what the event triggers have not seen.
+    grantWatch.check(relations);
+    return new Fingerprints(database, names, options).take(relations);
   }
 
   @Override

@@ -75,7 +75,9 @@ class CatalogStateTest {
   }
 
   @Test
-  void aBuriedTableLeavesNothing() {
+  void aBuriedTableWithNoRenamedColumnLeavesNothing() {
+    Withholding plain = PAN.with(PAN.formerNames(), PAN.columns().subList(0, 1)).next();
+    apply(new CatalogRecord(null, List.of(), Map.of(), List.of(), null, null, List.of(plain)));
     apply(
         new CatalogRecord(
             null, List.of(), Map.of(), List.of(Tombstone.of(PLACEMENT, List.of(7L))), null, null));

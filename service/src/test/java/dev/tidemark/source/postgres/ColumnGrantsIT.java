@@ -1,6 +1,7 @@
 package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.KnownIssue;
@@ -30,6 +31,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A role that may select single columns, and so may neither lock nor use ctid. */
 class ColumnGrantsIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  private static final String ALTER_EVERY_TABLE =
+      """
+      DO $$ DECLARE one regclass; BEGIN
+        FOR one IN SELECT oid FROM pg_class WHERE relkind = 'r' AND oid >= 16384 LOOP
+          EXECUTE format('ALTER TABLE %s SET (fillfactor = 90)', one);
+        END LOOP;
+      END $$
+      """;
 
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
   private final Administrator administrator = new Administrator(database);
@@ -166,13 +176,37 @@ class ColumnGrantsIT {
   }
 
   @Test
-  @KnownIssue("a transaction that drops a table emits a column that it has added and not granted")
   void aColumnThatGoesWithItsTableNeedsAGrantToo() {
     assertThat(
             rows(
                 logOf(
                     "ALTER TABLE t ADD tmp text; INSERT INTO t VALUES (0, 'm', 'n'); DROP TABLE t")))
         .doesNotContain(Image.of(List.of("0", "n")));
+  }
+
+  @Test
+  void theDropIsStillTheLastThatIsHeardOfSuchATable() {
+    assertThat(logOf("ALTER TABLE t ADD tmp text; INSERT INTO t VALUES (0, 'm'); DROP TABLE t"))
+        .endsWith(new Altered(shape.relation(), new Description.Dropped(), true));
+  }
+
+  @Test
+  void aRevokeFromAnotherRoleLetsALoopAlterEveryTable() {
+    database.execute("GRANT SELECT ON t TO " + administrator.role());
+
+    assertThatCode(() ->
+            database.execute(
+                "CREATE TABLE other (); REVOKE ALL ON other FROM PUBLIC;" + ALTER_EVERY_TABLE))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue("Tidemark's own table cannot be altered while its trigger waits for the commit")
+  void soDoesOneFromTidemarksRole() {
+    assertThatCode(() ->
+            database.execute(
+                "REVOKE ALL ON t FROM %s; %s".formatted(administrator.role(), ALTER_EVERY_TABLE)))
+        .doesNotThrowAnyException();
   }
 
   private List<Event> logOf(String... statements) {

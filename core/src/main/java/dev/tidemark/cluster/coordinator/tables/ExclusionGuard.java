@@ -4,7 +4,6 @@ import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
-import dev.tidemark.model.table.Withholding.Withheld;
 import dev.tidemark.source.ExclusionMemory;
 import dev.tidemark.source.Session.Listing;
 import java.util.HashSet;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Holds back a table that has no section, and a column that another section excludes, wherever that
@@ -51,18 +49,11 @@ record ExclusionGuard(
     if (all.isEmpty()) {
       return this;
     }
-    ExclusionMemory.Known known = memory.read();
-    List<Withheld> renamed =
-        Stream.concat(known.byRelation().values().stream(), known.byName().values().stream())
-            .flatMap(record -> record.columns().stream())
-            .filter(Withheld::isAlias)
-            .toList();
+    Map<String, Set<String>> aliases = memory.read().aliases();
     Map<String, Set<String>> wider = new TreeMap<>();
     all.forEach((section, listed) -> {
       Set<String> names = new HashSet<>(listed);
-      renamed.stream()
-          .filter(column -> listed.contains(column.listedAs()))
-          .forEach(column -> names.add(column.name()));
+      listed.forEach(name -> names.addAll(aliases.getOrDefault(name, Set.of())));
       wider.put(section, names);
     });
     return new ExclusionGuard(config, wider, stray, tables);

@@ -30,6 +30,7 @@ final class MarkChooser {
   private final LongPredicate exists;
   private final Map<TableName, Integer> auditedLayouts = new HashMap<>();
   private final Map<TableName, List<Long>> suspicions = new HashMap<>();
+  private final Map<TableName, List<Long>> firstLooks = new HashMap<>();
   private final Map<TableName, Long> retryMillis = new HashMap<>();
 
   /**
@@ -60,6 +61,7 @@ final class MarkChooser {
   void forget(TableName table) {
     auditedLayouts.remove(table);
     suspicions.remove(table);
+    firstLooks.remove(table);
     retryMillis.remove(table);
   }
 
@@ -81,10 +83,24 @@ final class MarkChooser {
           exclusions
               .objection(table, shape, routed.test(shape.relation()))
               .map(reason -> refuse(table, reason))
+              .or(() -> awaitRelay(table, shape))
               .orElseGet(() -> accept(table, shape, epoch));
       case Description.Refused refused -> refuse(table, refused.reason());
       case Description.Dropped _ -> new Decision(table.placement(), null, 0);
     };
+  }
+
+  /**
+   * A new table may hold an excluded column under a name that only the log still has, and the relay
+   * records those. So it is judged again at the next look, after the shards have caught up.
+   */
+  private Optional<Decision> awaitRelay(PendingTable table, Shape shape) {
+    List<Long> look = List.of(shape.relation(), (long) shape.layout());
+    return !config.excludesColumns()
+            || routed.test(shape.relation())
+            || look.equals(firstLooks.put(table.name(), look))
+        ? Optional.empty()
+        : Optional.of(new Decision(table.placement(), null, 0));
   }
 
   private Decision accept(PendingTable table, Shape shape, int epoch) {

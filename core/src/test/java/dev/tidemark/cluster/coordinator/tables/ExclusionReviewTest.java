@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Shape;
@@ -134,7 +133,6 @@ class ExclusionReviewTest {
   }
 
   @Test
-  @KnownIssue("a copy with a list emits a column under a name that the original has given up")
   void soItIsWithheldFromACopyThatListsTheFirstName() {
     define("cards", "holder", "pan_old", "pan");
     review(CARDS, true);

@@ -5,6 +5,7 @@ import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.TableColumns;
 import dev.tidemark.source.TableColumns.Member;
 import dev.tidemark.source.postgres.connection.Database;
+import dev.tidemark.source.postgres.connection.Names;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,17 +25,32 @@ public record ColumnLookup(Database database) {
 
   private record Table(long relation, TableName name) {}
 
-  /** Of the included tables that have excluded columns. */
+  /**
+   * Of the included tables that have excluded columns, and the published ones that the role may not
+   * read whole. It may have lost a right while no node was there to tell the log.
+   */
   public List<TableColumns> ofListed(SourceOptions options) {
+    record Listed(Table table, boolean partial) {}
     options.exclusions().refresh();
+    String sql =
+        "SELECT c.oid, n.nspname, c.relname, NOT has_table_privilege(c.oid, 'SELECT') AND "
+            + Inventory.PUBLISHED
+            + Inventory.TABLES
+            + " AND c.relkind = 'r'";
     return of(
         database
             .query(
-                "SELECT c.oid, n.nspname, c.relname" + Inventory.TABLES + " AND c.relkind = 'r'",
-                row -> new Table(row.getLong(1), new TableName(row.getString(2), row.getString(3))))
+                sql,
+                row ->
+                    new Listed(
+                        new Table(
+                            row.getLong(1), new TableName(row.getString(2), row.getString(3))),
+                        row.getBoolean(4)),
+                Names.of(options.pipeline()).object())
             .stream()
-            .filter(table -> options.hidesColumns(table.relation(), table.name()))
-            .map(Table::relation)
+            .filter(one ->
+                one.partial() || options.hidesColumns(one.table().relation(), one.table().name()))
+            .map(one -> one.table().relation())
             .toList());
   }
 

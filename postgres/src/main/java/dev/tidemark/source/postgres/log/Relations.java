@@ -89,9 +89,11 @@ final class Relations {
     for (DdlChange alteration : alterations) {
       Definition table = alteration.definition();
       if (table != null) {
-        noteDroppedColumns(table);
-      } else if (alteration.cause() != DdlChange.Cause.UNKNOWN) {
-        droppedUngranted.remove(alteration.relation());
+        noteDroppedColumns(table, table.attributes());
+      } else if (isDrop(alteration)) {
+        // A table that is dropped loses all of its columns.
+        Optional.ofNullable(partlyGranted.get(alteration.relation()))
+            .ifPresent(last -> noteDroppedColumns(last, List.of()));
       }
       if (table != null && table.attributes().stream().anyMatch(Attribute::ungranted)) {
         partlyGranted.put(alteration.relation(), table);
@@ -101,16 +103,20 @@ final class Relations {
     }
   }
 
-  private void noteDroppedColumns(Definition table) {
+  static boolean isDrop(DdlChange alteration) {
+    return alteration.definition() == null && alteration.cause() != DdlChange.Cause.UNKNOWN;
+  }
+
+  private void noteDroppedColumns(Definition table, List<Attribute> left) {
     Optional.ofNullable(partlyGranted.get(table.relation()))
-        .flatMap(earlier -> missingGrantOfDropped(earlier, table))
+        .flatMap(earlier -> missingGrantOfDropped(earlier, left))
         .map(CaptureProblems::reason)
         .or(() -> Optional.ofNullable(droppedUngranted.get(table.relation())).map(Refused::reason))
         .ifPresent(why -> droppedUngranted.put(table.relation(), new Refused(table.name(), why)));
   }
 
-  private Optional<Problem> missingGrantOfDropped(Definition earlier, Definition table) {
-    List<Integer> kept = table.attributes().stream().map(Attribute::number).toList();
+  private Optional<Problem> missingGrantOfDropped(Definition earlier, List<Attribute> left) {
+    List<Integer> kept = left.stream().map(Attribute::number).toList();
     List<TableColumns.Member> dropped =
         earlier.columnsWithGrants().columns().stream()
             .filter(column -> column.ungranted() && !kept.contains(column.number()))
@@ -154,7 +160,7 @@ final class Relations {
   void committed(DdlChange alteration) {
     if (alteration.definition() != null) {
       committed(alteration.definition());
-    } else if (alteration.cause() != DdlChange.Cause.UNKNOWN) {
+    } else if (isDrop(alteration)) {
       relations.remove((int) alteration.relation());
       generatedColumns.remove(alteration.relation());
     }

@@ -10,8 +10,10 @@ import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import dev.tidemark.source.SourceOptions;
 import dev.tidemark.source.postgres.catalog.Definition;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,10 @@ final class TransactionBuffer implements AutoCloseable {
   private final SourceOptions options;
   private final Relations relations;
   private final SpilledEvents spill;
+
+  /** Nothing may be said of a table after its drop. */
+  private final Set<Long> dropped = new HashSet<>();
+
   private ByteWriter events = new ByteWriter(0);
   private boolean begun;
   private Map<Long, Description.Refused> ungranted = Map.of();
@@ -60,6 +66,7 @@ final class TransactionBuffer implements AutoCloseable {
   void addAnnouncement(TriggerMessage announcement, Slice json) {
     List<DdlChange> alterations = announcement.alterations();
     relations.noteGrants(alterations);
+    alterations.stream().filter(Relations::isDrop).forEach(one -> dropped.add(one.relation()));
     if (announcement.cause() != DdlChange.Cause.GRANTS) {
       relations.proposed(alterations);
       add(ALTERATION, 0, 0, json, null);
@@ -75,7 +82,12 @@ final class TransactionBuffer implements AutoCloseable {
   boolean deliver(LogListener target, long pos, long txid, long commitMicros) {
     LogListener listener = relations.watching(target);
     ungranted = relations.settleGrants();
-    ungranted.forEach((relation, why) -> addRefusal(relation.intValue(), why.name(), why.reason()));
+    ungranted.forEach((relation, why) -> {
+      if (!dropped.contains(relation)) {
+        addRefusal(relation.intValue(), why.name(), why.reason());
+      }
+    });
+    dropped.clear();
     begun = false;
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);

@@ -34,6 +34,11 @@ BEGIN
   END IF;
 END $$;
 
+-- For a node that has found a right gone, of which no trigger was told.
+CREATE OR REPLACE FUNCTION @name@.announce_grants(relations oid[]) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+AS $$ SELECT @name@.announce(@name@.followed(relations), 'GRANTS') $$;
+
 CREATE OR REPLACE FUNCTION @name@.on_commit() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
 BEGIN

@@ -146,8 +146,10 @@ BEGIN
     PERFORM @name@.latest('@name@.announce_deferred(%s)', tag);
   ELSE
     IF tag = 'REVOKE' THEN
-      PERFORM @name@.note_grants('{}')
-      WHERE EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type = 'TABLE');
+      -- While a trigger waits for the commit, its table cannot be altered, so none waits in vain.
+      IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type = 'TABLE') THEN
+        PERFORM @name@.note_grants('{}') WHERE @name@.latest('@name@.narrowed()') <> '{}';
+      END IF;
       RETURN;
     END IF;
     PERFORM @name@.spread(tag, coalesce(array_agg(classid), '{}'), coalesce(array_agg(objid), '{}'))
