@@ -29,7 +29,7 @@ final class MarkChooser {
   private final LongPredicate routed;
   private final LongPredicate exists;
   private final Map<TableName, Integer> auditedLayouts = new HashMap<>();
-  private final Map<TableName, List<Long>> suspicions = new HashMap<>();
+  private final Map<TableName, List<Object>> suspicions = new HashMap<>();
   private final Map<TableName, List<Long>> firstLooks = new HashMap<>();
   private final Map<TableName, Long> retryMillis = new HashMap<>();
 
@@ -163,8 +163,11 @@ final class MarkChooser {
    * the same at the next look, which comes after the shards have caught up.
    */
   private boolean confirmed(PendingTable table, Shape shape) {
-    List<Long> signs = new ArrayList<>(List.of((long) shape.layout()));
-    table.lanes().forEach(lane -> signs.add(lane.generation()));
+    List<Object> signs = new ArrayList<>(List.of(shape.layout()));
+    for (LaneProgress lane : table.lanes()) {
+      signs.add(lane.generation());
+      signs.add(lane.state());
+    }
     return signs.equals(suspicions.put(table.name(), signs));
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.model.table.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
@@ -68,6 +69,27 @@ class LaggingLaneTest implements ProgressView {
         name, List.of(live, FakeWorld.lane(capture, 1, TableState.COPYING, live.generation())));
 
     assertThat(marksOfANewCoordinator()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void twoMomentsAtWhichALaneIsBehindDoNotAddUpToADifference() {
+    TableName name = world.create("t", 1);
+    Capture capture = ((Mark.Start) marksOfANewCoordinator().getFirst()).capture();
+    long generation = world.lanes.get(name).getFirst().generation();
+    LaneProgress behind = FakeWorld.lane(capture, 1, TableState.COPYING, generation);
+    Shape shape = capture.shape();
+    Shape former = new Shape(name, shape.relation(), 7, shape.columns(), shape.key(), List.of());
+    Capture old = new Capture(former, capture.placement(), capture.settings(), List.of());
+    TableReconciler reconciler = new TableReconciler(world, CONFIG, 2, world, this, world);
+    for (LaneProgress first :
+        List.of(
+            FakeWorld.lane(old, 0, TableState.COPYING, generation),
+            FakeWorld.lane(capture, 0, TableState.LIVE, generation))) {
+      world.lanes.put(name, List.of(first, behind));
+      reconciler.step(nowMillis += 1000);
+
+      assertThat(world.merge()).isEmpty();
+    }
   }
 
   private List<Mark.ForTable> marksOfANewCoordinator() {
