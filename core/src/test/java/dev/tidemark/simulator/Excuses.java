@@ -239,10 +239,7 @@ final class Excuses {
       if (!isOpen(loss, shard)) {
         continue;
       }
-      // Late marks of lost chunks can have the first ones of the new topic trimmed.
-      if (loss.what != Lost.STAGING) {
-        loss.jumped.forEach(lane -> loss.savedMicros.putIfAbsent(lane, database.micros()));
-      }
+      loss.jumped.forEach(lane -> loss.savedMicros.putIfAbsent(lane, database.micros()));
       if (allLive && loss.what != Lost.OUTPUT && loss.micros + REACH_MICROS < commitMicros) {
         loss.closedMicros = database.micros();
       }
