@@ -14,3 +14,6 @@ after a lost journal, which cannot have compared the source's log with anything.
 **Cost.** None. A late batch that 0.4.0 wrote still costs the gap.
 
 **Test.** `RestoreDetectorTest.aLateRepeatOfTheFirstRelayIsNoGapAfterARestart`.
+
+**A second case,** in one seed of 40,000: the late batch was of a relay that had found the journal lost, long before. Every batch of such a relay said so. Now only an empty first one does,
+which is stored before the others are sent. `RestartInANewHistoryTest.aRelayThatFindsTheJournalLostSaysSoInOneBatchOnly` shows it.

@@ -12,6 +12,7 @@ import dev.tidemark.source.SourceException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +66,27 @@ class RestartInANewHistoryTest {
 
       assertThat(!relayed || broker.binding.epoch() > undone).as("after %d ms", seed).isTrue();
     }
+  }
+
+  /** A merger of any other run answers such a batch with a gap, even if the batch is only late. */
+  @Test
+  void aRelayThatFindsTheJournalLostSaysSoInOneBatchOnly() {
+    begin(0);
+    world.stormy = false;
+    run(1000);
+    database.crash();
+    run(2000);
+    Partition<byte[]> journal = broker.shards.getFirst().journal;
+    List.copyOf(database.connections).forEach(Connection::kill);
+    run(10);
+    journal.trim(Long.MAX_VALUE);
+    finish();
+
+    List<Batch> batches = batches(journal).toList();
+    assertThat(batches.getFirst().lineage().isBlind()).isTrue();
+    assertThat(batches.subList(1, batches.size()))
+        .anyMatch(batch -> !batch.entries().isEmpty())
+        .noneMatch(batch -> batch.lineage().isBlind());
   }
 
   /** Returns the backup, which no timeline tells from the original. */
@@ -126,11 +148,14 @@ class RestartInANewHistoryTest {
     world.end();
   }
 
+  private static Stream<Batch> batches(Partition<byte[]> journal) {
+    return LongStream.range(journal.start(), journal.end())
+        .mapToObj(at -> BatchParser.parse(Slice.of(journal.get(at).orElseThrow())));
+  }
+
   private List<Integer> epochsWithTransactions() {
     return broker.shards.stream()
-        .flatMap(shard ->
-            LongStream.range(0, shard.journal.end())
-                .mapToObj(at -> BatchParser.parse(Slice.of(shard.journal.get(at).orElseThrow()))))
+        .flatMap(shard -> batches(shard.journal))
         .filter(batch -> !batch.entries().isEmpty())
         .map(Batch::lineage)
         .map(Batch.Lineage::epoch)

@@ -57,7 +57,10 @@ public record Batch(
       long forkPos,
       long openedPos,
       long journaledPos) {
-    /** The stamp of no head, if the epoch has had no other run of the source. */
+    /**
+     * The stamp of no head, if the epoch has had no other run of the source, or if a blind batch
+     * has gone before.
+     */
     public static final long FIRST_RUN = 1;
 
     /** As in batches of versions 2 and 3. */
@@ -72,22 +75,14 @@ public record Batch(
       this(epoch, boot, comparedPos, headPos, headStamp, timeline, forkPos, 0, 0);
     }
 
-    /** Whether its shard had no batch, in the epoch's first run of the source. */
-    public boolean isFirst() {
-      return headPos == 0 && headStamp == FIRST_RUN;
+    /** Whether its relay found the shard empty, where another run of the source may have been. */
+    public boolean isBlind() {
+      return headPos == 0 && headStamp != FIRST_RUN;
     }
 
-    public Lineage withHead(Entry.Begin head) {
+    public Lineage withHead(long pos, long stamp) {
       return new Lineage(
-          epoch,
-          boot,
-          comparedPos,
-          head.pos(),
-          head.stamp(),
-          timeline,
-          forkPos,
-          openedPos,
-          journaledPos);
+          epoch, boot, comparedPos, pos, stamp, timeline, forkPos, openedPos, journaledPos);
     }
 
     public Lineage journaled(long pos) {

@@ -61,9 +61,8 @@ public final class Sequencer {
     }
     boolean restarted = boot != UNKNOWN_BOOT && lineage.boot() != boot;
     // A relay that found the journal empty has compared nothing, and the next will trust its
-    // batches. But one of the epoch's first run is only late.
-    boolean blind =
-        restarted && lineage.headPos() == 0 && lineage.headStamp() != Batch.Lineage.FIRST_RUN;
+    // batches. Any other batch of another run may only be late.
+    boolean blind = restarted && lineage.isBlind();
     if (lineage.epoch() < epoch
         || (lineage.epoch() == epoch && batch.to().compareTo(cursor) <= 0 && !blind)) {
       return;

@@ -31,8 +31,8 @@ final class Batcher {
 
   private static final class Feed {
     final int shard;
-    final Batch.Lineage lineage;
     final BatchBuilder builder = new BatchBuilder();
+    Batch.Lineage lineage;
     Cursor from;
     boolean open;
 
@@ -79,13 +79,20 @@ final class Batcher {
    * A shard with no batch cannot be compared with a source that has restarted, which then costs a
    * new epoch. So each gets an empty one that names a transaction, before any gets an entry. Until
    * then no merger has anything of this epoch to commit, and to replace it costs nothing.
+   *
+   * <p>Where the journal was lost, only the empty one is blind. A later one may land after the
+   * batches of the source's next run, and would cost a gap.
    */
   private void introduce(Entry.Begin first) {
     for (Feed feed : feeds) {
-      if (feed.lineage.isFirst()) {
-        Batch.Lineage lineage = feed.lineage.withHead(first);
+      if (feed.lineage.headPos() == 0) {
+        Batch.Lineage lineage =
+            feed.lineage.isBlind()
+                ? feed.lineage
+                : feed.lineage.withHead(first.pos(), first.stamp());
         outbox.append(
             feed.shard, feed.builder.finish(lineage, floor, feed.from, feed.from, 0), feed.from);
+        feed.lineage = feed.lineage.withHead(0, Batch.Lineage.FIRST_RUN);
       }
     }
     outbox.awaitDurable();

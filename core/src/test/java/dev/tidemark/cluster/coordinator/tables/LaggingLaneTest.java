@@ -1,6 +1,5 @@
 package dev.tidemark.cluster.coordinator.tables;
 
-import dev.tidemark.model.table.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.config.Config;
@@ -11,6 +10,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
