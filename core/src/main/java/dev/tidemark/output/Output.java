@@ -1,6 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.model.row.Segment;
+import java.util.function.Consumer;
 
 /**
  * Takes one shard's records in order. They reach consumers by the time that the shard next commits.
@@ -27,4 +28,10 @@ public interface Output {
   default Output muted() {
     return new MutedOutput();
   }
+
+  /**
+   * Hands over, in order, the lane's rows at this position that earlier owners have stored and not
+   * committed, as far as they can still be read.
+   */
+  default void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {}
 }

@@ -94,8 +94,8 @@ class DeliveryShortcutsTest {
     PASS_OVER_A_CHUNK_THAT_WAS_SENT(
         "LOSE_STAGING KILL RESNAPSHOT",
         "merge/shard/JournalReplayer",
-        "tails.areBlank() && committed.isFurthest()",
-        "true"),
+        "tails.aborted().lastPos()",
+        "0"),
     RECORDS_BEFORE_THEIR_SCHEMA(
         "ALTER",
         "merge/merger/LaneEmitter",

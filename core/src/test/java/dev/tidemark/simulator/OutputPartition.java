@@ -2,6 +2,7 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.output.Op;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,8 +18,8 @@ import java.util.function.Consumer;
 final class OutputPartition {
   record Producer(long id, int epoch) {}
 
-  /** What one offset holds. A marker has no record, and is not transactional if it aborts. */
-  record Stored(Producer producer, boolean transactional, Oracle.Sent record) {}
+  /** What one offset holds. A marker has no record. */
+  record Stored(Producer producer, boolean transactional, Oracle.Sent record, boolean aborted) {}
 
   /** The latest epoch of a producer id. */
   private record Memory(int epoch, long learntAt) {}
@@ -37,8 +38,8 @@ final class OutputPartition {
   /** Requests that have passed their first check of the lease, and have not arrived. */
   int underWay;
 
-  /** How many records its owner has made for a transaction that is yet to be committed. */
-  int uncommitted;
+  /** The records that its owner has made for transactions that are yet to be committed. */
+  final List<Oracle.Sent> uncommitted = new ArrayList<>();
 
   private final World world;
   private final Consumer<Oracle.Sent> consumer;
@@ -77,17 +78,17 @@ final class OutputPartition {
   /** Stores a committed transaction's records, if it has any here, and its marker. */
   long commit(Producer producer, List<Oracle.Sent> records) {
     append(producer, true, records);
-    uncommitted -= records.size();
-    log.append(new Stored(producer, true, null));
+    uncommitted.subList(0, Math.min(records.size(), uncommitted.size())).clear();
+    log.append(new Stored(producer, true, null, false));
     return log.end();
   }
 
-  /** Of an aborted transaction it keeps only the marker. */
   void abort(Producer producer) {
-    if (uncommitted > 0) {
-      log.append(new Stored(producer, false, null));
+    if (!uncommitted.isEmpty()) {
+      uncommitted.forEach(record -> log.append(new Stored(producer, true, record, true)));
+      log.append(new Stored(producer, true, null, true));
     }
-    uncommitted = 0;
+    uncommitted.clear();
   }
 
   Lease.Replica replica() {
@@ -122,7 +123,7 @@ final class OutputPartition {
   /** Loses its last offsets. A consumer that comes later must then meet a truncate first. */
   void goBack(int offsets) {
     for (Stored lost : log.goBackTo(log.end() - offsets)) {
-      if (lost.record() != null && !lost.record().early()) {
+      if (lost.record() != null && !lost.aborted() && !lost.record().early()) {
         world.count("committed record lost");
         holes.add(lost.record().id());
       }
@@ -152,7 +153,7 @@ final class OutputPartition {
         throw new AssertionError("a record on top of a hole: " + record);
       }
       consumer.accept(record);
-      log.append(new Stored(producer, transactional, record));
+      log.append(new Stored(producer, transactional, record, false));
     }
   }
 }

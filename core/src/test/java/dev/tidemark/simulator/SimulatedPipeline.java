@@ -1,5 +1,7 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.copy.staging.StagingWriter;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.model.mark.Staged;
@@ -89,8 +91,8 @@ record SimulatedPipeline(Broker broker, Host host)
   public List<Staged> stage(Placement placement, List<List<Segment>> lanes) {
     List<Staged> staged = new ArrayList<>();
     for (int lane = 0; lane < lanes.size(); lane++) {
-      Broker.StagedRows rows =
-          new Broker.StagedRows(broker.world.random.nextLong(), List.copyOf(lanes.get(lane)));
+      long hash = StagingCodec.hash(Slice.of(StagingCodec.encode(lanes.get(lane))));
+      Broker.StagedRows rows = new Broker.StagedRows(hash, List.copyOf(lanes.get(lane)));
       Partition<Broker.StagedRows> staging = topics(placement.shards().get(lane)).staging;
       staged.add(
           rows.segments().isEmpty()

@@ -214,8 +214,7 @@ final class SimulatedProducer implements Takeover.Partitions {
         OutputPartition.Stored stored = log.get(offset).orElseThrow();
         Oracle.Sent sent = stored.record();
         if (sent == null) {
-          scan.marker(
-              offset, stored.producer().id(), stored.producer().epoch(), stored.transactional());
+          scan.marker(offset, stored.producer().id(), stored.producer().epoch(), !stored.aborted());
         } else if (scan.wants(stored.producer().id(), stored.transactional())) {
           scan.record(
               offset,

@@ -2,6 +2,7 @@ package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.copy.staging.StagingReader;
+import dev.tidemark.merge.delivery.Aborted;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Offsets;
 import dev.tidemark.merge.delivery.Tails;
@@ -244,6 +245,26 @@ final class SimulatedShardLog implements ShardLog, Output {
     sender.schema(lane.capture().name());
   }
 
+  @Override
+  public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {
+    Destination destination = broker.destination(lane.capture().name(), false, shard);
+    Aborted.Span span = tails.aborted().spans().getOrDefault(destination, new Aborted.Span(0, 0));
+    broker.travel(host);
+    for (long at = span.from(); at < span.end(); at++) {
+      broker
+          .partition(destination)
+          .log
+          .get(at)
+          .map(OutputPartition.Stored::record)
+          .filter(
+              sent -> sent.id().table().equals(lane.capture().name()) && sent.row().pos() == pos)
+          .ifPresent(sent -> {
+            broker.world.count("aborted row read back");
+            sink.accept(sent.row());
+          });
+    }
+  }
+
   private void send(Lane lane, boolean early, OutputRow row, RecordFlags ending) {
     Capture capture = lane.capture();
     if (row.op() == Op.TRUNCATE && !capture.settings().format().hasTruncate()) {
@@ -258,7 +279,9 @@ final class SimulatedShardLog implements ShardLog, Output {
       broker.oracle.sent(sent);
     }
     if (tails.admits(destination, lane, row.seq(), row.pos())) {
-      broker.partition(destination).uncommitted += producer.isOwner() && !isPlain() ? 1 : 0;
+      if (producer.isOwner() && !isPlain()) {
+        broker.partition(destination).uncommitted.add(sent);
+      }
       sender.write(destination, sent);
     } else {
       broker.world.count("left out");

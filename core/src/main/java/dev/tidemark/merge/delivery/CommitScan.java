@@ -23,6 +23,7 @@ public final class CommitScan implements Scan {
   private final Map<String, Tails.Last> committed = new TreeMap<>();
   private long committedEnd;
   private long next;
+  private long lastPos;
   private boolean wentBack;
 
   /** {@code end} is the word of the true leader, after all transactions have ended. */
@@ -40,6 +41,7 @@ public final class CommitScan implements Scan {
 
   @Override
   public void begin(long offset) {
+    noteHoleBelow(offset);
     next = offset;
   }
 
@@ -51,6 +53,8 @@ public final class CommitScan implements Scan {
   @Override
   public void record(long offset, long producerId, String table, long seq, long pos, int part) {
     wentBack |= offset < saved.offset();
+    noteHoleBelow(offset);
+    lastPos = Math.max(lastPos, pos);
     open.computeIfAbsent(producerId, _ -> new HashMap<>())
         .put(table, new Tails.Last(seq, pos, part + 1));
     next = offset + 1;
@@ -58,12 +62,14 @@ public final class CommitScan implements Scan {
 
   @Override
   public void skip(long firstOffset, long lastOffset) {
+    noteHoleBelow(firstOffset);
     next = lastOffset + 1;
   }
 
   @Override
   public void marker(long offset, long producerId, int producerEpoch, boolean commits) {
     wentBack |= offset < saved.offset() && !commits;
+    noteHoleBelow(offset);
     Map<String, Tails.Last> ended = open.remove(producerId);
     if (ended != null && commits) {
       committed.putAll(ended);
@@ -90,6 +96,18 @@ public final class CommitScan implements Scan {
 
   boolean wentBack() {
     return wentBack;
+  }
+
+  /** No record beyond the saved offset has a higher position, nor had one that is gone. */
+  long lastPos() {
+    return next < end ? Long.MAX_VALUE : lastPos;
+  }
+
+  /** Retention or compaction may have taken aborted records. */
+  private void noteHoleBelow(long offset) {
+    if (offset > Math.max(next, saved.offset())) {
+      lastPos = Long.MAX_VALUE;
+    }
   }
 
   Offsets.Next end() {

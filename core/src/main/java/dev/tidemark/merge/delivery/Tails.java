@@ -27,7 +27,7 @@ public final class Tails {
   private final Set<String> givenUp = new HashSet<>();
   private final long journalEnd;
   private Holes holes;
-  private boolean blank;
+  private Aborted aborted = Aborted.UNKNOWN;
   private long lastPos;
 
   Tails(Map<Destination, ? extends Scan> scans, Holes holes, long journalEnd) {
@@ -45,16 +45,15 @@ public final class Tails {
     return new Tails(Map.of(), Holes.NONE, 0);
   }
 
-  /** For partitions that end exactly where the last commit did. */
-  static Tails blank(long journalEnd) {
+  /** For when nothing is to be left out. */
+  static Tails of(Aborted aborted, long journalEnd) {
     Tails tails = new Tails(Map.of(), Holes.NONE, journalEnd);
-    tails.blank = true;
+    tails.aborted = aborted;
     return tails;
   }
 
-  /** Whether no record follows the last commit in a started table's topic, even an aborted one. */
-  public boolean areBlank() {
-    return blank;
+  public Aborted aborted() {
+    return aborted;
   }
 
   /** No record in any topic was made from the journal at this offset or beyond. */

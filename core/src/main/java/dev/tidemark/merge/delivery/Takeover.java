@@ -112,18 +112,35 @@ public final class Takeover {
       // answered.
       return new Tails(scans, holes(), partitions.journalEnd());
     }
-    boolean blank =
-        saved != null && all.stream().allMatch(one -> endsAt(ends.get(one), counted.get(one)));
+    Aborted aborted = saved == null ? Aborted.UNKNOWN : aborted(all, counted, ends, scans);
     if (plain) {
       counted.keySet().removeAll(all);
       shutOut(hasCheckpoint, List.of(), counted, ends, true);
     }
-    long journalEnd = partitions.journalEnd();
-    return blank ? Tails.blank(journalEnd) : new Tails(Map.of(), Holes.NONE, journalEnd);
+    return Tails.of(aborted, partitions.journalEnd());
   }
 
-  private static boolean endsAt(Offsets.@Nullable Next end, Offsets.@Nullable Next saved) {
-    return end != null && (saved == null ? end.offset() == 0 : end.equals(saved));
+  private static Aborted aborted(
+      Set<Destination> all,
+      Map<Destination, Offsets.Next> counted,
+      Map<Destination, Offsets.Next> ends,
+      Map<Destination, CommitScan> scans) {
+    long lastPos = 0;
+    Map<Destination, Aborted.Span> spans = new TreeMap<>();
+    for (Destination one : all) {
+      Offsets.Next end = ends.get(one);
+      CommitScan scan = scans.get(one);
+      if (scan != null) {
+        lastPos = Math.max(lastPos, scan.lastPos());
+      } else if (end == null || end.offset() > 0 || counted.containsKey(one)) {
+        lastPos = Long.MAX_VALUE;
+      }
+      if (end != null) {
+        long from = counted.getOrDefault(one, Offsets.Next.START).offset();
+        spans.put(one, new Aborted.Span(from, end.offset()));
+      }
+    }
+    return new Aborted(lastPos, spans);
   }
 
   /** After an owner that kept to transactions, which its successor's producer epoch has ended. */

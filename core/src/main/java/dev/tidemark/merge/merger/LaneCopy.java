@@ -200,10 +200,15 @@ final class LaneCopy implements CopyView, AutoCloseable {
         && coverage.admits(high.chunk());
   }
 
+  /** Adds up the changes to the chunk that its read did not see. */
+  void addUnseen(Mark.High high, RowMultiset changes) {
+    windows.fold(high, axis.within(high.chunk().range()), changes);
+  }
+
   /** Gives the chunk's rows as they are at the high mark, and covers it. */
   void reconcile(Mark.High high, List<Segment> staged, RowHasher hasher, Consumer<Segment> sink) {
     try (RowMultiset unseen = shard.spills.newTally(hasher)) {
-      windows.fold(high, axis.within(high.chunk().range()), unseen);
+      addUnseen(high, unseen);
       if (windows.isByKey(high.read())) {
         new KeyReconciler(capture, unseen.sorted(), sink).run(staged);
       } else {

@@ -192,7 +192,11 @@ final class LaneMerger {
       passOver(lane);
       return;
     }
-    if (rows.isEmpty() || !copy.windows.fetch(high)) {
+    boolean hasWindow = copy.windows.fetch(high);
+    if (rows.isEmpty() && hasWindow) {
+      rows = AbortedChunks.rebuild(lane, copy, high);
+    }
+    if (rows.isEmpty() || !hasWindow) {
       lane.interrupt(lane.shard.pos() - 1, LaneState.Damage.LOST);
       return;
     }

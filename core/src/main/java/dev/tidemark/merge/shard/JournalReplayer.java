@@ -175,7 +175,7 @@ final class JournalReplayer implements AutoCloseable {
     if (batchOffset >= tails.journalEnd()) {
       return Novelty.ALL;
     }
-    return tails.areBlank() && committed.isFurthest() ? Novelty.STARTED : Novelty.NONE;
+    return committed.isFurthest() ? new Novelty(tails.aborted().lastPos(), false) : Novelty.NONE;
   }
 
   private void fetch(int waitMillis) {

@@ -16,8 +16,8 @@ public final class UnmatchedTails {
     return new Tails(Map.of(new Destination("topic", 0), scan), Holes.NONE, journalEnd);
   }
 
-  public static Tails blank(long journalEnd) {
-    return Tails.blank(journalEnd);
+  public static Tails aborted(long lastPos, long journalEnd) {
+    return Tails.of(new Aborted(lastPos, Map.of()), journalEnd);
   }
 
   public static Tails of(Holes holes, long journalEnd) {

@@ -30,6 +30,10 @@ class LostChunkTest {
   void takeAShard(@TempDir Path spills) {
     shard = new ScriptedShard(spills);
     table = new ScriptedTable(shard);
+    // Rows are staged in the order of a key.
+    table.capture =
+        ScriptedTable.capture(
+            PLACEMENT, table.capture.settings(), table.capture.shape().columns(), List.of(0));
   }
 
   @AfterEach
@@ -118,8 +122,25 @@ class LostChunkTest {
   }
 
   @Test
-  void theSeqsOfAnAbortedChunkAreNotGivenToOtherRows() {
-    loseAnAbortedChunk();
+  void oneThatWasSentAndAbortedIsMadeAgainFromItsRecords() {
+    beginRead();
+    shard.insert("unseen");
+    table.offer(stage("a"), false);
+    shard.step();
+    shard.loseStaging();
+    shard.takeOver();
+    shard.step();
+    shard.takeOver();
+    shard.settle();
+
+    assertThat(table.values()).containsExactlyInAnyOrder("a", "unseen");
+    assertThat(shard.lane().state()).isEqualTo(TableState.LIVE);
+    assertThat(shard.gaps).isEmpty();
+  }
+
+  @Test
+  void theSeqsOfOneThatWasSentInPartAreNotGivenToOtherRows() {
+    loseAChunkThatWasSentInPart();
     table.beginRead();
     table.offer(stage("b"), false);
     shard.settle();
@@ -151,17 +172,19 @@ class LostChunkTest {
   }
 
   @Test
-  @KnownIssue("a chunk that is lost while its records are aborted costs a truncate")
-  void anAbortedChunkIsReadAgainToo() {
-    loseAnAbortedChunk();
+  @KnownIssue("a lost chunk that a dead owner had sent in part costs a truncate")
+  void oneThatWasSentInPartIsReadAgainToo() {
+    loseAChunkThatWasSentInPart();
 
     assertThat(table.values()).doesNotContain("truncate");
   }
 
-  private void loseAnAbortedChunk() {
+  private void loseAChunkThatWasSentInPart() {
     beginRead();
+    shard.insert("unseen");
     table.offer(stage("a"), false);
     shard.step();
+    shard.dropLastUncommitted();
     shard.loseStaging();
     shard.takeOver();
     table.heartbeat();

@@ -1,11 +1,11 @@
 package dev.tidemark.merge.shard;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.copy.staging.StagingCodec;
 import dev.tidemark.copy.staging.StagingReader;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchBuilder;
 import dev.tidemark.follow.journal.Cursor;
-import dev.tidemark.merge.delivery.Holes;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.delivery.UnmatchedTails;
 import dev.tidemark.merge.merger.CopyView;
@@ -23,7 +23,9 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Lane;
+import dev.tidemark.output.Op;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.Description;
 import java.nio.file.Path;
@@ -74,7 +76,8 @@ final class ScriptedShard implements ShardLog, Output {
   private LatestProgress progress = new LatestProgress();
   private long nowMillis = 1_800_000_000_000L;
   private List<ShardProgress> forgotten = List.of();
-  private boolean endsInAborted;
+  private final List<Sent> aborted = new ArrayList<>();
+  private final List<Sent> readable = new ArrayList<>();
   private boolean hasRun;
   private long start;
   private long offset;
@@ -169,7 +172,7 @@ final class ScriptedShard implements ShardLog, Output {
     new TreeMap<>(rows)
         .forEach((row, count) -> builder.add(hash, Image.of(List.of(row.split(","))), count));
     builder.flush();
-    return stage(segments, hash);
+    return stage(segments);
   }
 
   Staged stage(Slice image) {
@@ -178,13 +181,19 @@ final class ScriptedShard implements ShardLog, Output {
     Segment.Builder builder = new Segment.Builder(segments::add);
     builder.add(hash, image, 1);
     builder.flush();
-    return stage(segments, hash);
+    return stage(segments);
   }
 
-  private Staged stage(List<Segment> segments, long hash) {
-    Staged staged = new Staged(chunks.size(), hash);
+  private Staged stage(List<Segment> segments) {
+    Staged staged =
+        new Staged(chunks.size(), StagingCodec.hash(Slice.of(StagingCodec.encode(segments))));
     chunks.put(staged, segments);
     return staged;
+  }
+
+  /** Its owner dies before the last record that it has made is stored. */
+  void dropLastUncommitted() {
+    open.removeLast();
   }
 
   void loseStaging() {
@@ -220,7 +229,9 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   void takeOver() {
-    endsInAborted |= !open.isEmpty();
+    aborted.addAll(open);
+    readable.clear();
+    readable.addAll(aborted);
     open.clear();
     nowMillis += 1000;
     owner =
@@ -277,12 +288,8 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public Tails readTails(List<Placement> started) {
-    if (tails != null) {
-      return tails;
-    }
-    return endsInAborted
-        ? UnmatchedTails.of(Holes.NONE, journalEnd())
-        : UnmatchedTails.blank(journalEnd());
+    long lastPos = aborted.stream().mapToLong(Sent::pos).max().orElse(0);
+    return tails != null ? tails : UnmatchedTails.aborted(lastPos, journalEnd());
   }
 
   @Override
@@ -352,7 +359,9 @@ final class ScriptedShard implements ShardLog, Output {
     place = newPlace;
     afterCommit.forEach(Runnable::run);
     afterCommit.clear();
-    endsInAborted &= open.isEmpty();
+    if (!open.isEmpty()) {
+      aborted.clear();
+    }
     committed.addAll(open);
     open.clear();
   }
@@ -385,7 +394,8 @@ final class ScriptedShard implements ShardLog, Output {
   @Override
   public void rows(
       Lane lane, long firstSeq, long pos, Segment rows, boolean repair, RecordFlags end) {
-    rows.forEach((image, _) -> send(new Sent(firstSeq, pos, value(image), end)));
+    long[] seq = {firstSeq};
+    rows.forEach((image, _) -> send(new Sent(seq[0]++, pos, value(image), end)));
   }
 
   @Override
@@ -397,6 +407,16 @@ final class ScriptedShard implements ShardLog, Output {
   public void schema(Lane lane, long seq, long pos) {
     if (lane.lastReport() != null) {
       forgotten = List.of(lane.lastReport());
+    }
+  }
+
+  @Override
+  public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {
+    for (Sent row : readable) {
+      if (row.pos() == pos) {
+        Slice image = Image.of(List.of(row.what()));
+        sink.accept(new OutputRow(row.seq(), pos, Op.READ, 1, null, image, 0, 0, null));
+      }
     }
   }
 

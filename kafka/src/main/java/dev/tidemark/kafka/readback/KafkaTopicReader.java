@@ -94,6 +94,14 @@ public final class KafkaTopicReader implements TopicReader {
     return lasts;
   }
 
+  /** Visits the records between these offsets, whether they were committed or aborted. */
+  public void readSettled(
+      TopicPartition partition, long from, long end, Predicate<Stored> visitor) {
+    if (from < end && topics.exists(partition.topic())) {
+      reads.settled(partition, from, end, record -> visitor.test(stored(record)));
+    }
+  }
+
   /** Changes whenever records of the lane's partition are deleted. */
   record Start(Uuid topic, long offset) {}
 

@@ -1,11 +1,15 @@
 package dev.tidemark.kafka.shard;
 
+import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.bytes.LargeRowLock;
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.kafka.protocol.batch.BatchBuilder;
 import dev.tidemark.kafka.protocol.batch.Headers;
 import dev.tidemark.kafka.protocol.send.Destinations;
 import dev.tidemark.kafka.protocol.send.PendingBatch;
 import dev.tidemark.kafka.protocol.send.PendingBatches;
+import dev.tidemark.kafka.readback.KafkaTopicReader;
+import dev.tidemark.merge.delivery.Aborted;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.model.row.Segment;
@@ -17,6 +21,7 @@ import dev.tidemark.output.Change;
 import dev.tidemark.output.Codec;
 import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
+import dev.tidemark.output.OutputRow;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.SchemaJson;
@@ -29,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts one shard's records into pending batches for their partitions. Encoding comes later. */
 final class KafkaOutput implements Output {
@@ -53,6 +59,7 @@ final class KafkaOutput implements Output {
   private long chunkPos;
 
   private Tails tails = Tails.none();
+  private @Nullable KafkaTopicReader reader;
   private boolean muted;
 
   private record Writer(
@@ -64,8 +71,33 @@ final class KafkaOutput implements Output {
     this.schemas = schemas;
   }
 
-  void leaveOut(Tails earlier) {
+  void leaveOut(Tails earlier, KafkaTopicReader topicReader) {
     tails = earlier;
+    reader = topicReader;
+  }
+
+  @Override
+  public void readAborted(Lane lane, long pos, Consumer<OutputRow> sink) {
+    Aborted.Span span = tails.aborted().spans().get(Destinations.of(partition(lane)));
+    if (span == null || reader == null) {
+      return;
+    }
+    Slice table = Slice.utf8(lane.capture().name().toString());
+    Consumer<Slice> decoder = Codecs.of(lane.capture()).decoder(sink);
+    try {
+      reader.readSettled(
+          partition(lane),
+          span.from(),
+          span.end(),
+          record -> {
+            if (record.pos() == pos && table.equals(record.table()) && record.value() != null) {
+              decoder.accept(record.value());
+            }
+            return true;
+          });
+    } catch (DamagedDataException e) {
+      // The caller finds that rows are missing.
+    }
   }
 
   long storedPos() {

@@ -198,7 +198,7 @@ public final class KafkaShardLog implements ShardLog {
           new Takeover(partitions, delivery)
               .run(last != null, last == null ? null : last.offsets(), allowed);
       plain = delivery.isPlain();
-      output.leaveOut(tails);
+      output.leaveOut(tails, new KafkaTopicReader(reads, topics));
       return tails;
     } catch (RuntimeException e) {
       throw PipelineException.of("take over shard " + shard, e);

@@ -48,12 +48,34 @@ public final class CommittedReads {
       TopicPartition partition,
       long fromOffset,
       Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
+    read(partition, fromOffset, Long.MAX_VALUE, false, visitor);
+  }
+
+  /** As {@link #committed}, with aborted records too. No transaction below {@code end} is open. */
+  public void settled(
+      TopicPartition partition,
+      long fromOffset,
+      long end,
+      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
+    read(partition, fromOffset, end, true, record -> record.offset() < end && visitor.test(record));
+  }
+
+  private void read(
+      TopicPartition partition,
+      long fromOffset,
+      long end,
+      boolean withAborted,
+      Predicate<ConsumerRecord<byte[], byte[]>> visitor) {
     Topics.Extent extent = topics.extent(partition);
     long next = fromOffset > extent.end() ? extent.start() : Math.max(fromOffset, extent.start());
     long movedNanos = System.nanoTime();
     boolean stalled = false;
-    while (next < extent.end()) {
-      long reached = visit(partition, fetch(partition, next, stalled), next, visitor);
+    while (next < Math.min(end, extent.end())) {
+      FetchResponseData.PartitionData answer = fetch(partition, next, stalled);
+      if (withAborted) {
+        answer.setAbortedTransactions(List.of());
+      }
+      long reached = visit(partition, answer, next, visitor);
       LargeRowLock.release();
       stalled = reached == next;
       next = reached;
