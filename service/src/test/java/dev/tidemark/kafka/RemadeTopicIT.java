@@ -5,7 +5,6 @@ import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
@@ -57,8 +56,6 @@ class RemadeTopicIT {
   }
 
   @Test
-  @KnownIssue(
-      "a topic that was made again with enough replicas keeps the broker's settings at first")
   void norToOneWithTheBrokersSettings() {
     try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "q", Map.of());
         Admin admin = Admin.create(pipeline.clientProperties())) {

@@ -412,9 +412,12 @@ public final class KafkaShardLog implements ShardLog {
     return output.takeDescribed();
   }
 
-  /** The coordinator would do so too, but only after some records were committed to one replica. */
+  /**
+   * The coordinator would do so too, but only after some records were committed under a broker's
+   * defaults.
+   */
   private void mendTopics(Set<String> begun) {
-    if (topics.lackReplicas(begun)) {
+    if (topics.areUnvetted(begun, tables::ownedTopics)) {
       topics.compaction().expect(output.captures());
       topics.review();
       tables.review();

@@ -290,7 +290,8 @@ public final class TableTopicSet {
     return topics.exists(topics.names().of(Topic.CATALOG)) && !catalog.isLost();
   }
 
-  private Map<String, Uuid> ownedTopics() {
+  /** The id of each topic of a table when it was last found to be right. */
+  public Map<String, Uuid> ownedTopics() {
     return topics.exists(topics.names().of(Topic.CATALOG)) ? catalog.ownedTopics() : Map.of();
   }
 

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.DeleteTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -128,9 +129,18 @@ public final class Topics {
         .forEach(Runnable::run);
   }
 
-  /** Whether any of these has too few replicas, as one that a broker made by itself may have. */
-  public boolean lackReplicas(Set<String> topics) {
-    return maker().visible(topics).values().stream().anyMatch(one -> Replicas.of(one) < replicas());
+  /**
+   * Whether any of these has too few replicas, or is not the one that was made or mended last, as
+   * when a broker has made it by itself.
+   */
+  public boolean areUnvetted(Set<String> topics, Supplier<Map<String, Uuid>> ofTables) {
+    Map<String, Uuid> vetted = new HashMap<>(ids);
+    if (!vetted.keySet().containsAll(topics)) {
+      vetted.putAll(ofTables.get());
+    }
+    return maker().visible(topics).values().stream()
+        .anyMatch(
+            one -> Replicas.of(one) < replicas() || !one.topicId().equals(vetted.get(one.name())));
   }
 
   /** Makes a topic that this process has created before again, if it has been deleted. */
