@@ -10,7 +10,7 @@ public final class ServerErrors {
   private static final Pattern MISSING_FROM_CATALOG =
       Pattern.compile(
           "could not map filen|could not open relation with OID|could not open toast relation"
-              + "|cache lookup failed|catalog is missing|missing chunk number");
+              + "|cache lookup failed|catalog is missing|missing chunk number|unexpected duplicate for tablespace");
 
   private ServerErrors() {}
 
@@ -22,7 +22,7 @@ public final class ServerErrors {
   }
 
   /**
-   * Whether the catalog, as of a change in the log, lacks something that decoding it needs. Most of
+   * Whether the catalog, as of a change in the log, lacks or doubles something that decoding it needs. Most of
    * these have only the state of an internal error, and the server never translates those.
    */
   public static boolean isMissingFromCatalog(SourceException error) {

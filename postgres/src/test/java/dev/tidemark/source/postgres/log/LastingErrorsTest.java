@@ -37,6 +37,17 @@ class LastingErrorsTest {
     assertThat(IntStream.range(0, 100).anyMatch(minute -> lasts(CANCELED, 1, minute))).isFalse();
   }
 
+  @Test
+  void aCatalogRowThatDecodingSeesTwiceIsPassedOverAtTheThirdTry() {
+    SourceException error =
+        new SourceException(
+            "unexpected duplicate for tablespace 0, relfilenumber 16390",
+            new SQLException("", "XX000"));
+
+    assertThat(IntStream.range(0, 3).mapToObj(second -> errors.judge(error, 1, second).isPresent()))
+        .containsExactly(false, false, true);
+  }
+
   private boolean lasts(String state, long pos, int minute) {
     SourceException error = new SourceException("at " + minute, new SQLException("", state));
     return errors.judge(error, pos, Duration.ofMinutes(minute).toNanos()).isPresent();
