@@ -101,6 +101,6 @@ public final class Samples {
         null,
         "",
         0,
-        0);
+        0, 0, false);
   }
 }

@@ -48,7 +48,7 @@ final class Samples {
         null,
         map,
         0,
-        0);
+        0, 0, false);
   }
 
   static Optional<ShardProgress> shard(

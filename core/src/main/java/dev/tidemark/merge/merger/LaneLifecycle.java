@@ -148,6 +148,7 @@ final class LaneLifecycle {
 
   /** A lane that still holds an earlier table's rows cannot take another's changes yet. */
   private static void created(LaneState lane, Mark.Created created) {
+    lane.alteredBy = lane.shard.transaction.txid();
     if (created.namesake() != null) {
       Tombstones.revive(lane, created.namesake());
     }

@@ -38,6 +38,8 @@ final class LaneReporter {
         lane.following.eventsTo(),
         copy == null ? "" : copy.map(),
         copy == null ? 0 : copy.scanPercent(),
-        failure == null ? 0 : failure.relation());
+        failure == null ? 0 : failure.relation(),
+        lane.alteredBy,
+        copy != null && copy.isComplete());
   }
 }

@@ -65,6 +65,9 @@ final class LaneState {
   /** Whether it has seen its table take another name, and has not been started or retired since. */
   boolean renamed;
 
+  /** See {@link LaneProgress#alteredBy}. */
+  long alteredBy;
+
   Debts debts;
 
   /** The latest that the emitted rows are known to agree with. */
@@ -104,6 +107,7 @@ final class LaneState {
     freshSeq = saved.freshSeq();
     owesTruncate = saved.owesTruncate();
     renamed = saved.renamed();
+    alteredBy = saved.alteredBy();
     debts = requireNonNullElse(saved.debts(), Debts.NONE);
     written = saved.written();
     approved = saved.approved();
@@ -176,6 +180,11 @@ final class LaneState {
 
   /** The log says that some relation's definition has changed. */
   void overhear(Entry.Altered altered) {
+    if (altered.now().isOf(placement.table())
+        || (hasCapture() && capture().shape().relation() == altered.relation())) {
+      alteredBy = shard.transaction.txid();
+      unreported = true;
+    }
     if (altered.now().isOf(placement.table())) {
       following.doubtVacancy();
     } else if (hasCapture() && capture().shape().relation() == altered.relation()) {

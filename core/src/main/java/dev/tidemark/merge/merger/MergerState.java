@@ -108,6 +108,6 @@ public record MergerState(
         false,
         null,
         false,
-        false);
+        false, 0);
   }
 }

@@ -38,7 +38,8 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean vacant,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy) {
 
   static SavedLane of(Placement placement) {
     return new SavedLane(
@@ -66,7 +67,7 @@ record SavedLane(
         false,
         null,
         false,
-        false);
+        false, 0);
   }
 
   static SavedLane of(LaneState lane) {
@@ -97,6 +98,6 @@ record SavedLane(
         lane.owesTruncate,
         lane.debts.equals(Debts.NONE) ? null : lane.debts,
         lane.following.isVacant(),
-        lane.renamed);
+        lane.renamed, lane.alteredBy);
   }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param map a {@link dev.tidemark.model.chunk.CopyMap}; empty outside a copy or a repair
  * @param scanPercent how much of a scan has been read, while that goes on; else zero
  * @param refusedRelation the one for which it has failed, started or not; else zero
+ * @param alteredBy the latest transaction that made or altered its table, or zero. A commit is in
+ *     the log before the source's catalog shows it.
+ * @param checksKeys whether its repair has covered every row, and only awaits a key check
  */
 public record LaneProgress(
     Placement placement,
@@ -49,7 +52,9 @@ public record LaneProgress(
     @Nullable Long eventsTo,
     String map,
     int scanPercent,
-    long refusedRelation) {
+    long refusedRelation,
+    long alteredBy,
+    boolean checksKeys) {
 
   public LaneProgress withSeq(long lastSeq) {
     return new LaneProgress(
@@ -76,7 +81,9 @@ public record LaneProgress(
         eventsTo,
         map,
         scanPercent,
-        refusedRelation);
+        refusedRelation,
+        alteredBy,
+        checksKeys);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */

@@ -139,6 +139,8 @@ public final class ProgressJson {
       @Nullable String map,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int scanPercent,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long refusedRelation,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksKeys,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
@@ -187,6 +189,8 @@ public final class ProgressJson {
           lane.map().isEmpty() ? null : lane.map(),
           lane.scanPercent(),
           lane.refusedRelation(),
+          lane.alteredBy(),
+          lane.checksKeys(),
           placement.shared(),
           lane.paused(),
           lane.waiting(),
@@ -247,7 +251,9 @@ public final class ProgressJson {
           eventsTo,
           map == null ? "" : map,
           scanPercent,
-          refusedRelation);
+          refusedRelation,
+          alteredBy,
+          checksKeys);
     }
   }
 }

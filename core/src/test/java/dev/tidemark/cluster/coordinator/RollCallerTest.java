@@ -84,6 +84,6 @@ class RollCallerTest {
         null,
         "",
         0,
-        refusedRelation);
+        refusedRelation, 0, false);
   }
 }

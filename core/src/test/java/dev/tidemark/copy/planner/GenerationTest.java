@@ -68,7 +68,7 @@ class GenerationTest {
             null,
             "",
             0,
-            0);
+            0, 0, false);
     progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(repairing)));
   }
 }

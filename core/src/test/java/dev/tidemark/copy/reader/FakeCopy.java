@@ -160,7 +160,7 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
             null,
             "",
             0,
-            0));
+            0, 0, false));
   }
 
   @Override

@@ -55,7 +55,10 @@ enum RequiredAction {
             return START;
           }
           // The first lane plans the copy, so none can finish once that one has.
-          boolean stranded = first.state() == TableState.LIVE && lane.state() != TableState.LIVE;
+          boolean stranded =
+              first.state() == TableState.LIVE
+                  && lane.state() != TableState.LIVE
+                  && !lane.checksKeys();
           need = lane.generation() == first.generation() && !stranded ? need : REALIGN;
         }
       }

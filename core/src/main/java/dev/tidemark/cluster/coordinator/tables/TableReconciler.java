@@ -117,6 +117,7 @@ public final class TableReconciler implements AutoCloseable {
     // A table is placed only once it exists. So if the placements are read before the source's
     // list, a placed table that is not in the list must be gone.
     placements.refresh();
+    CatalogSight sight = new CatalogSight(session);
     List<Listing> listed = session.list();
     existing = listed.stream().map(Listing::relation).collect(Collectors.toSet());
     exclusions = ExclusionGuard.among(config, listed);
@@ -128,9 +129,11 @@ public final class TableReconciler implements AutoCloseable {
     boolean firstTables = placements.isNew();
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
     placements.place(included.values(), config, exclusions.trusts(firstTables), this::mayHaveKey);
-    retire(nowMillis);
+    retire(sight, nowMillis);
     releaseRenamed(listed);
-    hear(inOrder(pendingTables()), betweenBatches, nowMillis);
+    List<PendingTable> pending = pendingTables();
+    pending.removeIf(table -> sight.isBehind(table.lanes()));
+    hear(inOrder(pending), betweenBatches, nowMillis);
     fingerprintScanner.step(included.values());
     if (forgetsDroppedTables) {
       droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
@@ -178,7 +181,7 @@ public final class TableReconciler implements AutoCloseable {
     return pendingTables;
   }
 
-  private void retire(long nowMillis) {
+  private void retire(CatalogSight sight, long nowMillis) {
     List<Decision> decisions = new ArrayList<>();
     List<TableName> released = new ArrayList<>();
     for (Placement placement : placements.all()) {
@@ -186,8 +189,10 @@ public final class TableReconciler implements AutoCloseable {
       if (!included.containsKey(name) && !cooldowns.held(name)) {
         List<LaneProgress> lanes = progress.lanes(placement);
         boolean dropped = config.includes(name);
-        if (RequiredAction.mustRetire(lanes)
-            || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED))) {
+        boolean due =
+            RequiredAction.mustRetire(lanes)
+                || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED));
+        if (due && !sight.isBehind(lanes)) {
           Mark mark =
               new Mark.Retire(
                   placement,

@@ -103,6 +103,14 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
     return lane(capture.placement(), capture, lane, state, generation, null, 0);
   }
 
+  /** The lane in this state, with these facts of its merger's. */
+  static LaneProgress with(
+      LaneProgress lane, TableState state, long rows, long alteredBy, boolean checksKeys) {
+    return new LaneProgress(
+        lane.placement(), lane.lane(), state, lane.relation(), lane.layout(), lane.settings(), lane.generation(),
+        rows, 0, 1, new Digest(rows, rows, rows), null, 0, 0, 0, false, false, null, false, null, null, "", 0, 0, alteredBy, checksKeys);
+  }
+
   private static LaneProgress lane(
       Placement placement,
       @Nullable Capture capture,
@@ -135,7 +143,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
         null,
         "",
         0,
-        refusedRelation);
+        refusedRelation, 0, false);
   }
 
   @Override

@@ -68,30 +68,6 @@ class LanesWithRowsTest {
   }
 
   private static LaneProgress frozen(LaneProgress lane, long rows) {
-    return new LaneProgress(
-        lane.placement(),
-        lane.lane(),
-        TableState.PENDING,
-        lane.relation(),
-        lane.layout(),
-        lane.settings(),
-        lane.generation(),
-        rows,
-        0,
-        1,
-        new Digest(rows, rows, rows),
-        null,
-        0,
-        0,
-        0,
-        false,
-        false,
-        null,
-        false,
-        null,
-        null,
-        "",
-        0,
-        0);
+    return FakeWorld.with(lane, TableState.PENDING, rows, 0, false);
   }
 }

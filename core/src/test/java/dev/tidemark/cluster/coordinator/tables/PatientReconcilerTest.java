@@ -1,0 +1,78 @@
+package dev.tidemark.cluster.coordinator.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.config.Config;
+import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A table of two lanes seems to need a start, and in some cases only needs time. */
+class PatientReconcilerTest {
+  private static final Config CONFIG =
+      Config.parse(
+          """
+          name = "n"
+          kafka.bootstrap = "k:1"
+          source.url = "store://s:1"
+          tables."public.t".partitions = 2
+          """);
+
+  private final FakeWorld world = new FakeWorld();
+  private final TableReconciler reconciler =
+      new TableReconciler(world, CONFIG, 4, world, world, world);
+  private final TableName table = world.create("t", 1);
+  private long nowMillis;
+
+  @BeforeEach
+  void start() {
+    settle();
+  }
+
+  @Test
+  void aLaneThatOnlyChecksItsKeysIsLetFinish() {
+    setSecondLane(TableState.REPAIRING, 0, true);
+    assertThat(settle()).isEmpty();
+
+    setSecondLane(TableState.REPAIRING, 0, false);
+    assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void aStartWaitsUntilTheCatalogShowsWhatTheLogHasTold() {
+    world.openTransactions.add(2L);
+    setSecondLane(TableState.PENDING, 2, false);
+    assertThat(settle()).isEmpty();
+
+    world.openTransactions.clear();
+    assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void butNotForATransactionOfAFormerHistory() {
+    setSecondLane(TableState.PENDING, 1_000_000, false);
+
+    assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  private void setSecondLane(TableState state, long alteredBy, boolean checksKeys) {
+    List<LaneProgress> lanes = world.lanes.get(table);
+    world.lanes.put(
+        table,
+        List.of(lanes.getFirst(), FakeWorld.with(lanes.getLast(), state, 0, alteredBy, checksKeys)));
+  }
+
+  private List<Mark.ForTable> settle() {
+    List<Mark.ForTable> marks = new ArrayList<>();
+    for (int second = 0; second < 10; second++) {
+      reconciler.step(nowMillis += 1000);
+      marks.addAll(world.merge());
+    }
+    return marks;
+  }
+}
