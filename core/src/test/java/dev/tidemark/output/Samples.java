@@ -101,6 +101,8 @@ public final class Samples {
         null,
         "",
         0,
-        0, 0, false);
+        0,
+        0,
+        false);
   }
 }

@@ -48,7 +48,9 @@ final class Samples {
         null,
         map,
         0,
-        0, 0, false);
+        0,
+        0,
+        false);
   }
 
   static Optional<ShardProgress> shard(

@@ -108,6 +108,7 @@ public record MergerState(
         false,
         null,
         false,
-        false, 0);
+        false,
+        0);
   }
 }

@@ -67,7 +67,8 @@ record SavedLane(
         false,
         null,
         false,
-        false, 0);
+        false,
+        0);
   }
 
   static SavedLane of(LaneState lane) {
@@ -98,6 +99,7 @@ record SavedLane(
         lane.owesTruncate,
         lane.debts.equals(Debts.NONE) ? null : lane.debts,
         lane.following.isVacant(),
-        lane.renamed, lane.alteredBy);
+        lane.renamed,
+        lane.alteredBy);
   }
 }

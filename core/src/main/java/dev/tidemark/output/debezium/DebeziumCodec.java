@@ -6,7 +6,6 @@ import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.row.Image;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
-import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.output.Cells;
@@ -26,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -134,23 +132,6 @@ public final class DebeziumCodec implements Codec {
   /** Whether ordinary rows of this shape could share a Kafka key in releases before 0.5.0. */
   public static boolean hadSharedKeys(Shape shape) {
     return AmbiguousKeys.areUsualIn(shape);
-  }
-
-  /**
-   * Why one Kafka key could be in two lanes, with the remedy. A lane follows the key's text, of
-   * which this format drops trailing zeros. A table that an earlier release began is let be.
-   */
-  public static Optional<String> splitKey(Shape shape, Placement placement, Settings settings) {
-    if (settings.pipeline() == null || settings.decimalStrings() || placement.lanes() == 1) {
-      return Optional.empty();
-    }
-    return shape.key().stream()
-        .map(shape.columns()::get)
-        .filter(column -> column.type().equals("numeric"))
-        .map(column ->
-            "%s has partitions, and its key's column %s has no scale, so 1.0 and 1.00 would share a Kafka key but not a partition; give the column a scale, or set output.decimal_strings = true"
-                .formatted(shape.name(), column.name()))
-        .findFirst();
   }
 
   /** Whether {@code decimal_strings} decides how any of its columns is written. */

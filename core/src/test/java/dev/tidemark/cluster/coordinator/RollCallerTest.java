@@ -84,6 +84,8 @@ class RollCallerTest {
         null,
         "",
         0,
-        refusedRelation, 0, false);
+        refusedRelation,
+        0,
+        false);
   }
 }

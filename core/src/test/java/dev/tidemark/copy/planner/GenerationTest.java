@@ -68,7 +68,9 @@ class GenerationTest {
             null,
             "",
             0,
-            0, 0, false);
+            0,
+            0,
+            false);
     progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(repairing)));
   }
 }

@@ -160,7 +160,9 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
             null,
             "",
             0,
-            0, 0, false));
+            0,
+            0,
+            false));
   }
 
   @Override

@@ -122,10 +122,6 @@ final class MarkChooser {
         && !confirmed(table, shape)) {
       return new Decision(table.placement(), null, 0);
     }
-    Optional<String> splitKey = DebeziumCodec.splitKey(shape, table.placement(), settings);
-    if (splitKey.isPresent()) {
-      return refuse(table, splitKey.get());
-    }
     List<Integer> chunkColumns;
     try {
       chunkColumns = ChunkColumns.choose(shape, config.table(table.name()).chunkColumn());

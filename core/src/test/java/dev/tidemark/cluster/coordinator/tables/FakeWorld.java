@@ -107,8 +107,32 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   static LaneProgress with(
       LaneProgress lane, TableState state, long rows, long alteredBy, boolean checksKeys) {
     return new LaneProgress(
-        lane.placement(), lane.lane(), state, lane.relation(), lane.layout(), lane.settings(), lane.generation(),
-        rows, 0, 1, new Digest(rows, rows, rows), null, 0, 0, 0, false, false, null, false, null, null, "", 0, 0, alteredBy, checksKeys);
+        lane.placement(),
+        lane.lane(),
+        state,
+        lane.relation(),
+        lane.layout(),
+        lane.settings(),
+        lane.generation(),
+        rows,
+        0,
+        1,
+        new Digest(rows, rows, rows),
+        null,
+        0,
+        0,
+        0,
+        false,
+        false,
+        null,
+        false,
+        null,
+        null,
+        "",
+        0,
+        0,
+        alteredBy,
+        checksKeys);
   }
 
   private static LaneProgress lane(
@@ -143,7 +167,9 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
         null,
         "",
         0,
-        refusedRelation, 0, false);
+        refusedRelation,
+        0,
+        false);
   }
 
   @Override

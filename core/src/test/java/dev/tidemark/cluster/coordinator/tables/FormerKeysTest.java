@@ -14,7 +14,7 @@ import dev.tidemark.source.Session.Listing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What the coordinator does about a debezium table whose Kafka keys can mislead a sink. */
+/** What the coordinator does about a debezium table that 0.4.0 began. */
 class FormerKeysTest {
   private static final Settings FORMER = new Settings(Format.DEBEZIUM, false, false, false, false);
   private static final Config CONFIG =
@@ -24,11 +24,10 @@ class FormerKeysTest {
           kafka.bootstrap = 'k:1'
           source.url = 'store://s:1'
           output.format = 'debezium'
-          tables.'public.split'.partitions = 2
           """);
 
   @Test
-  void anEarlierReleasesTableKeyedByBitsIsStartedWithNewKeys() {
+  void aTableKeyedByBitsIsStartedWithNewKeys() {
     assertThat(markFor("bit varying(8)"))
         .isInstanceOfSatisfying(
             Mark.Start.class,
@@ -41,31 +40,15 @@ class FormerKeysTest {
     assertThat(markFor("bigint")).isNull();
   }
 
-  @Test
-  void aNewTableIsRefusedIfOneKafkaKeyCouldHaveTwoLanes() {
-    assertThat(markFor(capture("numeric", "split", 0, 1), List.of()))
-        .isInstanceOfSatisfying(
-            Mark.Refuse.class, refusal -> assertThat(refusal.reason()).contains("decimal_strings"));
-    assertThat(markFor(capture("numeric(9,2)", "split", 0, 1), List.of()))
-        .isInstanceOf(Mark.Start.class);
-    assertThat(markFor(capture("numeric", "t", 0), List.of())).isInstanceOf(Mark.Start.class);
-  }
-
-  private static Capture capture(String keyType, String table, Integer... shards) {
-    return Samples.capture(
-        Samples.placement("p", table, shards),
-        FORMER,
-        List.of(Samples.column("k", keyType)),
-        List.of(0));
-  }
-
   private static Mark markFor(String keyType) {
-    Capture capture = capture(keyType, "t", 0);
-    return markFor(capture, List.of(Samples.live(capture, 1)));
-  }
-
-  private static Mark markFor(Capture capture, List<LaneProgress> lanes) {
+    Capture capture =
+        Samples.capture(
+            Samples.placement("p", "t", 0),
+            FORMER,
+            List.of(Samples.column("k", keyType)),
+            List.of(0));
     Listing listing = new Listing(capture.name(), capture.shape().relation(), 1, 1, 0);
+    List<LaneProgress> lanes = List.of(Samples.live(capture, 1));
     RequiredAction need =
         RequiredAction.of(listing, lanes, CONFIG.settings(capture.name(), List.of(), lanes));
     PendingTable table = new PendingTable(listing, capture.placement(), lanes, need);

@@ -6,7 +6,6 @@ import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
 import java.util.List;

@@ -64,7 +64,8 @@ class PatientReconcilerTest {
     List<LaneProgress> lanes = world.lanes.get(table);
     world.lanes.put(
         table,
-        List.of(lanes.getFirst(), FakeWorld.with(lanes.getLast(), state, 0, alteredBy, checksKeys)));
+        List.of(
+            lanes.getFirst(), FakeWorld.with(lanes.getLast(), state, 0, alteredBy, checksKeys)));
   }
 
   private List<Mark.ForTable> settle() {

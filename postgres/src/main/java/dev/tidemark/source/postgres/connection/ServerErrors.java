@@ -22,8 +22,9 @@ public final class ServerErrors {
   }
 
   /**
-   * Whether the catalog, as of a change in the log, lacks or doubles something that decoding it needs. Most of
-   * these have only the state of an internal error, and the server never translates those.
+   * Whether the catalog, as of a change in the log, lacks or doubles something that decoding it
+   * needs. Most of these have only the state of an internal error, and the server never translates
+   * those.
    */
   public static boolean isMissingFromCatalog(SourceException error) {
     return state(error).equals("42704")
