@@ -1,22 +1,22 @@
-# A member of `pg_read_all_data` can forge marks (open)
+# A member of `pg_read_all_data` could forge marks (open without a superuser)
 
 **Found by** a review of the manual. Reproduced: such a role read the secret, signed a mark, and the relay delivered it.
 
-**Cause.** Any role may log a message, so only the secret tells Tidemark's from others. The triggers must sign with no node running, so it has to be in the database.
+**Cause.** Any role may log a message, so only the secret tells Tidemark's from others. The triggers must sign with no node running, and a promoted standby must know the key, so it lay in a relation.
 
-**Considered, and none built.**
+**Fix.** Signatures also depend on a pepper, which is a hash of the random bytes in `pg_control`. Only a function of the superuser's reads them. Their place is undocumented, so it was compared with
+`pg_controldata` on 14, 15, 17 and 18, and they are used only if the file's version and test number are as expected. The guard covers the pepper, so if it ever changes, the log is passed over and no signed DDL is ignored.
+Signatures with no pepper count only for transactions from before this release's first relay.
+
+**Cost.** Each message and each look at the guard reads 288 bytes of a file. If the administrator stops being a superuser, or becomes one, every table gets a gap and a repair.
+
+**Still open** where the administrator is no superuser, as on managed services, and on versions after 18. `check` names each such role there. These were considered:
 - No relation, catalog or large object is closed to that role, except by row-level security. That needs a table. An unlogged one loses the secret at a crash. A logged one is in others'
   publications `FOR ALL TABLES`, which halted subscribers in 0.3.0. Either makes that role's `pg_dump` fail.
-- A row written to a published table would prove the right to write, and has the same trouble with publications.
+- A row written in the same transaction would prove the right to write. But `pgoutput` sends rows only of tables that such publications take in as well.
+  A proof in an unlogged table, for the relay to look up, is gone after a crash, when the relay must still judge its backlog.
 - A key that only nodes hold would protect marks, but a forged announcement of DDL would still truncate a table.
-- Revoking `pg_logical_emit_message` from `PUBLIC` closes it, but stops applications that use that function, and needs a superuser. Version 17 also changed the function's arguments, so
-  we expect `pg_upgrade` to fail on the old grant. That is for the administrator to choose.
+- Revoking `pg_logical_emit_message` from `PUBLIC` needs a superuser too, and stops applications that use that function.
+- A part of the secret as the position of a replication origin was tried on 17. A standby with no free place for it stopped with a `FATAL` at that record.
 
-**Tried by hand on PostgreSQL 17.** Two places are in no relation, reach standbys and outlast a crash. The reader was refused both.
-- A part of the secret as the position of a replication origin. A standby with no free place for it, as with `max_replication_slots = 0`, stopped with a `FATAL` at that record. Tidemark cannot check standbys that it does not know of.
-- The random bytes in `pg_control`. Their offset is undocumented and differs between versions, and a wrong one would give a secret that changes, so that signed DDL is ignored.
-  Reading them needs a superuser's set-up, so managed services would stay open. It was not built, and is what is left to try.
-
-**Changed.** `check` names each such role.
-
-**Test.** `SourceHazardsIT.aRoleThatMayOnlyReadCannotForgeAMark`, expected to fail.
+**Test.** `SourceHazardsIT.aRoleThatMayOnlyReadCannotForgeAMark`, `norAfterTheRelayHasStartedAgain` and `aLogThatWasSignedWithAnotherPepperIsPassedOver`. `norWhereTheAdministratorIsNoSuperuser` is expected to fail.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.KnownIssue;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
 import dev.tidemark.source.LogRecorder.Marked;
 import dev.tidemark.source.LogTail;
 import dev.tidemark.source.postgres.connection.Names;
@@ -97,6 +99,52 @@ class KeptRequestsIT {
     addEventTrigger("INSERT INTO ddl_log VALUES (tg_tag)");
 
     assertThatCode(() -> database.source().tail("relay").close()).doesNotThrowAnyException();
+  }
+
+  @Test
+  void norOneThatMustAcceptANewGuard() {
+    addEventTrigger("RAISE 'no'");
+    long start = 0;
+    for (int round = 0; round < 2; round++) {
+      database.execute(
+          names.sql("ALTER EVENT TRIGGER @name@_end DISABLE"),
+          names.sql("ALTER EVENT TRIGGER @name@_end ENABLE ALWAYS"));
+      if (round > 0) {
+        assertThatCode(database::events).hasMessageContaining("tampered");
+      }
+      database.disconnect();
+      assertThat(database.log().tail().start()).isGreaterThan(start);
+      start = database.log().tail().start();
+      database.events();
+    }
+    database.disconnect();
+
+    assertThat(database.log().tail().start()).isEqualTo(start);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RAISE 'no ddl_log'", "INSERT INTO ddl_log VALUES (tg_tag)"})
+  void aTableThatItKeepsOutOfThePublicationFailsWithTheCause(String action) {
+    database.execute("CREATE TABLE t AS SELECT 1 AS n", "ALTER TABLE t REPLICA IDENTITY FULL");
+    database.session().release(List.of(new TableName("public", "t")));
+    addEventTrigger(action);
+
+    assertThat(database.describe("t").toString()).contains("Refused", "ddl_log");
+
+    allowDdl();
+    assertThat(database.describe("t")).isInstanceOf(Description.Usable.class);
+  }
+
+  @Test
+  @KnownIssue("another's event trigger that fails keeps an excluded table in the publication")
+  void anExcludedTableLeavesThePublicationAllTheSame() {
+    database.execute("CREATE TABLE t (n int)");
+    database.capture("t");
+    addEventTrigger("INSERT INTO ddl_log VALUES (tg_tag)");
+
+    database.session().release(List.of(new TableName("public", "t")));
+
+    assertThat(database.query(names.sql("SELECT @name@.published('t'::regclass)"))).isNull();
   }
 
   @Test

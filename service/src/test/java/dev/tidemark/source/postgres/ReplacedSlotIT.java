@@ -53,7 +53,7 @@ class ReplacedSlotIT {
   }
 
   private void replaceTheSlot() {
-    database.execute(names.sql("SELECT @name@.accept_guard('another')"));
+    database.execute(names.sql("SELECT @name@.accept_guard('1')"));
     database.source().tail("relay").close();
   }
 

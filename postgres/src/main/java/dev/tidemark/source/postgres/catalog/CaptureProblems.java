@@ -203,6 +203,12 @@ public final class CaptureProblems {
         "Tidemark adds it as soon as no DDL or VACUUM holds a lock on it");
   }
 
+  public static Problem publishingFailed(TableName name, String error) {
+    return problem(
+        "%s could not be added to Tidemark's publication (%s)".formatted(name, error),
+        "if an event trigger of yours says that, give its function a search_path, or have it let Tidemark's role pass");
+  }
+
   public static Problem badText(TableName name) {
     return problem(
         name + " holds text that cannot be converted to UTF-8",

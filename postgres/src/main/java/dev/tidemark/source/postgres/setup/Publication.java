@@ -50,7 +50,7 @@ public record Publication(Database database, Installation installation, SourceOp
         """
         SELECT definition, %s, row_security_active(c.oid), %s AS owners, %s AS withheld,
           CASE WHEN NOT (definition ->> 'published')::boolean THEN @name@.clash(c.oid) END AS clash,
-          %s AS subscribed
+          %s AS subscribed, nullif(current_setting('@name@.refusal_' || c.oid, true), '') AS refusal
         FROM unnest(?::bigint[]) WITH ORDINALITY wanted (oid, place)
         JOIN pg_class c ON c.oid = wanted.oid::oid, @name@.describe(c.oid) definition
         WHERE definition IS NOT NULL ORDER BY place
@@ -79,7 +79,11 @@ public record Publication(Database database, Installation installation, SourceOp
         CaptureProblems.forRole(
             table.name(), installation.role(), row.getBoolean(2), row.getBoolean(3));
     List<String> withheld = table.capturedAmong(Inventory.texts(row, "withheld"), options);
+    Optional<Problem> refusal =
+        Optional.ofNullable(row.getString("refusal"))
+            .map(error -> CaptureProblems.publishingFailed(table.name(), error));
     return Inventory.outsider(table.name(), row)
+        .or(() -> refusal)
         .filter(_ -> !table.published())
         .or(() -> forRole)
         .or(() -> CaptureProblems.withheld(table.name(), installation.role(), withheld))

@@ -56,6 +56,8 @@ SET lock_timeout = '250ms' AS $$
 DECLARE
   qualified text := relation::regclass::text;
 BEGIN
+  PERFORM set_config('@name@.refusal_' || relation, '', false)
+  WHERE current_setting('@name@.refusal_' || relation, true) <> '';
   IF patient THEN
     PERFORM set_config('deadlock_timeout', '50ms', true)
     FROM pg_roles WHERE rolname = current_user AND rolsuper;
@@ -77,8 +79,15 @@ BEGIN
   END IF;
   IF wanted AND @name@.publishable(relation) THEN
     -- A copy may have been started just after the table left. It must hear that changes are missing.
-    PERFORM @name@.announce(ARRAY[relation], 'DEFINITION');
-    EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified);
+    BEGIN
+      PERFORM @name@.announce(ARRAY[relation], 'DEFINITION');
+      EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified);
+    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+      RAISE;
+    WHEN OTHERS THEN
+      -- Such as that of another's event trigger. The caller fails this table alone with it.
+      PERFORM set_config('@name@.refusal_' || relation, SQLERRM, false);
+    END;
   END IF;
   RETURN true;
 EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_table OR invalid_schema_name

@@ -72,14 +72,49 @@ CREATE OR REPLACE FUNCTION @name@.has_secret() RETURNS boolean LANGUAGE sql STAB
   SELECT EXISTS (SELECT FROM pg_class
                  WHERE oid = to_regclass('@name@.tidemark_state') AND relispopulated) $$;
 
+-- The accepted guard, if it could not be written to its comment; otherwise zero.
+CREATE SEQUENCE IF NOT EXISTS @name@.spare_guard MINVALUE 0;
+
 DO $$
 BEGIN
   IF NOT @name@.has_secret() THEN
     REFRESH MATERIALIZED VIEW @name@.tidemark_state;
     -- What was signed with a secret that is lost can no longer be read.
     COMMENT ON MATERIALIZED VIEW @name@.tidemark_state IS NULL;
+    PERFORM setval('@name@.spare_guard', 0);
   END IF;
 END $$;
+
+-- A member of pg_read_all_data can read every relation, and so the secret. Signatures therefore also
+-- depend on the random bytes that initdb puts in pg_control, which standbys and base backups share.
+-- Empty without a superuser's rights, or unless the file has a known version and its test number is
+-- in the known place. guard() covers it, so a log that was signed with another is passed over.
+CREATE OR REPLACE FUNCTION @name@.pepper() RETURNS bytea
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  control bytea;
+BEGIN
+  IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+    control := pg_read_binary_file('global/pg_control', 0, 288);
+  END IF;
+  -- The versions 1300, 1700 and 1800, and the double 1234567, with their low bytes first.
+  -- A failed login is given a hash of its name and those bytes, so here the name comes last.
+  IF encode(substr(control, 9, 4), 'hex') IN ('14050000', 'a4060000', '08070000')
+     AND encode(substr(control, 209, 8), 'hex') = '0000000087d63241' THEN
+    RETURN sha256(substr(control, 258, 31) || convert_to('@name@', 'UTF8'));
+  END IF;
+  RETURN '';
+END $$;
+
+-- Releases up to 0.4.0 signed with no pepper. That holds below the transaction id which this gives,
+-- and which the first relay notes. A restored dump may bring one that lies in the future.
+CREATE SEQUENCE IF NOT EXISTS @name@.plain_until MINVALUE 0;
+CREATE OR REPLACE FUNCTION @name@.end_plain_signatures() RETURNS bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT CASE WHEN last_value BETWEEN 1 AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint
+              THEN last_value ELSE setval('@name@.plain_until',
+                least(nullif(last_value, 0), pg_current_xact_id()::text::bigint)) END
+  FROM @name@.plain_until $$;
 
 -- Any user may log a message. The signature covers the transaction id, so none can be replayed.
 CREATE OR REPLACE FUNCTION @name@.emit(kind text, payload bytea) RETURNS pg_lsn
@@ -88,7 +123,7 @@ DECLARE
   body bytea := '\x01'::bytea || convert_to(kind, 'UTF8') || payload;
 BEGIN
   RETURN pg_logical_emit_message(true, '@name@',
-    sha256((SELECT secret FROM @name@.tidemark_state)
+    sha256((SELECT secret FROM @name@.tidemark_state) || @name@.pepper()
            || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body);
 END $$;
 
@@ -100,11 +135,13 @@ BEGIN
   RETURN ARRAY(SELECT oid::bigint FROM pg_publication WHERE pubname = ANY ('{@publications@}'));
 END $$;
 
--- Changes whenever an event trigger or a publication is touched; null while one is out of order.
+-- A positive number that changes whenever an event trigger or a publication is touched; null while
+-- one is out of order.
 CREATE OR REPLACE FUNCTION @name@.guard() RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN (SELECT string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid) FROM (
+  RETURN (SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid)
+                   || encode(sha256(@name@.pepper()), 'hex'), 0) & x'7fffffffffffffff'::bigint | 1 FROM (
     SELECT oid, xmin FROM pg_event_trigger
     WHERE evtfoid = to_regproc('@name@.on_ddl') AND evtenabled = 'A'
     UNION ALL
@@ -118,19 +155,27 @@ END $$;
 
 -- What guard() gave when the slot was made. It is no secret, so a comment can hold it.
 CREATE OR REPLACE FUNCTION @name@.accepted_guard() RETURNS text
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN coalesce((SELECT description FROM pg_description WHERE classoid = 'pg_class'::regclass
+  RETURN coalesce(nullif(pg_sequence_last_value(to_regclass('@name@.spare_guard')), 0)::text,
+                  (SELECT description FROM pg_description WHERE classoid = 'pg_class'::regclass
                    AND objoid = to_regclass('@name@.tidemark_state') AND objsubid = 0), '');
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.accept_guard(seen text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  -- DDL fires the event triggers of others, which may fail.
   IF seen IS DISTINCT FROM @name@.accepted_guard() THEN
     EXECUTE format('COMMENT ON MATERIALIZED VIEW @name@.tidemark_state IS %L', seen);
+    PERFORM setval('@name@.spare_guard', 0);
   END IF;
+EXCEPTION WHEN OTHERS THEN
+  -- DDL fires the event triggers of others, which may fail. A sequence takes no DDL, but others see
+  -- it before the commit, so it serves only a relay, whose slot is gone by now.
+  IF seen IS NULL OR current_setting('@name@.guarded', true) = 'yes' THEN
+    RAISE;
+  END IF;
+  PERFORM setval('@name@.spare_guard', seen::bigint);
 END $$;
 
 -- A new relay makes the server decode again from such a point. It logs one itself every 15 s.
