@@ -28,6 +28,7 @@ public final class Sequencer {
   private long boot;
   private Cursor cursor;
   private @Nullable LastTransaction last;
+  private boolean lossIsAnswered;
 
   public Sequencer(int epoch, long boot, Cursor cursor, @Nullable LastTransaction last) {
     this.last = last;
@@ -52,6 +53,14 @@ public final class Sequencer {
   /** Of the entries up to the cursor; null if none has come since the start or a gap. */
   public @Nullable LastTransaction last() {
     return last;
+  }
+
+  /**
+   * The listener goes on from a loss, beyond all that earlier owners can have emitted. Nobody has
+   * emitted anything above the cursor since, so from now on a missing batch is only a gap.
+   */
+  public void noteLossAnswered() {
+    lossIsAnswered = true;
   }
 
   public void accept(Batch batch, Listener listener) {
@@ -140,7 +149,7 @@ public final class Sequencer {
     boolean lost = lacksBatches(lineage);
     long resumePos = Math.max(batch.from().pos(), restarts || lost ? lineage.openedPos() : 0);
     boolean forgotten = Cursor.after(batch.floor()).compareTo(cursor) > 0;
-    if (lost && epoch != 0 && (restarts || forgotten)) {
+    if (lost && epoch != 0 && (restarts || (forgotten && !lossIsAnswered))) {
       listener.journalLost(epoch);
     }
     if (restarts) {

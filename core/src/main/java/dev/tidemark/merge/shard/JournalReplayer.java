@@ -314,6 +314,7 @@ final class JournalReplayer implements AutoCloseable {
       merger.restart(from.epoch(), furthest.pos());
     }
     sequencer = new Sequencer(from.epoch(), from.boot(), furthest, null);
+    sequencer.noteLossAnswered();
     merger.journalLost(sequencer.epoch());
     merger.recall(log::lastReport);
     merger.setOutput(log.output(), false);

@@ -56,6 +56,32 @@ class OtherHistoryTest {
     assertThat(table.values()).containsExactly("truncate");
   }
 
+  /** The merger goes on from a former relay's late batch, and the rest of the loss lies above it. */
+  @Test
+  void oneLossOfTheJournalCostsOneTruncate() {
+    table.goLive();
+    table.loseABatch();
+    shard.settle();
+    long latePos = shard.cursor.pos();
+    relayFrom(500, 1, 500);
+    passTheRelaysStart();
+
+    assertThat(table.values()).containsExactly("truncate");
+    assertThat(shard.gaps).anyMatch(gap -> gap.from() <= latePos && gap.to() >= 500);
+  }
+
+  @Test
+  void butALaterOwnerCannotKnowThatKafkaWasNotRestored() {
+    table.goLive();
+    table.loseABatch();
+    shard.settle();
+    shard.takeOver();
+    relayFrom(500, 1, 500);
+    passTheRelaysStart();
+
+    assertThat(table.values()).containsExactly("truncate", "truncate");
+  }
+
   @Test
   void aSlotThatWasMadeBeyondTheJournalIsOnlyAGap() {
     table.goLive();
