@@ -66,7 +66,7 @@ public final class Sequencer {
   public void accept(Batch batch, Listener listener) {
     Batch.Lineage lineage = batch.lineage();
     if (lineage.epoch() > epoch && Epochs.shareHistory(lineage.epoch(), epoch)) {
-      renew(lineage.epoch(), listener);
+      renew(lineage, listener);
     }
     boolean restarted = boot != UNKNOWN_BOOT && lineage.boot() != boot;
     // A relay that found the journal empty has compared nothing, and the next will trust its
@@ -129,13 +129,17 @@ public final class Sequencer {
     return last != null && theirs != null && last.agreesWith(theirs, comparedPos);
   }
 
-  private void renew(int newEpoch, Listener listener) {
+  private void renew(Batch.Lineage lineage, Listener listener) {
+    // The loss comes first, as what follows from the new epoch was not emitted the first time.
+    if (lacksBatches(lineage) && epoch != 0 && !lossIsAnswered) {
+      listener.journalLost(epoch);
+    }
     if (!cursor.betweenTransactions()) {
       listener.gap(cursor.pos() - 1, cursor.pos());
       cursor = Cursor.after(cursor.pos());
     }
-    listener.renew(newEpoch, cursor.pos());
-    epoch = newEpoch;
+    listener.renew(lineage.epoch(), cursor.pos());
+    epoch = lineage.epoch();
   }
 
   /**

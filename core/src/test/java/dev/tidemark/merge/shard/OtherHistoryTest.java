@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.Cursor;
+import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.ShardProgress;
@@ -56,7 +57,20 @@ class OtherHistoryTest {
     assertThat(table.values()).containsExactly("truncate");
   }
 
-  /** The merger goes on from a former relay's late batch, and the rest of the loss lies above it. */
+  @Test
+  void norIfTheCatalogWasLostToo() {
+    table.goLive();
+    shard.insertWithoutCommit("held");
+    shard.lineage = new Batch.Lineage(Epochs.renewed(1), 1, 0, 0, 0, 0, 0, OPENED_POS, 500);
+    shard.cursor = Cursor.after(500);
+    passTheRelaysStart();
+
+    assertThat(table.values()).containsExactly("truncate");
+  }
+
+  /**
+   * The merger goes on from a former relay's late batch, and the rest of the loss lies above it.
+   */
   @Test
   void oneLossOfTheJournalCostsOneTruncate() {
     table.goLive();
