@@ -112,7 +112,10 @@ final class LaneRestarter {
     }
     lane.move(Transition.RESNAPSHOT);
     lane.approveNextStart();
-    resume(lane);
+    // The table may be gone, which only the coordinator's next mark tells.
+    if (fresh || !KeptRows.outlastAChange(lane)) {
+      resume(lane);
+    }
     if (fresh && lane.isKnown() && lane.canTruncate()) {
       truncate(lane);
     } else if (fresh && lane.isWritten()) {

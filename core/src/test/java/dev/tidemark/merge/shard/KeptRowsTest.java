@@ -124,6 +124,16 @@ class KeptRowsTest {
   }
 
   @Test
+  void aResnapshotOfATableWhoseDropWasLostKeepsTheRows() {
+    goLiveKeepingRows();
+    table.loseABatch();
+    shard.mark(new Mark.Resnapshot(PLACEMENT));
+    retireKeepingRows();
+
+    assertThat(table.values()).containsExactly("kept");
+  }
+
+  @Test
   void aRestoredTableIsStillEmptiedBeforeItsNewCopy() {
     goLiveKeepingRows();
     table.restore();
