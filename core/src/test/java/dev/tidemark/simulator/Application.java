@@ -88,10 +88,7 @@ final class Application {
         relation.visible.putAll(relation.logged);
         commitDdl(List.of(altered(relation, true)), name);
       }
-      case 3 -> {
-        database.relations.remove(relation);
-        commitDdl(List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), name);
-      }
+      case 3 -> drop(relation);
       case 4 -> swap(relation, spare);
       case 5 -> refuse(relation);
       case 6 -> {
@@ -117,7 +114,37 @@ final class Application {
         });
   }
 
+  /** Drops a table, perhaps under another name, and often makes a namesake a little later. */
+  void replace(TableName name) {
+    Relation relation = database.find(name).filter(this::lock).orElse(null);
+    if (relation == null || !world.stormy) {
+      return;
+    }
+    if (world.chance(0.3)) {
+      swap(relation, new TableName("public", "aside"));
+    }
+    drop(relation);
+    if (world.chance(0.7)) {
+      world.after(world.pick(List.of(0, 300, 2000)), () -> createInTheStorm(name));
+    }
+  }
+
+  private void createInTheStorm(TableName name) {
+    if (world.stormy) {
+      create(name);
+    }
+  }
+
+  private void drop(Relation relation) {
+    database.relations.remove(relation);
+    commitDdl(
+        List.of(log -> log.altered(relation.id, new Description.Dropped(), true)), relation.name);
+    database.droppedAt.put(relation.id, database.pos);
+    database.droppedAs.put(relation.id, relation.name);
+  }
+
   private void refuse(Relation relation) {
+    database.refused.add(relation.id);
     relation.usable = false;
     relation.published = false;
     commitDdl(List.of(altered(relation, false)), relation.name);
@@ -145,9 +172,11 @@ final class Application {
     if (!from.equals(to) && other.map(this::lock).orElse(true)) {
       List<Consumer<LogListener>> entries = new ArrayList<>();
       relation.name = to;
+      database.renamed.add(relation.id);
       entries.add(altered(relation, false));
       if (other.isPresent()) {
         other.get().name = from;
+        database.renamed.add(other.get().id);
         entries.add(altered(other.get(), false));
       }
       commitDdl(entries, from, to);

@@ -79,6 +79,17 @@ final class Database {
   long restoredMicros = -1;
   final Map<TableName, Long> alteredMicros = new HashMap<>();
   final Map<TableName, Long> truncatedMicros = new HashMap<>();
+
+  /** The relations that were ever renamed or refused, and where each of the dropped ones went. */
+  final Set<Long> renamed = new HashSet<>();
+
+  final Set<Long> refused = new HashSet<>();
+  final Map<Long, Long> droppedAt = new HashMap<>();
+  final Map<Long, TableName> droppedAs = new HashMap<>();
+
+  /** The last position at which each name had a table. */
+  final Map<TableName, Long> takenAt = new HashMap<>();
+
   boolean anyStarted;
   String identity = "first";
   long pos = 100;
@@ -143,6 +154,7 @@ final class Database {
     if (!anyStarted) {
       firstNames.add(name);
     }
+    find(name).ifPresent(_ -> takenAt.put(name, pos));
     Truth truth = find(name).map(r -> new Truth(r.counts(), r.shape().key())).orElse(Truth.ABSENT);
     histories.getLast().computeIfAbsent(name, _ -> new TreeMap<>()).put(pos, truth);
   }

@@ -41,6 +41,9 @@ final class Oracle {
     /** How often a truncate has broken the order of positions. Each restore excuses one. */
     int falls;
 
+    /** That of its shard at its last record. */
+    int history;
+
     /** Early's seq jumps along with the table's, but that shows only at its next record. */
     boolean earlyMayJump;
 
@@ -58,6 +61,7 @@ final class Oracle {
       records.forEach(copy::apply);
       copy.progress = progress;
       copy.falls = falls;
+      copy.history = history;
       copy.report = report;
       copy.steadyPos = steadyPos;
       copy.livePos = livePos;
@@ -96,6 +100,7 @@ final class Oracle {
 
   private final Map<LaneId, Long> earlySeqs = new HashMap<>();
   private final EventOracle events;
+  private final KeptRowsOracle kept;
 
   /** For each shard, the history of its last report. */
   private final Map<Integer, Integer> histories = new HashMap<>();
@@ -106,6 +111,7 @@ final class Oracle {
     this.world = world;
     this.database = database;
     events = new EventOracle(world, database);
+    kept = new KeptRowsOracle(world, database);
     excuses = new Excuses(database, canTruncate);
   }
 
@@ -148,12 +154,16 @@ final class Oracle {
         sent);
     int history = histories.getOrDefault(shard, 0);
     int present = database.histories.size() - 1;
+    LaneProgress last = counted.getOrDefault(sent.id(), mirror).progress;
+    // Kept rows get their truncate only at the next start.
+    int since = last != null && last.keepsOnDrop() ? mirror.history : history;
+    mirror.history = history;
     require(
         inOrder
             // The rest of a transaction that was committed in part has been given up after a loss.
             || (lost && row.pos() > mirror.pos)
             || (lost && fallsWithinALostTail(shard, sent, mirror))
-            || (truncate && history < present && ++mirror.falls <= present),
+            || (truncate && since < present && ++mirror.falls <= present),
         "pos or last is wrong after %d: %s",
         mirror.pos,
         sent);
@@ -165,6 +175,7 @@ final class Oracle {
         row.origin() != Change.Origin.REPAIR || excuses.allowsRepair(placement(sent, shard)),
         "a repair that no fault explains: %s",
         sent);
+    kept.committed(sent, last);
     mirror.earlyMayJump |= lost;
     if (jump) {
       world.count("seq jump");
@@ -248,12 +259,21 @@ final class Oracle {
             "a second copy that no fault explains: %s",
             lane);
       }
-      while (next(id) != null && next(id).row().seq() <= lane.seq()) {
-        mirror.apply(next(id));
+      kept.reported(earlier, lane);
+      count(id, lane.firstSeq() - 1);
+      if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
+          && !excuses.hasEverLost(report.shard())
+          && !mirror.counts.isEmpty()) {
+        kept.abandoned(earlier == null || earlier.settings() == null ? lane : earlier, lane);
+        mirror.counts.clear();
       }
+      count(id, lane.seq());
       long earlySeq = earlySeqs.getOrDefault(id, 0L);
+      boolean awaitsTruncate =
+          KeptRowsOracle.standsStill(lane) && excuses.hasEverLost(report.shard());
       require(
           lane.earlySeq() <= earlySeq
+              || awaitsTruncate
               || (lane.earlySeq() >= earlySeq + LOSS_SKIP && excuses.hasEverLost(report.shard())),
           "progress is ahead of early: %s",
           lane);
@@ -261,7 +281,9 @@ final class Oracle {
       boolean forgotten =
           excuses.hasLost(report.shard()) && lane.settings() == null && mirror.counts.isEmpty();
       require(
-          (lane.seq() >= mirror.seq && countsAll(id, report)) || forgotten,
+          (lane.seq() >= mirror.seq && countsAll(id, report))
+              || forgotten
+              || (awaitsTruncate && kept.mayLackRecords()),
           "progress has gone back: %s",
           lane);
       world.count("state " + lane.state());
@@ -322,6 +344,12 @@ final class Oracle {
     return () -> steps.forEach(Runnable::run);
   }
 
+  private void count(LaneId id, long throughSeq) {
+    while (next(id) != null && next(id).row().seq() <= throughSeq) {
+      counted.get(id).apply(next(id));
+    }
+  }
+
   /** The lane's first record that no report has counted, if there is one. */
   private Sent next(LaneId id) {
     List<Sent> all = mirror(id).records;
@@ -380,7 +408,7 @@ final class Oracle {
   }
 
   @SuppressWarnings("AnnotateFormatMethod")
-  private static void require(boolean holds, String format, Object... values) {
+  static void require(boolean holds, String format, Object... values) {
     if (!holds) {
       throw new AssertionError(format.formatted(values));
     }

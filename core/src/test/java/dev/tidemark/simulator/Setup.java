@@ -15,9 +15,10 @@ record Setup(
     long chunkBytes,
     long mergerBudgetBytes,
     int splitBytes,
-    boolean canTruncate) {
+    boolean canTruncate,
+    boolean keepsOnDrop) {
 
-  static Setup draw(World world) {
+  static Setup draw(World world, boolean keepsOnDrop) {
     int shards = 1 + world.random.nextInt(3);
     boolean debezium = world.chance(0.2);
     StringBuilder toml =
@@ -44,6 +45,9 @@ record Setup(
         toml.append("[tables.\"%s\"]\npartitions = %d\n".formatted(names.getLast(), shards));
       }
     }
+    if (keepsOnDrop) {
+      toml.append("[tables.\"public.*\"]\non_drop = \"keep\"\n");
+    }
     world.failureRate = world.pick(List.of(0.0, 0.0, 0.001, 0.005));
     world.stallRate = world.pick(List.of(0.0, 0.002, 0.01));
     return new Setup(
@@ -55,6 +59,7 @@ record Setup(
         manyTiny ? 3000 : largeKeyed ? 60 : world.pick(List.of(60L, 200L, 1000L)),
         world.pick(List.of(600L, 1L << 20, 1L << 20, 1L << 20)),
         world.pick(List.of(40, 1 << 20)),
-        !debezium);
+        !debezium,
+        keepsOnDrop);
   }
 }

@@ -36,7 +36,7 @@ public final class Simulation {
   private Simulation(long seed, Path spills) {
     this.spills = spills;
     world = new World(seed);
-    setup = Setup.draw(world);
+    setup = Setup.draw(world, seed % 4 == 3);
     database = new Database(world);
     broker =
         new Broker(
@@ -98,6 +98,9 @@ public final class Simulation {
       } else {
         world.after(2000 + world.random.nextInt(1000), () -> application.create(name));
       }
+      if (setup.keepsOnDrop()) {
+        world.after(1000 + world.random.nextInt(5000), () -> application.replace(name));
+      }
     }
     application.write(world.pick(List.of(10, 40, 200)), world.pick(List.of(0.0, 0.03, 0.2)));
     while (nodes.size() < setup.nodes()) {
@@ -139,8 +142,9 @@ public final class Simulation {
                   && lanes.size() == placement.get().lanes()
                   && lanes.stream().allMatch(lane -> lane.state() == TableState.LIVE)
               : lanes.stream()
-                  .allMatch(
-                      lane -> lane.state() == TableState.RETIRED && lane.digest().rows() == 0);
+                  .allMatch(lane ->
+                      lane.state() == TableState.RETIRED
+                          && (lane.digest().rows() == 0 || setup.keepsOnDrop()));
       if (!settled) {
         return false;
       }
