@@ -54,6 +54,7 @@ public final class PostgresTail implements LogTail {
   private final ReadPause pause = new ReadPause();
   private final LogDecoder decoder;
   private final Silence silence;
+  private final ShutdownWatch shutdownWatch;
   private final LastingErrors lastingErrors;
   private final Thread pinger;
   private volatile long received;
@@ -71,6 +72,7 @@ public final class PostgresTail implements LogTail {
     this.connect = connect;
     this.lastingErrors = lastingErrors;
     silence = new Silence(database, connect);
+    shutdownWatch = new ShutdownWatch(database);
     names = installation.names();
     identity = database.identity();
     String guard = installation.ensure(database);
@@ -113,6 +115,7 @@ public final class PostgresTail implements LogTail {
     }
     decoder = new LogDecoder(wire, text, messages, relations, recentTxid);
     pinger = Thread.ofPlatform().daemon().name("postgres-ping").start(this::ping);
+    shutdownWatch.start();
   }
 
   @Override
@@ -200,6 +203,7 @@ public final class PostgresTail implements LogTail {
   @Override
   public void close() {
     pinger.interrupt();
+    shutdownWatch.close();
     database.close();
     decoder.close();
   }
@@ -243,7 +247,9 @@ public final class PostgresTail implements LogTail {
   private boolean receive(LogListener listener) {
     if (wire.readByte() == 'w') {
       wire.skip(2 * Long.BYTES);
-      pause.sent(wire.readLong() + LogDecoder.EPOCH_MICROS, decoder.commitMicros());
+      long sentMicros = wire.readLong() + LogDecoder.EPOCH_MICROS;
+      pause.sent(sentMicros, decoder.commitMicros());
+      shutdownWatch.sent(sentMicros, decoder.commitMicros());
       return decoder.decode(listener);
     }
     received = wire.readLong();
