@@ -119,6 +119,26 @@ class OtherPublicationsIT {
     assertThat(capture("people")).isInstanceOf(Description.Usable.class);
   }
 
+  @ParameterizedTest
+  @MethodSource("clashes")
+  void theClashIsRefusedIfTheTriggersMayNotAlterTheTable(String clash) {
+    administrator.setUp();
+    capture("people");
+    String owner = "admin_" + database.name;
+    database.execute(
+        "CREATE ROLE " + owner,
+        "GRANT pg_read_all_data, pg_write_all_data TO " + owner,
+        Names.of(database.name).sql("ALTER FUNCTION @name@.on_clash() OWNER TO " + owner),
+        Names.of(database.name).sql("GRANT ALL ON ALL FUNCTIONS IN SCHEMA @name@ TO " + owner));
+
+    assertThatThrownBy(() -> administrator.run(clash))
+        .hasMessageContaining("theirs would make updates of public.people fail");
+
+    write();
+    administrator.run("ALTER TABLE people REPLICA IDENTITY DEFAULT; " + clash);
+    write();
+  }
+
   @Test
   @KnownIssue("a table that gives way to a new publication is locked until that commits")
   void writersGoOnWhileAClashIsUncommitted() throws SQLException {

@@ -17,7 +17,8 @@ class ShutdownIT {
       database.execute("CREATE TABLE t (id int, filler text)");
       Shape shape = database.capture("t");
       // The tail is open and nobody polls it, as while Kafka is down. No socket holds this much.
-      database.execute("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 50000) n");
+      database.execute(
+          "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 50000) n");
 
       assertThat(CompletableFuture.runAsync(server::stop)).succeedsWithin(Duration.ofSeconds(30));
 

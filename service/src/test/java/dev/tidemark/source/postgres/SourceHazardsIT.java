@@ -14,6 +14,11 @@ import dev.tidemark.source.LogRecorder.Marked;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +29,7 @@ class SourceHazardsIT {
   @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
   private final Names names = Names.of(database.name);
 
-  /** That is what {@code pg_dump --exclude-table} leaves, by the manual's advice. */
+  /** As after a dump that leaves out all of them. */
   @Test
   void aDatabaseThatWasRestoredWithoutTidemarksTablesWorksAndCanBeSetUpAgain() {
     database.execute(
@@ -167,6 +172,37 @@ class SourceHazardsIT {
         .execute("BEGIN", names.sql("REFRESH MATERIALIZED VIEW @name@.tidemark_state"));
 
     assertThatCode(() -> database.execute("ALTER TABLE t ADD c int")).doesNotThrowAnyException();
+  }
+
+  /** A restore ends by refreshing the views. The publication is as an earlier version has it. */
+  @Test
+  void updatesWorkAfterAMoveTo18ByTheManualsDump() throws IOException {
+    assumeTrue(SERVER.majorVersion() >= 18);
+    database.execute("CREATE TABLE t (id int, twice int GENERATED ALWAYS AS (2 * id) STORED)");
+    database.capture("t");
+    database.disconnect();
+    database.execute(
+        "SET event_triggers = off",
+        names.sql("ALTER PUBLICATION @name@ SET (publish_generated_columns = none)"));
+    Matcher advice =
+        Pattern.compile("--exclude-table='tidemark_\\*\\.(.*?)'")
+            .matcher(Files.readString(Path.of("../docs/postgresql.md")));
+    assertThat(advice.find()).isTrue();
+
+    String dumped =
+        database.query(
+            names
+                .sql(
+                    """
+                    SELECT string_agg(relname, ',') FROM pg_class WHERE relname !~ '^%s$'
+                      AND relnamespace = '@name@'::regnamespace AND relkind IN ('r', 'S', 'm')
+                    """)
+                .formatted(advice.group(1).replace("*", ".*")));
+
+    assertThat(dumped).isEqualTo("tidemark_upgrade");
+    database.execute(
+        "SET event_triggers = off", names.sql("REFRESH MATERIALIZED VIEW @name@." + dumped));
+    assertThatCode(() -> database.execute("UPDATE t SET id = 1")).doesNotThrowAnyException();
   }
 
   /** The bundled server has no pg_upgrade, so this makes the publication as that restores it. */

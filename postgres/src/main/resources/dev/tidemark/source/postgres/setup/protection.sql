@@ -37,7 +37,9 @@ END $$;
 -- Takes REPLICA IDENTITY FULL back from each table that another publication now clashes with, and
 -- gives it a key as its identity. The application's writes matter more than the table's capture.
 -- A table with no key is left: PostgreSQL refuses its updates under any identity.
-CREATE OR REPLACE FUNCTION @name@.give_way(relations oid[]) RETURNS void
+-- If this role may not alter a captured table, a command that concerns the clashing publication,
+-- which is then among the blamed ones, is refused instead.
+CREATE OR REPLACE FUNCTION @name@.give_way(relations oid[], blamed name[]) RETURNS void
 LANGUAGE plpgsql STABLE SET lock_timeout = '500ms'
 SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
@@ -45,11 +47,11 @@ DECLARE
   relation regclass;
   publication text;
   identity text;
+  alterable boolean;
 BEGIN
-  FOR relation, publication IN
-    SELECT oid, @clash@ ->> 'publication' FROM pg_class c
+  FOR relation, publication, alterable IN
+    SELECT oid, @clash@ ->> 'publication', pg_has_role(relowner, 'USAGE') FROM pg_class c
     WHERE oid = ANY (relations) AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'f'
-      AND pg_has_role(relowner, 'USAGE')
   LOOP
     CONTINUE WHEN publication IS NULL OR @name@.published(relation) IS NULL
       AND has_any_column_privilege(reader, relation, 'SELECT') IS NOT TRUE;
@@ -68,6 +70,14 @@ BEGIN
           SELECT attname FROM pg_attribute WHERE attrelid = prrelid AND attnum = ANY (prattrs))),
       indisprimary DESC, indexrelid LIMIT 1;
     CONTINUE WHEN NOT FOUND;
+    IF NOT alterable THEN
+      CONTINUE WHEN publication <> ALL (blamed) OR @name@.published(relation) IS NULL;
+      RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+        'the publication %s would make updates of %s fail, and Tidemark may not take REPLICA IDENTITY FULL back from it',
+        publication, relation),
+        HINT = format('First run ALTER TABLE %s REPLICA IDENTITY %s. Tidemark then no longer captures it.',
+          relation, identity);
+    END IF;
     PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity));
     -- The event triggers do this too, but may be off.
     PERFORM @name@.unpublish(relation);
@@ -100,7 +110,7 @@ END $$;
 -- For clashes that no DDL has brought: those from an upgrade of PostgreSQL, or from before 0.4.0.
 CREATE OR REPLACE FUNCTION @name@.protect_writes() RETURNS void
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-AS $$ SELECT @name@.give_way(array_agg(relation))
+AS $$ SELECT @name@.give_way(array_agg(relation), '{}')
       FROM @name@.exposed(ARRAY(SELECT oid FROM pg_class WHERE relreplident = 'f')) relation
       HAVING count(*) > 0 $$;
 
@@ -108,19 +118,32 @@ AS $$ SELECT @name@.give_way(array_agg(relation))
 CREATE OR REPLACE FUNCTION @name@.settle_clashes() RETURNS void LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET jit = off SET enable_seqscan = off
 SET enable_hashjoin = off SET enable_mergejoin = off SET enable_bitmapscan = off AS $$
+DECLARE
+  relations oid[];
+  blamed name[];
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> ALL ('{@publications@}')) THEN
     RETURN;
   END IF;
   IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands()
              WHERE object_type IN ('publication', 'publication namespace')) THEN
-    PERFORM @name@.protect_writes();
+    relations := ARRAY(SELECT oid FROM pg_class WHERE relreplident = 'f');
   ELSE
-    PERFORM @name@.give_way(array_agg(relation)) FROM @name@.exposed(ARRAY(
+    relations := ARRAY(
       SELECT coalesce(prrelid, objid) FROM pg_event_trigger_ddl_commands()
       LEFT JOIN pg_publication_rel r ON object_type = 'publication relation' AND r.oid = objid
-      WHERE classid = 'pg_class'::regclass OR prrelid IS NOT NULL)) relation
-    HAVING count(*) > 0;
+      WHERE classid = 'pg_class'::regclass OR prrelid IS NOT NULL);
+  END IF;
+  relations := ARRAY(SELECT @name@.exposed(relations));
+  IF relations <> '{}' THEN
+    blamed := ARRAY(
+      SELECT pubname FROM pg_publication WHERE EXISTS (
+        SELECT FROM pg_event_trigger_ddl_commands() WHERE CASE
+          WHEN object_type = 'publication' THEN objid = pg_publication.oid
+          WHEN object_type LIKE 'publication %' THEN
+            (pg_identify_object_as_address(classid, objid, 0)).object_args[1] = pubname
+          ELSE true END));
+    PERFORM @name@.give_way(relations, blamed);
   END IF;
 END $$;
 

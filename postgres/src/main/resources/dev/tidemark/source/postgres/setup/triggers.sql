@@ -182,5 +182,5 @@ DROP FUNCTION IF EXISTS @name@.spread(oid, oid, boolean), @name@.spread(oid[], o
   @name@.spread(text, oid[], oid[], boolean[]), @name@.affected(text, oid[], oid[], boolean[]),
   @name@.note(text, int, text), @name@.touched(oid, boolean), @name@.dependants(oid, oid[]),
   @name@.locked_tables(), @name@.announce_alike(oid[], text), @name@.grant_like(regclass, oid),
-  @name@.subtransaction();
+  @name@.subtransaction(), @name@.give_way(oid[]);
 DROP TABLE IF EXISTS @name@.tidemark_scratch;
