@@ -68,6 +68,10 @@ class LostChunkTest {
   @Test
   void aCommittedChunkIsNotNeededAgain() {
     beginRead();
+    // The state has just been saved, so the next save is not due yet.
+    table.heartbeat();
+    shard.step();
+    shard.step();
     table.offer(stage("a"), false);
     shard.hurry();
     shard.loseStaging();
