@@ -10,11 +10,8 @@
 
 **Turned down.** Comparing only the ends: aborted records can fill the partition up again. Saving the offsets of the commit before: it is free, but misses the last commit, which is the likeliest to be lost.
 
-**Left.** An idle table's loss shows only at its next write or takeover. A loss in `early`, or in a dropped table's topic, is only logged or not seen. Plain batches are seen before their answer can show the hole.
+**Left.** An idle table's loss shows only at its next write or takeover. Holes in `early` and in dropped tables' topics have [a file of their own](holes-in-early-and-dropped-topics.md). Plain batches are seen before their answer can show the hole.
 
 **Cost.** A commit with output takes one more replicated write. A takeover reads the last aborted transaction. The checkpoint's format is that of 0.4.0, with an empty list of producers.
 
 **Test.** `PartitionGoesBackIT`, and the simulator's fault `OUTPUT_GOES_BACK` with two planted shortcuts.
-
-**Still open.** The losses in `early` and in a dropped table's topic each have a test in `PartitionGoesBackIT` that is expected to fail. No fix was tried. The first needs a gap with no new copy,
-and the second an offset in the table's tombstone.

@@ -2,14 +2,14 @@
 
 **Found by** a reading of the journal and the manual.
 
-**Seen.** A deleted topic that a consumer brought back had the broker's single replica for up to five seconds.
+**Seen.** A deleted topic that a consumer brought back had the broker's single replica, or its retention and `min.insync.replicas`, for up to five seconds.
 
 **Cause.** Only the coordinator looked, on a timer.
 
-**Fix.** An owner that writes a partition's first record looks at its replicas, and mends the topic before it commits.
+**Fix.** An owner that writes a partition's first record looks at its replicas and its id. Unless that is the id of the topic that was last made or mended, it mends the topic before it commits.
 
-**Cost.** One request for each new topic. Without the right to alter the cluster the table fails, as before. Plain batches, and a topic that has enough replicas but other settings, still wait for the coordinator.
+**Wrong guess.** The first fix looked only at the replicas, so a topic with three kept the broker's settings.
+
+**Cost.** One request for each new topic, and a look at the catalog. Without the right to alter the cluster the table fails, as before. Plain batches still wait for the coordinator, and so does a topic whose first writer died before it had looked.
 
 **Test.** `RemadeTopicIT`.
-
-**Still open.** `RemadeTopicIT.norToOneWithTheBrokersSettings` is expected to fail. The owner could ask for the settings too, at one more request for each new topic. That was not tried.
