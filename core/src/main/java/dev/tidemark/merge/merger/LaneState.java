@@ -212,6 +212,7 @@ final class LaneState {
     if (onTime && generation == 0) {
       following.begin();
     }
+    shard.followingChanged |= !following.isActive();
     following.resume(shard.pos());
     // A table that is to stop at a rewrite must also do so at one that the log did not announce,
     // and at a swap. A table that comes after its namesake was retired is simply new.
@@ -271,6 +272,7 @@ final class LaneState {
   }
 
   void announceGap(long from, long to) {
+    shard.followingChanged = true;
     following.announce(from, to);
   }
 
@@ -345,6 +347,7 @@ final class LaneState {
   /** What was emitted stays as it is. A complete copy keeps its generation; all else ends it. */
   void move(Transition transition) {
     if (transition == Transition.RETIRE && state != TableState.RETIRED) {
+      shard.followingChanged = true;
       following.abandon(shard.pos());
     }
     state = transition.from(state);

@@ -1,5 +1,6 @@
 package dev.tidemark.merge.shard;
 
+import dev.tidemark.model.progress.LaneProgress;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -82,6 +83,25 @@ class OtherHistoryTest {
 
     assertThat(table.values()).containsExactly("truncate");
     assertThat(shard.gaps).anyMatch(gap -> gap.from() <= latePos && gap.to() >= 500);
+  }
+
+  @Test
+  void aGapThatWasReportedOutlastsTheJournal() {
+    table.goLive();
+    table.loseABatch();
+    shard.settle();
+    table.heartbeat();
+    shard.hurry();
+    table.start(table.capture, false);
+    shard.hurry();
+    assertThat(shard.lane().gap().to()).isEqualTo(table.generation);
+    shard.loseJournal();
+    shard.takeOver();
+    shard.settle();
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(shard.gaps).map(LaneProgress.Gap::to).isSorted();
   }
 
   @Test
