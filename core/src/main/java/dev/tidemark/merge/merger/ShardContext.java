@@ -43,8 +43,9 @@ final class ShardContext {
   long committedPos;
 
   /**
-   * Whether a lane has begun or ceased to miss events, or has a new gap, since the last save. The next commit
-   * between transactions then saves it, so what a saved lane says of its events holds up to there.
+   * Whether a lane has begun or ceased to miss events, or has a new gap, since the last save. The
+   * next commit between transactions then saves it, so what a saved lane says of its events holds
+   * up to there.
    */
   boolean followingChanged;
 

@@ -1,6 +1,5 @@
 package dev.tidemark.merge.shard;
 
-import dev.tidemark.model.progress.LaneProgress;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -10,6 +9,7 @@ import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Tombstone;

@@ -1,7 +1,9 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.HashMap;
@@ -17,6 +19,9 @@ final class Cooldowns {
   private final ProgressView progress;
   private final Map<TableName, Hold> cooldowns = new HashMap<>();
 
+  /** Of each shard's report, from before any of this round's lanes were read. */
+  private final Map<Integer, Integer> epochs = new HashMap<>();
+
   private record Hold(List<Integer> shards, long pos, long untilMillis) {}
 
   Cooldowns(ProgressView progress) {
@@ -30,6 +35,7 @@ final class Cooldowns {
 
   /** Call this before reading lanes, so that they are at least as new as the positions. */
   void release(long nowMillis) {
+    epochs.clear();
     cooldowns
         .values()
         .removeIf(hold ->
@@ -45,6 +51,7 @@ final class Cooldowns {
     if (held(placement.table())) {
       return Optional.empty();
     }
+    placement.shards().forEach(this::epoch);
     long reached = placement.shards().stream().mapToLong(progress::pos).min().orElseThrow();
     // A shard begins where its first relay did, so until it has reported it may yet miss a start.
     if (reached == 0 && placement.lanes() > 1) {
@@ -58,6 +65,20 @@ final class Cooldowns {
       }
     }
     return Optional.of(lanes);
+  }
+
+  /**
+   * Whether the table's lanes may be of another history, whose generations mean nothing in this.
+   */
+  boolean isOutdated(Placement placement, int epoch) {
+    return placement.shards().stream()
+        .map(this::epoch)
+        .anyMatch(reported -> reported != 0 && !Epochs.shareHistory(reported, epoch));
+  }
+
+  private int epoch(int shard) {
+    return epochs.computeIfAbsent(
+        shard, _ -> progress.shard(shard).map(ShardProgress::epoch).orElse(0));
   }
 
   boolean held(TableName table) {

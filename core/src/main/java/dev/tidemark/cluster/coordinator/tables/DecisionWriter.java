@@ -47,7 +47,8 @@ final class DecisionWriter {
   }
 
   /** Waits for Kafka to create topics only if earlier decisions have piled up. */
-  void file(List<Decision> decisions, long nowMillis) {
+  void file(List<Decision> chosen, long nowMillis) {
+    List<Decision> decisions = chosen.stream().filter(decision -> !isOutdated(decision)).toList();
     List<Catalog.Route> routes = routes(decisions);
     placements.route(routes);
     topics.expectStarts(captures(decisions));
@@ -68,6 +69,11 @@ final class DecisionWriter {
     while (!waiting.isEmpty()) {
       conclude(waiting.removeFirst(), nowMillis);
     }
+  }
+
+  private boolean isOutdated(Decision decision) {
+    return decision.mark() instanceof Mark.Start start
+        && cooldowns.isOutdated(start.placement(), start.epoch());
   }
 
   private static List<Catalog.Route> routes(List<Decision> decisions) {

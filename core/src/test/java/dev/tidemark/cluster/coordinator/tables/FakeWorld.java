@@ -63,6 +63,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   private final Set<String> topics = new HashSet<>();
   private final List<Mark.ForTable> unmerged = new ArrayList<>();
   private long logPos;
+  int epoch = 1;
   private long mergedPos;
 
   TableName create(String table, long bytes) {
@@ -301,7 +302,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public Optional<Binding> binding() {
-    return Optional.of(new Binding("source", "identity", 1));
+    return Optional.of(new Binding("source", "identity", epoch));
   }
 
   @Override

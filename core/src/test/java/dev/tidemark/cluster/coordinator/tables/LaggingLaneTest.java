@@ -31,6 +31,7 @@ class LaggingLaneTest implements ProgressView {
   private final FakeWorld world = new FakeWorld();
   private int stalledShard = -1;
   private long stalledPos = 1;
+  private int reportedEpoch = 1;
   private long nowMillis;
 
   @Test
@@ -92,6 +93,18 @@ class LaggingLaneTest implements ProgressView {
     }
   }
 
+  /** Its generation would be a position of that history, and the start could be heeded late. */
+  @Test
+  void noStartIsBasedOnAReportOfAnEarlierHistory() {
+    world.create("t", 1);
+    world.epoch = 2;
+    reportedEpoch = 1;
+    assertThat(marksOfANewCoordinator()).isEmpty();
+
+    reportedEpoch = 2;
+    assertThat(marksOfANewCoordinator()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
   private List<Mark.ForTable> marksOfANewCoordinator() {
     TableReconciler reconciler = new TableReconciler(world, CONFIG, 2, world, this, world);
     List<Mark.ForTable> marks = new ArrayList<>();
@@ -104,7 +117,7 @@ class LaggingLaneTest implements ProgressView {
 
   @Override
   public Optional<ShardProgress> shard(int shard) {
-    return world.shard(shard);
+    return Optional.of(new ShardProgress(shard, reportedEpoch, pos(shard), 0, 0, true, List.of()));
   }
 
   @Override
