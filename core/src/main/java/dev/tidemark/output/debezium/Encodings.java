@@ -9,7 +9,9 @@ import java.util.regex.Pattern;
 
 /** Picks each column's encoding by the name that PostgreSQL gives its type. */
 final class Encodings {
-  private static final Pattern MODIFIERS = Pattern.compile("\\((\\d+)(?:,(-?\\d+))?\\)");
+  /** A longer number is part of a name that a user gave a type. */
+  private static final Pattern MODIFIERS = Pattern.compile("\\((\\d{1,9})(?:,(-?\\d{1,9}))?\\)");
+
   private static final JsonValue TEXT = new PlainValue(Column.Kind.TEXT);
   private static final JsonValue INTEGER = new PlainValue(Column.Kind.INTEGER);
   private static final int MICROS_DIGITS = 6;

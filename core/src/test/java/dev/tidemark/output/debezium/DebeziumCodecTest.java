@@ -68,6 +68,8 @@ class DebeziumCodecTest {
           jsonb                          | {"a": 1}                    | "{\\"a\\": 1}"                  | true
           integer[]                      | [0:2]={1,NULL,3}            | [1,null,3]                      | false
           integer[]                      | {{1},{2}}                   | null                            | false
+          s."in (20270107120000)"        | (1)                         | "(1)"                           | true
+          s."in (1,20270107120000)"[]    | {a}                         | ["a"]                           | false
           boolean[]                      | {}                          | []                              | false
           text[]                         | {"a,\\"b","NULL",""}        | ["a,\\"b","NULL",""]            | false
           date[]                         | {1970-01-02}                | [1]                             | false
