@@ -291,7 +291,12 @@ public final class Pipeline implements AutoCloseable {
   }
 
   public TopicReader topicReader() {
-    return topicReader;
+    return new KafkaTopicReader(reads.skippingDeleted(), topics);
+  }
+
+  /** The partitions of the table's topic that belong to no lane, and yet have records. */
+  public List<Integer> strayPartitions(Placement table) {
+    return topicReader.filledFrom(table.topic(), table.shared() ? shards() : table.lanes());
   }
 
   /** A new reader, which may keep a copy of the shared topic in this folder. */

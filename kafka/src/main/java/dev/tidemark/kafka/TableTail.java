@@ -30,7 +30,7 @@ public final class TableTail {
   private final Map<TopicPartition, Long> nextOffsets = new LinkedHashMap<>();
 
   TableTail(CommittedReads reads, Topics topics, List<Placement> placements) {
-    this.reads = reads;
+    this.reads = reads.skippingDeleted();
     this.topics = topics;
     // One partition of a table may have no topic yet, or none any more.
     Predicate<Placement> hasTopic = placements.size() > 1 ? topics.hasTopic() : _ -> true;

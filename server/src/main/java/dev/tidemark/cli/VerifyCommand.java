@@ -43,6 +43,7 @@ final class VerifyCommand implements Callable<Integer> {
               pipeline.progress(),
               pipeline.topicReader(),
               table -> pipeline.expires(table, config.settings(table.table()).compact()),
+              pipeline::strayPartitions,
               pace,
               config.node().spillDirectory());
       long budgetBytes = Math.min(MAX_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 4);

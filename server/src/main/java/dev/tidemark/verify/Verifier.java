@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class Verifier {
    * All that verifying needs from outside.
    *
    * @param expires whether Kafka is set to delete old records of a table's topic
+   * @param strays the partitions of a table's topic that have records and belong to no lane
    * @param pace is told of the bytes read from the source, and may block
    */
   public record Access(
@@ -57,6 +59,7 @@ public final class Verifier {
       ProgressView progress,
       TopicReader topics,
       Predicate<Placement> expires,
+      Function<Placement, List<Integer>> strays,
       LongConsumer pace,
       Path spillDirectory) {}
 
@@ -159,9 +162,26 @@ public final class Verifier {
       }
       boolean confirming = !batch.getFirst().suspects.isEmpty();
       long barrier = new Round(access, timeout).run(audits, confirming ? timeout : FIRST_PATIENCE);
+      noteStrays(audits);
       audits.forEach(audit -> judge(audit, barrier, confirming));
     } finally {
       audits.forEach(TableAudit::close);
+    }
+  }
+
+  /** A consumer that subscribes to the topic gets those records too. */
+  private void noteStrays(List<TableAudit> audits) {
+    Map<String, List<Integer>> byTopic = new HashMap<>();
+    for (TableAudit audit : audits) {
+      Placement table = audit.placement();
+      for (int partition :
+          byTopic.computeIfAbsent(table.topic(), _ -> access.strays().apply(table))) {
+        audit
+            .flaws()
+            .add(
+                "partition %d of %s has records that Tidemark did not write; delete them"
+                    .formatted(partition, table.topic()));
+      }
     }
   }
 

@@ -6,6 +6,12 @@ import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 /** A topic in the debezium format keeps records from before a change, as it has no truncate. */
@@ -84,6 +90,28 @@ class VerifyAfterChangesIT {
       rig.restartNodesInTurn();
 
       assertThat(rig.run("status", "--wait-live=120").code()).isZero();
+    }
+  }
+
+  @Test
+  void aRecordInAPartitionThatNoLaneHasIsAFlaw() throws Exception {
+    try (Rig rig = rig()) {
+      ((TestPostgres) rig.source())
+          .server()
+          .execute(TABLE.formatted("t (id int PRIMARY KEY)", "t"));
+      rig.startNodes();
+      awaitLive(rig);
+      Map<String, Object> kafka = Map.of("bootstrap.servers", rig.bootstrap());
+      try (var producer =
+              new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer());
+          Admin admin = Admin.create(kafka)) {
+        admin.createPartitions(Map.of("rig.public.t", NewPartitions.increaseTo(3))).all().get();
+        rig.run("verify").succeeded();
+        producer.send(new ProducerRecord<>("rig.public.t", 2, null, "junk")).get();
+      }
+
+      assertThat(rig.run("verify").out())
+          .contains("partition 2 of rig.public.t has records", "Exact: 0 of 1");
     }
   }
 

@@ -10,6 +10,7 @@ import dev.tidemark.merge.shard.ShardLog.LastRecord;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.output.RecordSink;
 import dev.tidemark.output.TopicReader;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -100,6 +102,24 @@ public final class KafkaTopicReader implements TopicReader {
     if (from < end && topics.exists(partition.topic())) {
       reads.settled(partition, from, end, record -> visitor.test(stored(record)));
     }
+  }
+
+  /** The topic's partitions from this one on that have a committed record. */
+  public List<Integer> filledFrom(String topic, int first) {
+    var found = topics.maker().describe(List.of(topic)).get(topic);
+    List<Integer> filled = new ArrayList<>();
+    IntStream.range(first, found == null ? 0 : found.partitions().size())
+        .forEach(index ->
+            reads
+                .skippingDeleted()
+                .committed(
+                    new TopicPartition(topic, index),
+                    0,
+                    _ -> {
+                      filled.add(index);
+                      return false;
+                    }));
+    return filled;
   }
 
   /** Changes whenever records of the lane's partition are deleted. */

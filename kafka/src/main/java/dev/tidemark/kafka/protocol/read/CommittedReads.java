@@ -32,10 +32,21 @@ public final class CommittedReads {
 
   private final BrokerClientPool brokerClients;
   private final Topics topics;
+  private final boolean skipsDeleted;
 
   public CommittedReads(BrokerClientPool brokerClients, Topics topics) {
+    this(brokerClients, topics, false);
+  }
+
+  private CommittedReads(BrokerClientPool brokerClients, Topics topics, boolean skipsDeleted) {
     this.brokerClients = brokerClients;
     this.topics = topics;
+    this.skipsDeleted = skipsDeleted;
+  }
+
+  /** Goes on at the oldest record if those ahead are deleted. The visitor must mind the hole. */
+  public CommittedReads skippingDeleted() {
+    return new CommittedReads(brokerClients, topics, true);
   }
 
   /**
@@ -71,7 +82,11 @@ public final class CommittedReads {
     long movedNanos = System.nanoTime();
     boolean stalled = false;
     while (next < Math.min(end, extent.end())) {
-      FetchResponseData.PartitionData answer = fetch(partition, next, stalled);
+      FetchResponseData.PartitionData answer = fetch(partition, next, stalled).orElse(null);
+      if (answer == null) {
+        next = startBeyond(partition, next);
+        continue;
+      }
       if (withAborted) {
         answer.setAbortedTransactions(List.of());
       }
@@ -89,20 +104,24 @@ public final class CommittedReads {
   }
 
   /** A deposed leader answers with nothing new, so after such an answer others are asked. */
-  private FetchResponseData.PartitionData fetch(
+  private Optional<FetchResponseData.PartitionData> fetch(
       TopicPartition partition, long offset, boolean stalled) {
     Optional<FetchResponseData.PartitionData> answer =
         stalled
             ? Optional.empty()
             : brokerClients.use(brokerClient ->
                 new Fetches(brokerClient, () -> {}).settled(partition, offset, FETCH_BYTES));
-    return answer
-        .or(() ->
-            topics.fromLeader(
-                partition, fetches -> fetches.settled(partition, offset, FETCH_BYTES)))
-        .orElseThrow(() ->
-            new PipelineException(
-                "cannot read %s: offset %d has been deleted".formatted(partition, offset)));
+    return answer.or(() ->
+        topics.fromLeader(partition, fetches -> fetches.settled(partition, offset, FETCH_BYTES)));
+  }
+
+  private long startBeyond(TopicPartition partition, long deleted) {
+    long start = skipsDeleted ? topics.extent(partition).start() : deleted;
+    if (start <= deleted) {
+      throw new PipelineException(
+          "cannot read %s: offset %d has been deleted".formatted(partition, deleted));
+    }
+    return start;
   }
 
   /** Returns the offset to go on from. */
