@@ -36,11 +36,17 @@ groups:
           summary: "{{ $labels.table }} is not being captured. tidemark status names the remedy."
       - alert: TidemarkGap
         # A gap usually follows an outage, in which there were no samples.
+        # After a restore positions can be lower than before, but the epoch is higher.
         expr: >
           max by (pipeline) (tidemark_last_gap_position)
           > (
             last_over_time((max by (pipeline) (tidemark_last_gap_position))[15d:1m] offset 30m)
             or min by (pipeline) (min_over_time(tidemark_last_gap_position[30m]))
+          )
+          or max by (pipeline) (tidemark_epoch)
+          > (
+            last_over_time((max by (pipeline) (tidemark_epoch))[15d:1m] offset 30m)
+            or min by (pipeline) (min_over_time(tidemark_epoch[30m]))
           )
         labels: { severity: ticket }
         annotations:

@@ -35,3 +35,13 @@ tests:
         eval_time: 110m
         exp_samples: [{ labels: '{pipeline="orders"}', value: 1 }, { labels: '{pipeline="young"}', value: 1 }]
       - { expr: 'ALERTS{alertname="TidemarkGap"}', eval_time: 140m, exp_samples: [] }
+  - name: a restore takes positions back
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_last_gap_position{instance="a",pipeline="orders"}', values: 900x40 _x59 20x60 }
+      - { series: 'tidemark_epoch{instance="a",pipeline="orders"}', values: 1x40 _x59 2x60 }
+    promql_expr_test:
+      - expr: count by (pipeline) (ALERTS{alertname="TidemarkGap"})
+        eval_time: 110m
+        exp_samples: [{ labels: '{pipeline="orders"}', value: 1 }]
+      - { expr: 'ALERTS{alertname="TidemarkGap"}', eval_time: 140m, exp_samples: [] }

@@ -52,6 +52,8 @@ final class Metrics {
                 .mapToLong(LaneProgress.Gap::to)
                 .max()
                 .orElse(0));
+    family("epoch", "Rises when positions start anew, as after a restore of the source.")
+        .sample(Math.max(1, status.epoch()));
     family("table_not_live", "One series for each table that is not live.");
     for (Status.Table table : status.tables()) {
       if (!table.live()) {

@@ -15,6 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param headroomBytes how much more log the source will keep; null if unlimited or unknown
  * @param failover what a failover of the source would do to the events; null with no standby
  * @param changes a running count of the source changes that have been merged
+ * @param epoch the highest that a shard has reported
  * @param warnings what needs an operator, apart from the tables' and the nodes' own errors
  */
 public record Status(
@@ -24,6 +25,7 @@ public record Status(
     @Nullable Long headroomBytes,
     @Nullable String failover,
     long changes,
+    int epoch,
     List<String> warnings,
     List<Table> tables,
     List<Node> nodes) {

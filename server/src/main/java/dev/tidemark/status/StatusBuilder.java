@@ -78,6 +78,7 @@ final class StatusBuilder {
         cluster.headroomBytes().isPresent() ? cluster.headroomBytes().getAsLong() : null,
         cluster.failover().orElse(null),
         shards.stream().flatMap(Optional::stream).mapToLong(ShardProgress::changes).sum(),
+        shards.stream().flatMap(Optional::stream).mapToInt(ShardProgress::epoch).max().orElse(0),
         Stream.concat(firstWarnings.stream(), warnings(lagMillis).stream()).toList(),
         placements.stream()
             .sorted(Comparator.comparing(Placement::table))

@@ -116,6 +116,13 @@ final class EventContinuity {
     gapIsUnreported = true;
   }
 
+  /** A gap of the former history may end above all of this one's, and so would hide them. */
+  void restored(long pos) {
+    if (gap != null) {
+      announce(0, pos);
+    }
+  }
+
   void reported() {
     gapIsUnreported = false;
   }

@@ -60,6 +60,9 @@ final class LaneRestarter {
       // It goes on from a tombstone, whose records have positions of the earlier history.
       lane.owesTruncate |= !lost;
     }
+    if (lane.damage() == LaneState.Damage.RESTORED) {
+      lane.following.restored(lane.shard.pos());
+    }
     lane.healed();
   }
 

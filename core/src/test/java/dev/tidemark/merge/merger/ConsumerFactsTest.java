@@ -81,6 +81,19 @@ class ConsumerFactsTest implements Output {
   }
 
   @Test
+  void noGapOfAFormerHistoryOutlastsARestore() {
+    merger.gap(pos, pos + 10);
+    pos += 10;
+    mark(new Mark.Start(CAPTURE, 0, pos, false, 0, 0));
+    assertThat(merger.report(pos, true).lanes().getFirst().gap().to()).isEqualTo(pos);
+
+    merger.restart(2, 50);
+    pos = 50;
+    mark(new Mark.Heartbeat(new Token(1, List.of()), 0));
+    assertThat(merger.report(pos, true).lanes().getFirst().gap().to()).isEqualTo(pos);
+  }
+
+  @Test
   void recordsNameTheirEpochAndEarlyOnesTheirPlace() {
     insert();
     merger.restart(2, 50);
