@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param txid with {@code commitMicros}, zero if no source transaction is behind the record
  * @param origin null for a business event
  * @param afterSeq only for an early change: the last record of the lane's own topic before it
+ * @param otherHalf only for half of a debezium table's update: the image that is in another lane
  */
 public record Change(
     long seq,
@@ -19,7 +20,8 @@ public record Change(
     long txid,
     long commitMicros,
     @Nullable Origin origin,
-    @Nullable Long afterSeq) {
+    @Nullable Long afterSeq,
+    @Nullable Slice otherHalf) {
 
   public Change(
       long seq,
@@ -29,7 +31,7 @@ public record Change(
       long txid,
       long commitMicros,
       @Nullable Origin origin) {
-    this(seq, pos, before, after, txid, commitMicros, origin, null);
+    this(seq, pos, before, after, txid, commitMicros, origin, null, null);
   }
 
   /** Why a record that is no business event exists. */
@@ -39,10 +41,15 @@ public record Change(
   }
 
   public Change withImages(@Nullable Slice newBefore, @Nullable Slice newAfter) {
-    return new Change(seq, pos, newBefore, newAfter, txid, commitMicros, origin, afterSeq);
+    return new Change(
+        seq, pos, newBefore, newAfter, txid, commitMicros, origin, afterSeq, otherHalf);
   }
 
   public Change following(long tableSeq) {
-    return new Change(seq, pos, before, after, txid, commitMicros, origin, tableSeq);
+    return new Change(seq, pos, before, after, txid, commitMicros, origin, tableSeq, otherHalf);
+  }
+
+  public Change withOtherHalf(@Nullable Slice image) {
+    return new Change(seq, pos, before, after, txid, commitMicros, origin, afterSeq, image);
   }
 }

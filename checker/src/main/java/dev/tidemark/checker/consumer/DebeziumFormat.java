@@ -66,7 +66,7 @@ final class DebeziumFormat {
         List.of(fields.toReceived()),
         images.values(),
         keyFits,
-        source.has("key_change"));
+        source.has("key_change") && !source.has("lane_change"));
   }
 
   private static JsonNode payload(byte[] json) {

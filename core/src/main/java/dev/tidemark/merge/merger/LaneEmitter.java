@@ -77,11 +77,15 @@ final class LaneEmitter {
   }
 
   void change(
-      Lane lane, @Nullable Slice before, @Nullable Slice after, Change.@Nullable Origin origin) {
+      Lane lane,
+      @Nullable Slice before,
+      @Nullable Slice after,
+      Change.@Nullable Origin origin,
+      @Nullable Slice otherHalf) {
     digest = before == null ? digest : digest.plus(before, -1);
     digest = after == null ? digest : digest.plus(after, 1);
     Change change = inTransaction(take(1), before, after, origin);
-    hold(new HeldChange(lane, change));
+    hold(new HeldChange(lane, otherHalf == null ? change : change.withOtherHalf(otherHalf)));
   }
 
   /** A repair's replacement of one row by another, which no source transaction made. */
@@ -172,11 +176,16 @@ final class LaneEmitter {
   void park() {
     if (held instanceof HeldChange heldChange) {
       Lane lane = heldChange.lane;
-      Change bare = heldChange.change.withImages(null, null);
+      Change bare = heldChange.change.withImages(null, null).withOtherHalf(null);
       Supplier<@Nullable Slice> before = shard.spills.park(heldChange.change.before());
       Supplier<@Nullable Slice> after = shard.spills.park(heldChange.change.after());
+      Supplier<@Nullable Slice> other = shard.spills.park(heldChange.change.otherHalf());
       held =
-          ending -> shard.output.change(lane, bare.withImages(before.get(), after.get()), ending);
+          ending ->
+              shard.output.change(
+                  lane,
+                  bare.withImages(before.get(), after.get()).withOtherHalf(other.get()),
+                  ending);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Format;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.RecordFlags;
 import dev.tidemark.source.TableException;
@@ -44,7 +45,7 @@ final class LaneMerger {
     } else if (next != null) {
       early(lane, next, row);
     } else if (lane.state() == TableState.LIVE && lane.placement.lanes() == 1) {
-      change(lane, row.before(), row.after(), null);
+      change(lane, row.before(), row.after(), null, null);
     } else {
       halves(lane, row);
     }
@@ -123,16 +124,26 @@ final class LaneMerger {
     }
     if (image(before, restating) != null || image(after, restating) != null) {
       Change.Origin origin = early ? Change.Origin.BOUNDARY : null;
-      change(lane, image(before, restating), image(after, restating), origin);
+      Slice elsewhere = before == null ? row.before() : after == null ? row.after() : null;
+      Slice otherHalf = namesOtherKeys(lane) ? elsewhere : null;
+      change(lane, image(before, restating), image(after, restating), origin, otherHalf);
     }
+  }
+
+  /** A replay of an earlier release's journal must give that release's records. */
+  private static boolean namesOtherKeys(LaneState lane) {
+    return lane.shard.journalIsCurrent
+        && lane.capture().settings().format() == Format.DEBEZIUM
+        && !lane.capture().shape().key().isEmpty();
   }
 
   private static void change(
       LaneState lane,
       @Nullable Slice before,
       @Nullable Slice after,
-      Change.@Nullable Origin origin) {
-    lane.emitter.change(lane.lane(), before, after, origin);
+      Change.@Nullable Origin origin,
+      @Nullable Slice otherHalf) {
+    lane.emitter.change(lane.lane(), before, after, origin, otherHalf);
     SharedKeys.changed(lane, before, after);
   }
 

@@ -49,8 +49,11 @@ final class ConnectSchemas {
         + "}";
   }
 
-  /** The {@code absent} columns are optional, whatever the table says now. */
-  String envelope(Set<Integer> absent) {
+  /**
+   * The {@code absent} columns are optional, whatever the table says now. Only a record that has
+   * {@code lane_change} declares it, so all others keep the bytes that earlier releases gave them.
+   */
+  String envelope(Set<Integer> absent, boolean changesLane) {
     String row =
         struct(
             prefix + ".Value",
@@ -65,7 +68,7 @@ final class ConnectSchemas {
         Stream.of(
             row + ",\"field\":\"before\"}",
             row + ",\"field\":\"after\"}",
-            struct("io.debezium.connector.postgresql.Source", false, source())
+            struct("io.debezium.connector.postgresql.Source", false, source(changesLane))
                 + ",\"version\":1,\"field\":\"source\"}",
             struct("event.block", true, transaction) + ",\"version\":1,\"field\":\"transaction\"}",
             field("op", "string", false),
@@ -75,7 +78,7 @@ final class ConnectSchemas {
     return struct(prefix + ".Envelope", false, fields) + ",\"version\":2}";
   }
 
-  private static Stream<String> source() {
+  private static Stream<String> source(boolean changesLane) {
     return Stream.of(
             fields("string", false, "version", "connector", "name", "db", "schema", "table"),
             fields("int64", false, "ts_ms"),
@@ -83,6 +86,7 @@ final class ConnectSchemas {
             Stream.of(SNAPSHOT),
             fields("int64", true, "ts_us", "ts_ns", "txId", "lsn", "xmin", "origin_lsn", "seq"),
             fields("boolean", true, "key_change", "last", "exact"),
+            fields("boolean", true, "lane_change").filter(_ -> changesLane),
             Stream.of("before_text", "after_text")
                 .map(name -> "{" + TEXTS + ",\"optional\":true,\"field\":\"" + name + "\"}"))
         .flatMap(Function.identity());

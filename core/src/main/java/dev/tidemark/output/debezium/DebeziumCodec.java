@@ -71,7 +71,7 @@ public final class DebeziumCodec implements Codec {
     tombstones = compacted || (settings.tombstones() && !key.isEmpty());
     schemas = new ConnectSchemas(capture, encodings);
     keyOpening = settings.debeziumSchemas() ? opening(schemas.key()) : EMPTY;
-    valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(Set.of())) : EMPTY;
+    valueOpening = settings.debeziumSchemas() ? opening(schemas.envelope(Set.of(), false)) : EMPTY;
     sourceOpening =
         Slice.utf8(
             ("{\"version\":\"tidemark-1\",\"connector\":\"postgresql\",\"name\":%1$s,\"db\":%1$s,"
@@ -91,13 +91,15 @@ public final class DebeziumCodec implements Codec {
 
   @Override
   public void changes(List<Change> run, RecordFlags ending, RecordSink sink) {
-    Rows.of(run, ending, new Writer(sink)::write);
+    // In this format each change is a run of its own.
+    Slice otherHalf = run.size() == 1 ? run.getFirst().otherHalf() : null;
+    Rows.of(run, ending, new Writer(sink, otherHalf)::write);
   }
 
   @Override
   public void rows(
       long firstSeq, long pos, Segment rows, boolean repair, RecordFlags ending, RecordSink sink) {
-    Rows.of(firstSeq, pos, rows, repair, ending, new Writer(sink)::write);
+    Rows.of(firstSeq, pos, rows, repair, ending, new Writer(sink, null)::write);
   }
 
   @Override
@@ -164,12 +166,14 @@ public final class DebeziumCodec implements Codec {
 
   private final class Writer {
     private final RecordSink sink;
+    private final @Nullable Slice otherHalf;
     private final Cells cells = new Cells(values.size());
     private final Map<Set<Integer>, Slice> looseOpenings = new HashMap<>();
     private int part;
 
-    Writer(RecordSink sink) {
+    Writer(RecordSink sink, @Nullable Slice otherHalf) {
       this.sink = sink;
+      this.otherHalf = otherHalf;
     }
 
     void write(OutputRow outputRow, RecordFlags ending) {
@@ -183,7 +187,8 @@ public final class DebeziumCodec implements Codec {
         record(outputRow, before, null, RecordFlags.MORE, keyOf(after, cells));
         record(outputRow, null, after, ending, keyOf(before, cells));
       } else {
-        record(outputRow, before, after, ending, null);
+        record(
+            outputRow, before, after, ending, otherHalf == null ? null : keyOf(otherHalf, cells));
       }
     }
 
@@ -208,8 +213,9 @@ public final class DebeziumCodec implements Codec {
       boolean afterIsExact = row.write(out, after, cells);
       writeKey(sink.key(), cells);
       writeSource(out, outputRow);
-      if (outputRow.op() == Op.UPDATE && (before == null || after == null)) {
+      if (otherKey != null) {
         out.write(EnvelopeFields.KEY_CHANGE);
+        out.write(otherHalf == null ? EMPTY : EnvelopeFields.LANE_CHANGE);
       }
       writeTexts(out, EnvelopeFields.BEFORE_TEXT, beforeIsExact ? null : before);
       writeTexts(out, EnvelopeFields.AFTER_TEXT, afterIsExact ? null : after);
@@ -240,9 +246,10 @@ public final class DebeziumCodec implements Codec {
       Set<Integer> absent = new HashSet<>();
       addAbsent(before, absent);
       addAbsent(after, absent);
-      return absent.isEmpty()
+      return absent.isEmpty() && otherHalf == null
           ? valueOpening
-          : looseOpenings.computeIfAbsent(absent, _ -> opening(schemas.envelope(absent)));
+          : looseOpenings.computeIfAbsent(
+              absent, _ -> opening(schemas.envelope(absent, otherHalf != null)));
     }
 
     private void addAbsent(@Nullable Slice image, Set<Integer> absent) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads envelopes back. With {@code joinsHalves}, the two halves of a change of key come out as the
- * one update they were. A compacted topic may have lost either.
+ * one update they were. A compacted topic may have lost either, and a half that changes lane stands
+ * alone.
  */
 final class DebeziumDecoder implements Consumer<Slice> {
   private static final Slice SNAPSHOT = Slice.utf8(",\"snapshot\":");
@@ -68,7 +69,7 @@ final class DebeziumDecoder implements Consumer<Slice> {
     long pos = Decimal.parse(member(in, EnvelopeFields.LSN));
     long seq = Decimal.parse(member(in, EnvelopeFields.SEQ));
     Change.Origin origin = in.take(EnvelopeFields.ORIGIN) ? Labels.origin(in.string()) : null;
-    boolean keyChange = in.take(EnvelopeFields.KEY_CHANGE);
+    boolean keyChange = in.take(EnvelopeFields.KEY_CHANGE) && !in.take(EnvelopeFields.LANE_CHANGE);
     Slice before =
         row.read(new JsonScanner(beforeJson), texts(in, EnvelopeFields.BEFORE_TEXT), image);
     Slice after = row.read(new JsonScanner(afterJson), texts(in, EnvelopeFields.AFTER_TEXT), image);

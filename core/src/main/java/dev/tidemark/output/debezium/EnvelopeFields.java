@@ -17,6 +17,7 @@ final class EnvelopeFields {
   static final Slice LSN = Slice.utf8(",\"lsn\":");
   static final Slice SEQ = Slice.utf8(",\"seq\":");
   static final Slice ORIGIN = Slice.utf8(",\"tidemark_origin\":");
+  static final Slice LANE_CHANGE = Slice.utf8(",\"lane_change\":true");
   static final Slice KEY_CHANGE = Slice.utf8(",\"key_change\":true");
   static final Slice BEFORE_TEXT = Slice.utf8(",\"before_text\":");
   static final Slice AFTER_TEXT = Slice.utf8(",\"after_text\":");

@@ -97,9 +97,11 @@ public final class OutputSplitter {
   private static long bytesOf(Change change) {
     Slice before = change.before();
     Slice after = change.after();
+    Slice otherHalf = change.otherHalf();
     return (long) RECORD_BYTES
         + (before == null ? 0 : before.length())
-        + (after == null ? 0 : after.length());
+        + (after == null ? 0 : after.length())
+        + (otherHalf == null ? 0 : otherHalf.length());
   }
 
   /** As {@link Output#change}. */
