@@ -4,10 +4,10 @@
 
 **Cause.** The client reads `schemas` up to the end that a broker names, and a woken former leader names an old one. A table's topic has `seq`s to check such an end against, and `schemas` had nothing.
 
-**Fix.** Its records have the `layout` that reports have. If a lane's newest record has another than its report, the client confirms the end as it does a table's, once for each layout.
+**Fix.** A report says where the shard's partition of `schemas` ended when its merger took over, and how many records that merger has added. If the client has fewer, it confirms the end as it does a table's, and begins the round again.
 
-**Cost.** One more field. A subscription's first round takes three seconds longer while one of its tables was last described by a release before 0.5.0.
+**Failed attempt.** Comparing the `layout` of a lane's newest record with its report missed every record that leaves the layout as it was: a `last_report`, or one that changes only the key or `early`. A position in each lane's report was turned down, as several records can share one, and a forgotten lane has no report.
 
-**Left.** A missed record that leaves the layout as it was goes unnoticed in that round: a `last_report`, or one that changes only the key or `early`.
+**Cost.** One more field in each report, and a takeover asks for one more partition's end.
 
-**Test.** `SeemingLossTest`. Its `norDoesItGiveAnEarlyChangeItsFormerColumns` shows the case of `early`, and is a known issue.
+**Test.** `SeemingLossTest`, from `norDoesItsEndOfTheSchemasGiveAChangeItsFormerColumns` to `norDoesItHideAForgottenTable`, and `OutputIT.aReportCountsTheSchemasOfItsOwner`.

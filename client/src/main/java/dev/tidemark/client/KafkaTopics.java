@@ -70,7 +70,8 @@ final class KafkaTopics implements Topics {
     TopicDescription progress = describe(pipeline + ".progress").orElse(schemas);
     return new Identity(
         schemas.topicId().toString(),
-        Math.min(schemas.partitions().size(), progress.partitions().size()));
+        Math.min(schemas.partitions().size(), progress.partitions().size()),
+        progress.topicId().toString());
   }
 
   private Optional<TopicDescription> describe(String topic) {

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the reports have said of one lane.
  *
- * @param layout a hash of its columns, or zero if it has none so far
  * @param sincePos the position of the first report with these seqs
  * @param stateSincePos the position of the first report since which it has had this state without a
  *     break
@@ -22,7 +21,6 @@ record LaneReport(
     List<Integer> shards,
     TablePosition.State state,
     long generation,
-    long layout,
     long seq,
     long earlySeq,
     long firstSeq,
@@ -47,7 +45,6 @@ record LaneReport(
         lane.list("shards", Long.class).stream().map(Long::intValue).toList(),
         state,
         generation,
-        lane.has("layout") ? lane.number("layout") : 0,
         seq,
         earlySeq,
         lane.number("first_seq"),
@@ -76,7 +73,6 @@ record LaneReport(
         later.shards,
         later.state,
         later.generation,
-        later.layout,
         later.seq,
         later.earlySeq,
         later.firstSeq,

@@ -39,6 +39,7 @@ final class Progress {
     long commitMicros;
     long epochSeenMicros;
     RollCall rollCall = new RollCall(0, 0, List.of());
+    SchemaTally.Claim schemas = SchemaTally.Claim.NONE;
   }
 
   Progress(int partitions, Selection selection) {
@@ -70,6 +71,7 @@ final class Progress {
     shard.pos = report.number("pos");
     shard.commitMicros = report.number("ts");
     shard.rollCall = RollCall.of(report);
+    shard.schemas = SchemaTally.Claim.of(report);
     Map<LaneId, LaneReport> earlier = opensEpoch ? Map.of() : shard.laneReports;
     if (opensEpoch) {
       shard.epoch = epoch;
@@ -122,6 +124,18 @@ final class Progress {
   /** Reports were missed. What was known stays true of its own position. */
   void trimmed(int index) {
     shards.get(index).whole = false;
+  }
+
+  /** Partial reports may have been added to others that they do not follow, so none counts. */
+  void distrust() {
+    for (Shard shard : shards) {
+      shard.whole = false;
+      shard.epoch = -1;
+    }
+  }
+
+  SchemaTally.Claim schemas(int index) {
+    return shards.get(index).schemas;
   }
 
   int epoch(int index) {

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -11,57 +12,63 @@ import java.util.function.Predicate;
 final class Schemas {
   private final Map<LaneId, Deque<Version>> newestFirst = new HashMap<>();
 
-  /** Each lane's reported layout when the topic's end was last confirmed for its sake. */
-  private final Map<LaneId, Long> confirmed = new HashMap<>();
+  /** Partitions of one table have the same columns, and new ones can come for ever. */
+  private final Map<List<Schema.Column>, List<Schema.Column>> distinctColumns = new HashMap<>();
 
-  /** {@code earlySeq} and {@code layout} are zero in a record from before 0.5.0. */
-  private record Version(
-      long seq, long earlySeq, long layout, boolean readable, Schema schema, Schema early) {
+  /** {@code earlySeq} is zero in a record from before 0.5.0. */
+  private record Version(long seq, long earlySeq, boolean readable, Schema schema, Schema early) {
     boolean hasBegun(long lastSeq, long pos) {
       return seq <= lastSeq || (seq == lastSeq + 1 && schema.pos() <= pos);
     }
+
+    /** Each copy or repair describes its table again. */
+    boolean repeats(Version former) {
+      return seq >= former.seq
+          && earlySeq >= former.earlySeq
+          && (earlySeq > 0) == (former.earlySeq > 0)
+          && schema.pos() >= former.schema.pos()
+          && readable == former.readable
+          && isAlike(schema, former.schema)
+          && isAlike(early, former.early);
+    }
+
+    private static boolean isAlike(Schema one, Schema other) {
+      return one.columns().equals(other.columns())
+          && one.key().equals(other.key())
+          && one.lanes() == other.lanes();
+    }
   }
 
-  void add(byte[] value) {
-    Json json = Json.versioned(value, "a schema");
+  void add(Json json) {
     Schema schema = schema(json, json);
-    newestFirst
-        .computeIfAbsent(
-            new LaneId(schema.table(), (int) json.number("lane")), unused -> new ArrayDeque<>())
-        .addFirst(
-            new Version(
-                json.number("seq"),
-                json.has("early_seq") ? json.number("early_seq") : 0,
-                json.has("layout") ? json.number("layout") : 0,
-                LaneReport.isReadable(json),
-                schema,
-                json.has("early") ? schema(json, json.object("early")) : schema));
+    Version version =
+        new Version(
+            json.number("seq"),
+            json.has("early_seq") ? json.number("early_seq") : 0,
+            LaneReport.isReadable(json),
+            schema,
+            json.has("early") ? schema(json, json.object("early")) : schema);
+    Deque<Version> versions =
+        newestFirst.computeIfAbsent(
+            new LaneId(schema.table(), (int) json.number("lane")), unused -> new ArrayDeque<>());
+    if (versions.isEmpty() || !version.repeats(versions.getFirst())) {
+      versions.addFirst(version);
+    }
   }
 
-  private static Schema schema(Json json, Json shape) {
+  private Schema schema(Json json, Json shape) {
+    List<Schema.Column> columns =
+        shape.objects("columns").stream()
+            .map(one -> new Schema.Column(one.text("name"), one.text("type"), one.flag("nullable")))
+            .toList();
     return new Schema(
         json.text("table"),
         json.text("schema"),
         json.text("name"),
         json.number("pos"),
-        shape.objects("columns").stream()
-            .map(one -> new Schema.Column(one.text("name"), one.text("type"), one.flag("nullable")))
-            .toList(),
-        shape.list("key", String.class));
-  }
-
-  /** Whether a record that describes the lane up to this position may not have been fetched. */
-  boolean mayLack(LaneReport lane, long pos) {
-    return lane.layout() != 0
-        && lane.layout() != confirmed.getOrDefault(lane.id(), 0L)
-        && newest(lane.id(), any -> true)
-            .map(last -> last.layout != lane.layout() && last.hasBegun(lane.seq(), pos))
-            .orElse(true);
-  }
-
-  /** All records up to an end that is beyond doubt will be fetched. */
-  void confirm(LaneReport lane) {
-    confirmed.put(lane.id(), lane.layout());
+        distinctColumns.computeIfAbsent(columns, first -> first),
+        shape.list("key", String.class),
+        json.has("lanes") ? (int) json.number("lanes") : 1);
   }
 
   /** The schema at a position, for a lane whose last record up to there has this seq. */

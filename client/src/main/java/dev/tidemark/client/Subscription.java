@@ -42,6 +42,7 @@ public final class Subscription implements AutoCloseable {
   private final Selection selection;
   private final Progress progress;
   private final Schemas schemas = new Schemas();
+  private final List<SchemaTally> tallies;
   private final Feeds feeds;
   private final List<TopicPartition> progressPartitions;
   private final List<TopicPartition> schemaPartitions;
@@ -68,8 +69,10 @@ public final class Subscription implements AutoCloseable {
   private int idleFetches;
   private @Nullable Round round;
 
-  /** The round's target, until the schemas have been compared with its reports. */
-  private @Nullable Target undescribed;
+  /** What the round's reports say of the schemas topic, until that has been checked. */
+  private final Map<Integer, SchemaTally.Claim> claims = new HashMap<>();
+
+  private String progressId;
 
   private @Nullable SubscriptionException failure;
 
@@ -90,6 +93,8 @@ public final class Subscription implements AutoCloseable {
     reached = bookmark == null ? SourcePosition.START : bookmark.place;
     progressPartitions = partitions(pipeline + ".progress");
     schemaPartitions = partitions(pipeline + ".schemas");
+    tallies = schemaPartitions.stream().map(unused -> new SchemaTally()).toList();
+    progressId = identity.progressId();
     progressPartitions.forEach(partition -> fetchedTo.put(partition, 0L));
     schemaPartitions.forEach(partition -> fetchedTo.put(partition, 0L));
     topics.read(fetchedTo);
@@ -173,20 +178,44 @@ public final class Subscription implements AutoCloseable {
     return hasAwaited();
   }
 
-  /** A pipeline that was destroyed and made again counts from 1, which would pass for resends. */
-  private void verify() {
-    if (unverified && !topics.identity().equals(identity)) {
+  /**
+   * A pipeline that was destroyed and made again counts from 1, which would pass for resends.
+   * Returns false if the reports must be read again.
+   */
+  private boolean verify() {
+    if (!unverified) {
+      return true;
+    }
+    Topics.Identity now = topics.identity();
+    if (!now.id().equals(identity.id()) || now.shards() != identity.shards()) {
       throw new SubscriptionException(
           "the pipeline was destroyed and made again; start with no bookmark and no rows");
     }
+    boolean same = now.progressId().equals(progressId);
+    if (!same) {
+      rereadReports();
+      progressId = now.progressId();
+    }
     unverified = false;
+    return same;
+  }
+
+  /** In a topic that was made again, a fetch from the old offset passes over reports unnoticed. */
+  private void rereadReports() {
+    awaited = topics.ends(progressPartitions);
+    Map<TopicPartition, Long> starts = new HashMap<>();
+    progressPartitions.forEach(partition -> starts.put(partition, 0L));
+    topics.read(starts);
+    fetchedTo.putAll(starts);
+    progress.distrust();
+    missedReports = true;
   }
 
   private void offer(Target target) {
-    if (!target.place().equals(offered)) {
-      verify();
-      offered = target.place();
+    if (!target.place().equals(offered) && !verify()) {
+      return;
     }
+    offered = target.place();
     if (target.place().compareTo(reached) > (announced ? 0 : -1)) {
       begin(target);
     }
@@ -196,14 +225,12 @@ public final class Subscription implements AutoCloseable {
     if (round == null && hasReports()) {
       progress.target().ifPresent(this::offer);
     }
-    if (undescribed != null && hasAwaited()) {
-      confirmSchemas(undescribed);
-      undescribed = null;
+    if (!claims.isEmpty() && hasAwaited()) {
+      confirmSchemas();
     }
-    if (round == null || !hasAwaited()) {
+    if (round == null || !hasAwaited() || !verify()) {
       return Optional.empty();
     }
-    verify();
     Optional<Cut> cut = round.advance(changes);
     if (cut.isPresent()) {
       round = null;
@@ -212,16 +239,28 @@ public final class Subscription implements AutoCloseable {
     return cut;
   }
 
-  /** A deposed broker's end of the schemas topic would leave changes with their former columns. */
-  private void confirmSchemas(Target target) {
-    List<LaneReport> doubted =
-        target.laneReports().stream()
-            .filter(lane -> schemas.mayLack(lane, target.place().pos()))
+  /**
+   * A deposed broker's end of the schemas topic would leave changes with their former columns. It
+   * could also hide a forgotten table, so the round is begun again.
+   */
+  private void confirmSchemas() {
+    List<Integer> doubted =
+        claims.keySet().stream()
+            .filter(shard ->
+                tallies
+                    .get(shard)
+                    .doubts(
+                        claims.getOrDefault(shard, SchemaTally.Claim.NONE),
+                        fetchedTo.getOrDefault(schemaPartitions.get(shard), 0L)))
             .toList();
     if (!doubted.isEmpty()) {
       awaited = topics.confirmedEnds(awaited.keySet());
-      doubted.forEach(schemas::confirm);
+      doubted.forEach(
+          shard -> tallies.get(shard).confirm(claims.getOrDefault(shard, SchemaTally.Claim.NONE)));
+      round = null;
+      announced = false;
     }
+    claims.clear();
   }
 
   /** A topic that is made again during a round may never reach the end that it had. */
@@ -249,7 +288,7 @@ public final class Subscription implements AutoCloseable {
     awaited.keySet().retainAll(described);
     owing.forEach(feed -> feed.endsAt(ends.get(feed.partition)));
     round = new Round(target, selection, feeds, owing);
-    undescribed = target;
+    target.shards().forEach(shard -> claims.put(shard, progress.schemas(shard)));
     reached = target.place();
   }
 
@@ -276,7 +315,10 @@ public final class Subscription implements AutoCloseable {
         records.forEach(record -> progress.add(partition.partition(), record.value()));
         missedReports |= progress.epoch(partition.partition()) != epoch;
       } else {
-        records.forEach(record -> describe(record.value()));
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+          tallies.get(partition.partition()).add(record.offset());
+          describe(record.value());
+        }
       }
     }
 
@@ -284,8 +326,8 @@ public final class Subscription implements AutoCloseable {
       Json record = Json.versioned(value, "a schema");
       if (record.has("last_report")) {
         progress.ended(record.object("last_report"));
-      } else {
-        schemas.add(value);
+      } else if (selection.includes(record.text("table"))) {
+        schemas.add(record);
       }
     }
 

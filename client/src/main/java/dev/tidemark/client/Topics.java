@@ -10,8 +10,11 @@ import org.apache.kafka.common.TopicPartition;
 
 /** What a subscription needs of Kafka. Only committed records are read. */
 interface Topics extends AutoCloseable {
-  /** {@code id} differs for a pipeline that was destroyed and made again. */
-  record Identity(String id, int shards) {}
+  /**
+   * {@code id} differs for a pipeline that was destroyed and made again, and {@code progressId}
+   * once that topic alone was.
+   */
+  record Identity(String id, int shards, String progressId) {}
 
   interface Receiver {
     void records(

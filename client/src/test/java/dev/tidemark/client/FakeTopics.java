@@ -22,6 +22,7 @@ final class FakeTopics {
   private final int shards;
   private final Random random;
   String id = "first";
+  String progressId = "first";
 
   /** Topics that were deleted for good. */
   final Set<TopicPartition> gone = new HashSet<>();
@@ -76,7 +77,7 @@ final class FakeTopics {
 
     @Override
     public Identity identity() {
-      return new Identity(id, shards);
+      return new Identity(id, shards, progressId);
     }
 
     @Override

@@ -23,6 +23,9 @@ final class Script {
   long pos = 10;
   boolean shared;
 
+  /** Where the schemas topic ended when the present merger took the shard. */
+  long takeoverOffset;
+
   private final Map<String, Table> tables = new TreeMap<>();
 
   final class Table {
@@ -33,7 +36,6 @@ final class Script {
     long earlySeq;
     long firstSeq = 1;
     long gapPos;
-    private int layout;
     private Runnable held = () -> {};
     String padding = "";
 
@@ -44,12 +46,11 @@ final class Script {
     }
 
     void describe(String column, String format) {
-      layout = column.hashCode();
       topics.append(
           new TopicPartition("p.schemas", 0),
           json(
-              "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','layout':%d,'key':[],'columns':[{'name':'%s','type':'bigint'}]}",
-              name, seq + 1, earlySeq + 1, pos, format, layout, column),
+              "{'version':1,'table':'%s','schema':'s','name':'t','lane':0,'seq':%d,'early_seq':%d,'pos':%d,'format':'%s','key':[],'columns':[{'name':'%s','type':'bigint'}]}",
+              name, seq + 1, earlySeq + 1, pos, format, column),
           Map.of());
     }
 
@@ -127,8 +128,8 @@ final class Script {
 
     private String report() {
       return json(
-          "{'table':'%s','lane':0,'topic':'%s','partition':0,'shards':[0],'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d},'layout':%d}",
-          name, partition.topic(), state, firstSeq, seq, firstSeq, earlySeq, gapPos, layout);
+          "{'table':'%s','lane':0,'topic':'%s','partition':0,'shards':[0],'state':'%s','generation':%d,'seq':%d,'first_seq':%d,'early_seq':%d,'gap':{'to':%d}}",
+          name, partition.topic(), state, firstSeq, seq, firstSeq, earlySeq, gapPos);
     }
   }
 
@@ -141,13 +142,23 @@ final class Script {
     report(pos);
   }
 
+  /** Ends the present transaction, in which no table has changed. */
+  void reportNoLane() {
+    topics.append(
+        new TopicPartition("p.progress", 0),
+        json("{'version':1,'epoch':%d,'pos':%d,'ts':0,'lanes':[]}", epoch, pos++),
+        Map.of());
+  }
+
   void report(long rollCallPos, String... absent) {
     topics.append(
         new TopicPartition("p.progress", 0),
         json(
-            "{'version':1,'epoch':%d,'pos':%d,'ts':0,'full':true,'roll_call':{'pos':%d,'ts':0,'absent':[%s]},'lanes':[%s]}",
+            "{'version':1,'epoch':%d,'pos':%d,'ts':0,'full':true,'schemas':{'offset':%d,'records':%d},'roll_call':{'pos':%d,'ts':0,'absent':[%s]},'lanes':[%s]}",
             epoch,
             pos++,
+            takeoverOffset,
+            topics.end(new TopicPartition("p.schemas", 0)) - takeoverOffset,
             rollCallPos,
             List.of(absent).stream().map(name -> "'" + name + "'").collect(Collectors.joining(",")),
             tables.values().stream().map(Table::report).collect(Collectors.joining(","))),

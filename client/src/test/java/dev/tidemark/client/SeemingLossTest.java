@@ -4,7 +4,6 @@ import static dev.tidemark.client.Script.wanted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.client.Script.Table;
 import dev.tidemark.client.TablePosition.State;
 import java.util.List;
@@ -12,6 +11,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What looks like a loss, and must not stop a consumer. */
 class SeemingLossTest {
@@ -54,7 +55,6 @@ class SeemingLossTest {
   }
 
   @Test
-  @KnownIssue("a stale end of the schemas topic is noticed only if a table's layout has changed")
   void norDoesItGiveAnEarlyChangeItsFormerColumns() {
     TopicPartition schemas = new TopicPartition("p.schemas", 0);
     Table table = script.table("s.t");
@@ -73,6 +73,46 @@ class SeemingLossTest {
     assertThat(script.changes)
         .extracting(change -> change.schema().columns().getFirst().name())
         .containsExactly("renamed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void norDoesItHideAForgottenTable(int takeoverOffset) {
+    TopicPartition schemas = new TopicPartition("p.schemas", 0);
+    script.table("s.t");
+    Table dropped = script.table("s.dropped");
+    dropped.insert(1);
+    script.topics.staleEnds.put(schemas, script.topics.end(schemas));
+    script.open(wanted());
+    script.drain();
+    script.topics.stalled.add(schemas);
+    dropped.forget();
+    script.takeoverOffset = takeoverOffset;
+    script.report();
+    script.drain();
+    assertThat(script.cuts).isEmpty();
+
+    script.topics.stalled.clear();
+    script.drain();
+    assertThat(script.values()).containsExactly(1L);
+    assertThat(script.cuts).hasSize(1);
+  }
+
+  @Test
+  void aProgressTopicThatWasMadeAgainIsReadFromItsStart() {
+    Table table = script.table("s.t");
+    script.report();
+    script.open(wanted().tables(List.of("s.t")));
+    script.drain();
+    script.topics.recreate(new TopicPartition("p.progress", 0));
+    script.topics.progressId = "second";
+    table.insert(1);
+    script.report();
+    script.reportNoLane();
+    script.drain();
+
+    assertThat(script.position("s.t").exact()).isTrue();
+    assertThat(script.values()).containsExactly(1L);
   }
 
   @Test

@@ -32,7 +32,6 @@ public final class SchemaJson {
         .put("lanes", capture.placement().lanes())
         .put("seq", seq)
         .put("pos", pos)
-        .put("layout", capture.shape().layout())
         .put("format", lowerCase(capture.settings().format()));
     if (lane.earlySeq() > 0) {
       json.put("early_seq", lane.earlySeq());

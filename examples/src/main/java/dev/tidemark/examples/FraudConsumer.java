@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class FraudConsumer {
   private static final BigDecimal LIMIT = BigDecimal.valueOf(1_000);
 
+  /**
+   * An update that changes lane comes as a delete and an insert, and nothing pairs them. If it
+   * reaches the limit, then one of the two reaches half of it.
+   */
+  private static final BigDecimal HALF = LIMIT.divide(BigDecimal.valueOf(2));
+
   /** As PostgreSQL prints its types of number, and {@code money}. */
   private static final Pattern NUMBER =
       Pattern.compile("-?(\\d+(\\.\\d+)?(e[+-]\\d{1,3})?|\\$\\d[\\d,]*\\.\\d\\d)");
@@ -67,8 +73,10 @@ public final class FraudConsumer {
   static String verdict(Change change) {
     BigDecimal before = amount(change.before());
     BigDecimal after = amount(change.after());
+    BigDecimal limit =
+        change.schema().lanes() > 1 && change.op() != Change.Op.UPDATE ? HALF : LIMIT;
     boolean held =
-        before == null || after == null || after.subtract(before).abs().compareTo(LIMIT) >= 0;
+        before == null || after == null || after.subtract(before).abs().compareTo(limit) >= 0;
     return "%s %d %d %s %s"
         .formatted(
             held ? "review" : "pass", change.pos(), change.txid(), change.op(), change.table());

@@ -54,6 +54,22 @@ class VerdictTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"4, 900, review", "4, -500, review", "4, 499, pass", "1, 900, pass"})
+  void soIsWhatMayBeHalfOfALargeUpdate(int lanes, long amount, String verdict) {
+    Schema schema = new Schema("public.t", "public", "t", 1, List.of(), List.of(), lanes);
+    Map<String, Object> row = Map.of("amount", amount);
+
+    assertThat(
+            List.of(
+                new Change(
+                    schema, 0, 1, 1, Change.Op.DELETE, 1, row, null, 7, 1, Change.Origin.SOURCE),
+                new Change(
+                    schema, 0, 2, 1, Change.Op.INSERT, 1, null, row, 7, 1, Change.Origin.SOURCE)))
+        .map(FraudConsumer::verdict)
+        .allMatch(line -> line.startsWith(verdict));
+  }
+
+  @ParameterizedTest
   @CsvSource({"ABSENT, 1", "FAILED, 1", "COPYING, 0", "LIVE, 0"})
   void aTableThatGetsNoVerdictsIsNamed(TablePosition.State state, int warnings) {
     var position =

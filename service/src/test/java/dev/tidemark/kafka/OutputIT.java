@@ -25,10 +25,17 @@ import dev.tidemark.output.RecordFlags;
 import dev.tidemark.output.Samples;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Output on its way into Kafka and back, in every format and at the largest sizes. */
 class OutputIT extends OnOneBroker {
@@ -52,6 +59,68 @@ class OutputIT extends OnOneBroker {
     await(() -> committed(pipeline, name + ".schemas", 0).size() == 1);
     assertThat(pipeline.progress().lanes(lane.capture().placement()))
         .containsExactly(Samples.live(lane.capture(), 1));
+  }
+
+  @Test
+  void aReportCountsTheSchemasOfItsOwner() {
+    Lane lane = lane("orders", Format.JSON);
+    for (int owner = 1; owner <= 2; owner++) {
+      try (ShardLog log = pipeline.openShard(0, "a")) {
+        log.recover();
+        log.readTails(List.of());
+        log.output().schema(lane, 1, owner);
+        log.output().schema(lane, 2, owner);
+        commit(pipeline, log, owner);
+      }
+    }
+    await(() -> committed(pipeline, name + ".schemas", 0).size() == 4);
+
+    var schemas = committed(pipeline, name + ".schemas", 0);
+    JsonNode count =
+        new JsonMapper()
+            .readTree(committed(pipeline, name + ".progress", 0).getLast().value())
+            .get("schemas");
+    assertThat(count.get("records").asLong()).isEqualTo(2);
+    assertThat(count.get("offset").asLong())
+        .isBetween(schemas.get(1).offset() + 1, schemas.get(2).offset());
+  }
+
+  @Test
+  void aCommandReadsOnWhenOldRecordsExpireUnderIt() {
+    Lane lane = lane("orders", Format.JSON);
+    Random random = new Random(1);
+    try (ShardLog log = pipeline.openShard(0, "a")) {
+      for (int seq = 1; seq <= 6; seq++) {
+        byte[] noise = new byte[2 << 20];
+        random.nextBytes(noise);
+        Slice row = image("1", Base64.getEncoder().encodeToString(noise));
+        log.output().change(lane, insert(seq, seq, row), RecordFlags.LAST);
+        commit(pipeline, log, seq);
+      }
+    }
+    TopicPartition partition = new TopicPartition(name + ".public.orders", 0);
+    await(() -> committed(pipeline, partition.topic(), 0).size() == 6);
+    var kept =
+        RecordsToDelete.beforeOffset(committed(pipeline, partition.topic(), 0).getLast().offset());
+    List<Long> seqs = new ArrayList<>();
+
+    pipeline
+        .topicReader()
+        .read(
+            lane.capture().placement(),
+            0,
+            0,
+            record -> {
+              admin
+                  .deleteRecords(Map.of(partition, kept))
+                  .all()
+                  .toCompletionStage()
+                  .toCompletableFuture()
+                  .join();
+              return seqs.add(record.lastSeq());
+            });
+
+    assertThat(seqs).containsExactly(1L, 6L);
   }
 
   @Test

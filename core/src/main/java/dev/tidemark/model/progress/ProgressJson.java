@@ -35,12 +35,15 @@ public final class ProgressJson {
 
   private ProgressJson() {}
 
-  /** Leaves the number of shards out. */
+  /** The shard's partition of the schemas topic has this many records from this offset on. */
+  public record Schemas(long offset, long records) {}
+
+  /** Leaves out the number of shards, and the count of schemas. */
   public static byte[] encode(ShardProgress progress) {
-    return encode(progress, 0);
+    return encode(progress, 0, null);
   }
 
-  public static byte[] encode(ShardProgress progress, int shardCount) {
+  public static byte[] encode(ShardProgress progress, int shardCount, @Nullable Schemas schemas) {
     RollCall rollCall = progress.rollCall();
     return JSON.writeValueAsBytes(
         new Report(
@@ -54,6 +57,7 @@ public final class ProgressJson {
             progress.changes(),
             progress.full(),
             progress.paused(),
+            schemas,
             rollCall == null
                 ? null
                 : new RollCallReport(rollCall.pos(), rollCall.commitMicros(), rollCall.absent()),
@@ -100,6 +104,7 @@ public final class ProgressJson {
       long changes,
       boolean full,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
+      @Nullable Schemas schemas,
       @Nullable RollCallReport rollCall,
       List<LaneReport> lanes) {}
 

@@ -45,7 +45,11 @@ final class Commits {
   }
 
   void commit(
-      Uuid journalId, byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
+      Uuid journalId,
+      byte[] place,
+      byte @Nullable [] state,
+      @Nullable ShardProgress progress,
+      ProgressJson.Schemas schemas) {
     TopicPartition checkpoints = partition(Topic.CHECKPOINTS);
     if (state != null) {
       pendingBatches
@@ -62,7 +66,7 @@ final class Commits {
         true,
         batch -> Checkpoints.writePlace(batch, journalId, place));
     if (progress != null) {
-      report(progress);
+      report(progress, schemas);
     }
     Map<TopicPartition, Long> due = trims;
     trims = Map.of();
@@ -78,7 +82,7 @@ final class Commits {
     actions.add(action);
   }
 
-  private void report(ShardProgress progress) {
+  private void report(ShardProgress progress, ProgressJson.Schemas schemas) {
     PendingBatch pendingBatch =
         pendingBatches.add(
             partition(Topic.PROGRESS),
@@ -86,7 +90,7 @@ final class Commits {
             true,
             batch -> {
               batch.header(Headers.POS, progress.pos());
-              batch.add(null, Slice.of(ProgressJson.encode(progress, shardCount)));
+              batch.add(null, Slice.of(ProgressJson.encode(progress, shardCount, schemas)));
             });
     if (progress.full()) {
       pendingBatch.whenStored(offset -> {

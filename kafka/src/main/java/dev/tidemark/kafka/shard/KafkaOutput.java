@@ -12,6 +12,7 @@ import dev.tidemark.kafka.readback.KafkaTopicReader;
 import dev.tidemark.merge.delivery.Aborted;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Tails;
+import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.row.Segment;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Format;
@@ -61,6 +62,8 @@ final class KafkaOutput implements Output {
   private Tails tails = Tails.none();
   private @Nullable KafkaTopicReader reader;
   private boolean muted;
+  private long schemasOffset;
+  private long schemaRecords;
 
   private record Writer(
       Lane lane, Headers.Fixed headers, OutputSplitter splitter, Codec earlyCodec) {}
@@ -69,6 +72,16 @@ final class KafkaOutput implements Output {
     this.pendingBatches = pendingBatches;
     this.early = early;
     this.schemas = schemas;
+  }
+
+  /** All that earlier owners wrote to the schemas topic lies below this offset. */
+  void countSchemasFrom(long offset) {
+    schemasOffset = offset;
+    schemaRecords = 0;
+  }
+
+  ProgressJson.Schemas schemaCount() {
+    return new ProgressJson.Schemas(schemasOffset, schemaRecords);
   }
 
   void leaveOut(Tails earlier, KafkaTopicReader topicReader) {
@@ -150,6 +163,7 @@ final class KafkaOutput implements Output {
     } else {
       described.add(partition(lane));
     }
+    schemaRecords++;
     Headers.Fixed headers = Headers.of(lane);
     long bytes = SCHEMA_BYTES_PER_COLUMN * (2L + lane.capture().shape().columns().size());
     pendingBatches.add(

@@ -199,6 +199,8 @@ public final class KafkaShardLog implements ShardLog {
               .run(last != null, last == null ? null : last.offsets(), allowed);
       plain = delivery.isPlain();
       output.leaveOut(tails, new KafkaTopicReader(reads, topics));
+      TopicPartition schemas = partition(Topic.SCHEMAS);
+      output.countSchemasFrom(topics.exists(schemas.topic()) ? topics.extent(schemas).end() : 0);
       return tails;
     } catch (RuntimeException e) {
       throw PipelineException.of("take over shard " + shard, e);
@@ -344,7 +346,7 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
     output.requireComplete();
-    commits.commit(journal.journal(), place, state, progress);
+    commits.commit(journal.journal(), place, state, progress, output.schemaCount());
   }
 
   @Override
@@ -359,7 +361,7 @@ public final class KafkaShardLog implements ShardLog {
 
   @Override
   public void commitPart(byte[] place, byte @Nullable [] state) {
-    commits.commit(journal.journal(), place, state, null);
+    commits.commit(journal.journal(), place, state, null, output.schemaCount());
   }
 
   @Override

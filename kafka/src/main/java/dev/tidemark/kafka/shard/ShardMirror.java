@@ -124,7 +124,7 @@ public final class ShardMirror implements ShardLog {
 
   @Override
   public void commit(byte[] place, byte @Nullable [] state, @Nullable ShardProgress progress) {
-    commits.commit(journal.journal(), place, state, progress);
+    commits.commit(journal.journal(), place, state, progress, output.schemaCount());
   }
 
   @Override
