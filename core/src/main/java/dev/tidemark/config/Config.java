@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -258,6 +259,15 @@ public record Config(
         source.maxConnections(),
         new Exclusions(exclusionRules(), ExclusionMemory.NONE),
         new MissedExclusions(source.include(), source.exclude()),
-        new SourceOptions.Patterns(source.include().patterns(), source.exclude().patterns()));
+        new SourceOptions.Patterns(
+            source.include().patterns(), source.exclude().patterns(), excludedColumns()));
+  }
+
+  /** By section, for those that exclude any. */
+  public Map<String, Set<String>> excludedColumns() {
+    Map<String, Set<String>> all = new TreeMap<>();
+    tables.forEach((section, table) -> all.put(section, table.excludeColumns()));
+    all.values().removeIf(Set::isEmpty);
+    return all;
   }
 }

@@ -253,11 +253,14 @@ class PartitionsIT {
   @Test
   void ddlNeitherWaitsForABusyPublicationNorLeavesATableUnwritable() {
     assumeTrue(SERVER.majorVersion() >= 15, "version 14 does not lock a publication");
-    database.execute("CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless (id int)");
+    database.execute(
+        "CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless AS SELECT 1 AS id");
     Shape keyed = database.capture("keyed");
+    database.execute("DELETE FROM keyless");
     database.capture("keyless");
     String add = Names.of(database.name).sql("ALTER PUBLICATION @name@ ADD TABLE one");
-    TestDatabase.Client backfill = database.client().execute("BEGIN", "CREATE TABLE one ()", add);
+    TestDatabase.Client backfill =
+        database.client().execute("BEGIN", "CREATE TABLE one AS SELECT", add);
     TestDatabase.Client migration = database.client().execute("SET statement_timeout = '20s'");
 
     migration.execute("ALTER TABLE keyed REPLICA IDENTITY DEFAULT");

@@ -195,13 +195,11 @@ class SchemaChangeIT {
   }
 
   @Test
-  void aPublishedTableCannotBecomeUnloggedUntilItIsReleased() {
+  void aPublishedTableThatBecomesUnloggedIsRefused() {
     database.execute("CREATE TABLE t (id int)");
     Shape shape = database.capture("t");
-    assertThatThrownBy(() -> database.execute("ALTER TABLE t SET UNLOGGED"))
-        .hasMessageContaining("publication");
-    database.session().release(List.of(shape.name()));
     database.execute("ALTER TABLE t SET UNLOGGED");
+    assertThat(database.alterations(shape).getLast().now()).isInstanceOf(Description.Refused.class);
     assertThat(reason("t")).contains("unlogged");
   }
 

@@ -29,9 +29,7 @@ record ExclusionGuard(
     List<Listing> tables) {
 
   static ExclusionGuard among(Config config, List<Listing> tables) {
-    Map<String, Set<String>> all = new TreeMap<>();
-    config.tables().forEach((section, table) -> all.put(section, table.excludeColumns()));
-    all.values().removeIf(Set::isEmpty);
+    Map<String, Set<String>> all = config.excludedColumns();
     Map<String, Set<String>> stray = new TreeMap<>(all);
     for (Listing table : tables) {
       if (!stray.isEmpty() && !table.hasChildren()) {
@@ -60,11 +58,11 @@ record ExclusionGuard(
   }
 
   /**
-   * Whether the rows of new tables may reach the journal before their columns have been looked at.
-   * The config was written with the pipeline's first tables in view, but a later one may be a copy.
+   * Whether a new table's rows may reach the journal before its columns have been looked at. The
+   * config was written with the pipeline's first tables in view, but a later one may be a copy.
    */
-  boolean trusts(boolean firstTables) {
-    return (firstTables ? stray : all).isEmpty();
+  boolean trusts(TableName table, boolean firstTables) {
+    return (firstTables ? stray : all).isEmpty() && doubt(table).isEmpty();
   }
 
   /**
@@ -74,7 +72,7 @@ record ExclusionGuard(
    */
   Optional<String> objection(PendingTable table, Shape shape, boolean routed) {
     boolean neverStarted = table.lanes().stream().allMatch(lane -> lane.layout() == 0);
-    // The source publishes a new partition by itself, and has no doubt about a published table.
+    // The source publishes a new table by itself, and has no doubt about a published table.
     return (neverStarted ? doubt(shape.name()) : Optional.<String>empty())
         .or(() -> columnObjection(table, shape, routed, neverStarted));
   }

@@ -77,9 +77,13 @@ final class Placements {
   /**
    * Places, for good, each of these tables that has no placement and fits the shards.
    *
-   * @param routed whether their rows may reach the journal even before they are started
+   * @param routed whether one's rows may reach the journal even before it is started
    */
-  void place(Collection<Listing> tables, Config config, boolean routed, Predicate<Listing> keyed) {
+  void place(
+      Collection<Listing> tables,
+      Config config,
+      Predicate<TableName> routed,
+      Predicate<Listing> keyed) {
     List<Listing> homeless = new ArrayList<>(tables);
     homeless.removeIf(table -> placed.containsKey(table.name()));
     homeless.removeIf(table -> config.table(table.name()).partitions() > shards);
@@ -101,7 +105,7 @@ final class Placements {
               shards,
               () -> known,
               () -> keyed.test(table)));
-      added.add(new Route(routed ? table.relation() : 0, known.getLast()));
+      added.add(new Route(routed.test(table.name()) ? table.relation() : 0, known.getLast()));
     }
     route(added);
   }

@@ -128,7 +128,11 @@ public final class TableReconciler implements AutoCloseable {
     }
     boolean firstTables = placements.isNew();
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
-    placements.place(included.values(), config, exclusions.trusts(firstTables), this::mayHaveKey);
+    placements.place(
+        included.values(),
+        config,
+        table -> exclusions.trusts(table, firstTables),
+        this::mayHaveKey);
     retire(sight, nowMillis);
     releaseRenamed(listed);
     List<PendingTable> pending = pendingTables();

@@ -113,7 +113,7 @@ class SiblingPlacementTest {
                 new Listing(new TableName("public", "day" + day), day, 1, 1, 0, false, parents))
             .toList(),
         config,
-        true,
+        _ -> true,
         _ -> true);
     return List.copyOf(placements.all());
   }

@@ -36,6 +36,8 @@ final class InstallationScript {
           "protection.sql",
           "spares.sql",
           "partitions.sql",
+          "new_tables.sql",
+          "unlogged.sql",
           "triggers.sql",
           "deferred.sql",
           "upgrade.sql",
@@ -86,12 +88,15 @@ final class InstallationScript {
         + selection(installation);
   }
 
-  /** Tells the event triggers which new partitions are wanted. */
+  /** Tells the event triggers which new tables are wanted. */
   static String selection(Installation installation) {
     return installation.names().sql("SELECT @name@.select_tables")
-        + "(%s, %s);\n"
+        + "(%s, %s, %s);\n"
             .formatted(
-                array(installation.patterns().include()), array(installation.patterns().exclude()));
+                array(installation.patterns().include()),
+                array(installation.patterns().exclude()),
+                array(
+                    installation.patterns().excludedColumns().keySet().stream().sorted().toList()));
   }
 
   private static String array(List<String> texts) {

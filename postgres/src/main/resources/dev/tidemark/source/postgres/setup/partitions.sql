@@ -1,24 +1,31 @@
--- The patterns of source.include and source.exclude, for the trigger below, which must work while
--- no node runs. They are kept in a comment, as that survives a crash and is in no publication.
-CREATE OR REPLACE FUNCTION @name@.select_tables(include text[], exclude text[]) RETURNS void
+-- The patterns of source.include, source.exclude and the sections that exclude columns, for the
+-- trigger below, which must work while no node runs. They are kept in a comment, as that survives a
+-- crash and is in no publication.
+CREATE OR REPLACE FUNCTION @name@.select_tables(
+  include text[], exclude text[], sections text[] DEFAULT '{}') RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  selection CONSTANT text := json_build_object('include', include, 'exclude', exclude);
+  selection CONSTANT text := json_build_object('include', include, 'exclude', exclude, 'sections', sections);
 BEGIN
   IF obj_description('@name@.listed'::regproc, 'pg_proc') IS DISTINCT FROM selection THEN
     EXECUTE format('COMMENT ON FUNCTION @name@.listed IS %L', selection);
   END IF;
 END $$;
 
--- The table's own name if "include" or "exclude" has it, or else the longest pattern that it matches.
+CREATE OR REPLACE FUNCTION @name@.patterns(list text) RETURNS TABLE (pattern text, as_like text)
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT one, replace(regexp_replace(one, E'[%_\\\\]', E'\\\\\\&', 'g'), '*', '%')
+  FROM json_array_elements_text(obj_description('@name@.listed'::regproc, 'pg_proc')::json -> list) one;
+END $$;
+
+-- The table's own name if the list has it, or else the longest pattern that it matches.
 CREATE OR REPLACE FUNCTION @name@.closest(relation oid, list text) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (
-    SELECT pattern FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
-      json_array_elements_text(obj_description('@name@.listed'::regproc, 'pg_proc')::json -> list) pattern
-    WHERE c.oid = relation AND n.nspname || '.' || c.relname
-      LIKE replace(regexp_replace(pattern, E'[%_\\\\]', E'\\\\\\&', 'g'), '*', '%')
+    SELECT pattern FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, @name@.patterns(list)
+    WHERE c.oid = relation AND n.nspname || '.' || c.relname LIKE as_like
     ORDER BY strpos(pattern, '*') > 0, length(pattern) DESC, pattern COLLATE "C" LIMIT 1);
 END $$;
 
@@ -93,20 +100,31 @@ BEGIN
   RETURN statements;
 END $$;
 
--- Logs a new partition's changes from here on. One that has never had a row has lost none.
+-- A vacuum can leave a table that had rows with no page, but then it has counted them.
+CREATE OR REPLACE FUNCTION @name@.never_written(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN (SELECT relfilenode = oid AND reltuples < 0 AND pg_relation_size(oid) = 0
+          FROM pg_class WHERE oid = relation);
+END $$;
+
+-- Logs a new table's changes from here on. One that has never had a row has lost none.
 -- Writers may be queued behind this transaction, so with no spare free it waits only briefly for
 -- the main publication. Failing that, the coordinator adds the table and announces a gap.
-CREATE OR REPLACE FUNCTION @name@.publish_partition(relation regclass) RETURNS void
+CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
 BEGIN
+  IF current_setting('@name@.publication_busy', true) = 'yes' THEN
+    RETURN;
+  END IF;
   IF NOT @name@.add_to_spare(relation) THEN
     EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', relation);
   END IF;
   PERFORM @name@.announce_group(ARRAY[relation::oid], CASE
-    WHEN pg_relation_size(relation) = 0 AND pg_relation_filenode(relation) = relation::oid
+    WHEN @name@.latest('@name@.never_written(%s)', relation::oid::text)::boolean
     THEN 'CREATED' ELSE 'ATTACHED' END);
 EXCEPTION WHEN lock_not_available THEN
-  -- The transaction's other partitions need not wait in turn.
+  -- The transaction's other tables need not wait in turn.
   PERFORM set_config('@name@.publication_busy', 'yes', true);
 END $$;
 
@@ -122,8 +140,7 @@ BEGIN
     -- One below an attached table may not be locked yet, and must not be waited for.
     EXECUTE format('LOCK TABLE ONLY %s NOWAIT; %s', relation, grants);
     EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', relation);
-    PERFORM @name@.publish_partition(relation)
-    WHERE current_setting('@name@.publication_busy', true) IS DISTINCT FROM 'yes';
+    PERFORM @name@.publish_new(relation);
   END IF;
 EXCEPTION WHEN OTHERS THEN
   RAISE WARNING 'Tidemark could not capture the partition % (%); run tidemark check', relation, SQLERRM;
@@ -155,5 +172,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.on_partition() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
 BEGIN
-  PERFORM @name@.adopt(relation) FROM unnest(@name@.latest('@name@.new_partitions()')::oid[]) relation;
+  PERFORM @name@.adopt(relation) FROM unnest(@name@.latest('@name@.new_partitions()')::oid[]) relation
+  WHERE TG_TAG <> 'GRANT';
+  PERFORM @name@.adopt_tables(TG_TAG);
 END $$;
