@@ -6,8 +6,11 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -57,6 +60,34 @@ public final class SchemaJson {
         .readTree(value.toArray())
         .optional(LAST_REPORT)
         .map(report -> ProgressJson.decode(JsonMapper.shared().writeValueAsBytes(report)));
+  }
+
+  /**
+   * The columns and key that a record gives its table's topic, which suffice to read the records
+   * there. Empty for a last report.
+   */
+  public static Optional<Shape> shape(Slice value) {
+    JsonNode json = JsonMapper.shared().readTree(value.toArray());
+    if (json.has(LAST_REPORT)) {
+      return Optional.empty();
+    }
+    List<Column> columns =
+        json.path("columns")
+            .valueStream()
+            .map(one ->
+                new Column(
+                    one.path("name").asString(),
+                    one.path("type").asString(),
+                    Column.Kind.valueOf(one.path("kind").asString().toUpperCase(Locale.ROOT)),
+                    Column.Order.NONE,
+                    one.path("nullable").asBoolean(),
+                    one.path("labels").valueStream().map(JsonNode::asString).toList()))
+            .toList();
+    List<String> names = columns.stream().map(Column::name).toList();
+    List<Integer> key =
+        json.path("key").valueStream().map(name -> names.indexOf(name.asString())).toList();
+    TableName table = new TableName(json.path("schema").asString(), json.path("name").asString());
+    return Optional.of(new Shape(table, 0, 0, columns, key, List.of()));
   }
 
   private static void describe(Shape shape, ObjectNode json) {

@@ -2,7 +2,6 @@ package dev.tidemark.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
@@ -49,22 +48,28 @@ class FreshCopyIT {
     rig.run("resnapshot", "--fresh", "public.cards").succeeded();
     server.execute("ALTER TABLE cards REPLICA IDENTITY FULL");
 
-    assertSinkHasTheFirstTwo();
+    assertSinkHas(1, 2);
   }
 
   @Test
   void soItDoesAfterKafkaHasLostTheCheckpoints() {
     copyAfreshAfterALoss("DELETE FROM cards WHERE id > 2");
 
-    assertSinkHasTheFirstTwo();
+    assertSinkHas(1, 2);
   }
 
   @Test
-  @KnownIssue("the old records are read with the table's present columns")
   void soItDoesIfAColumnHasChangedToo() {
     copyAfreshAfterALoss("DELETE FROM cards WHERE id > 2; ALTER TABLE cards ALTER id TYPE text");
 
-    assertSinkHasTheFirstTwo();
+    assertSinkHas(1, 2);
+  }
+
+  @Test
+  void aTableThatWasDroppedMeanwhileLosesItsRows() {
+    copyAfreshAfterALoss("DROP TABLE cards");
+
+    assertSinkHas();
   }
 
   private void copyAfreshAfterALoss(String meanwhile) {
@@ -80,7 +85,7 @@ class FreshCopyIT {
     rig.run("status", "--wait-live=120").succeeded();
   }
 
-  private void assertSinkHasTheFirstTwo() {
+  private void assertSinkHas(Integer... ids) {
     awaitLive();
     Set<Integer> sink = new HashSet<>();
     for (JsonNode record : new TopicAccess(rig).read("rig.public.cards")) {
@@ -90,7 +95,7 @@ class FreshCopyIT {
         sink.add(record.at("/after/id").asInt());
       }
     }
-    assertThat(sink).containsExactlyInAnyOrder(1, 2);
+    assertThat(sink).containsExactlyInAnyOrder(ids);
     assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
   }
 }

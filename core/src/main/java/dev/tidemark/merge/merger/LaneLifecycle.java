@@ -182,7 +182,8 @@ final class LaneLifecycle {
     if (lane.isWritten()) {
       boolean abandoned = lane.debts.abandonedSeq() != 0;
       if (abandoned && lane.capture().shape().columns().isEmpty()) {
-        // The lane was salvaged. Its records most likely have the table's present columns.
+        // The lane was salvaged, and schemas is lost too. Its records most likely have the table's
+        // present columns.
         lane.setCapture(
             new Capture(next.shape(), lane.placement, lane.capture().settings(), List.of()));
       }

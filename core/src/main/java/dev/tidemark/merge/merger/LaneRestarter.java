@@ -50,7 +50,7 @@ final class LaneRestarter {
         if (isNew
             && !lane.canTruncate()
             && (lane.hasInheritedRows() || !lane.capture().shape().key().isEmpty())) {
-          abandon(lane);
+          abandon(lane, lane.emitter.save().firstSeq());
         }
       }
     } else if (lane.isKnown() && lost) {
@@ -122,7 +122,8 @@ final class LaneRestarter {
     if (fresh && lane.isKnown() && lane.canTruncate()) {
       truncate(lane);
     } else if (fresh && lane.isWritten()) {
-      abandon(lane);
+      // An earlier release's fresh copy has left rows below firstSeq, but so has a kept namesake.
+      abandon(lane, KeptRows.areWanted(lane) ? lane.emitter.save().firstSeq() : 1);
     }
   }
 
@@ -130,12 +131,12 @@ final class LaneRestarter {
    * A consumer that goes by key would keep the rows that the fresh copy does not bring again. So
    * the lane counts as written until it has deleted whichever keys its topic still shows.
    */
-  private static void abandon(LaneState lane) {
+  private static void abandon(LaneState lane, long firstSeq) {
     long owedSeq = lane.debts.abandonedSeq();
-    long fromSeq = owedSeq != 0 ? owedSeq : lane.emitter.save().firstSeq();
+    long fromSeq = owedSeq != 0 ? owedSeq : firstSeq;
     lane.abandonOutput();
     Shape shape = lane.capture().shape();
-    // A salvaged lane does not know its columns.
+    // A salvaged lane may not know its columns.
     if (lane.shard.journalIsCurrent && (!shape.key().isEmpty() || shape.columns().isEmpty())) {
       lane.debts = lane.debts.withAbandonedSeq(fromSeq);
       lane.noteWritten();

@@ -9,7 +9,10 @@ import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A merger between two transactions, less its windows' changes, which are read from the journal
@@ -41,11 +44,12 @@ public record MergerState(
 
   /** Output may have gone beyond the last report, so each lane must be emptied and copied again. */
   public static MergerState salvaged(ShardProgress last) {
-    return salvaged(last, last.pos(), 0);
+    return salvaged(last, last.pos(), 0, Map.of());
   }
 
   /** As above, where the events above {@code soundPos} may be of commits that are undone. */
-  public static MergerState salvaged(ShardProgress last, long soundPos, long seqFloor) {
+  public static MergerState salvaged(
+      ShardProgress last, long soundPos, long seqFloor, Map<TableName, Shape> described) {
     return new MergerState(
         last.epoch(),
         last.unnamedEpoch(),
@@ -57,7 +61,9 @@ public record MergerState(
             || (!last.lanes().isEmpty() && last.lanes().stream().allMatch(LaneProgress::paused)),
         true,
         seqFloor,
-        last.lanes().stream().map(lane -> salvaged(lane, soundPos)).toList());
+        last.lanes().stream()
+            .map(lane -> salvaged(lane, soundPos, described.get(lane.placement().table())))
+            .toList());
   }
 
   /** The tables that may have records in their topics. */
@@ -68,22 +74,24 @@ public record MergerState(
         .toList();
   }
 
-  private static SavedLane salvaged(LaneProgress lane, long pos) {
-    // A report has no columns, and a truncate needs none.
-    Shape bare =
+  private static SavedLane salvaged(LaneProgress lane, long pos, @Nullable Shape described) {
+    // A report has no columns. A truncate needs none, but the deletes before a fresh copy do.
+    Shape known =
+        lane.settings() == null || lane.settings().format().hasTruncate() ? null : described;
+    Shape shape =
         new Shape(
             lane.placement().table(),
             lane.relation(),
             lane.layout(),
-            List.of(),
-            List.of(),
+            known == null ? List.of() : known.columns(),
+            known == null ? List.of() : known.key(),
             List.of());
     boolean stopped = lane.state() == TableState.FAILED || lane.state() == TableState.RETIRED;
     return new SavedLane(
         lane.placement(),
         lane.settings() == null
             ? null
-            : new Capture(bare, lane.placement(), lane.settings(), List.of()),
+            : new Capture(shape, lane.placement(), lane.settings(), List.of()),
         false,
         null,
         stopped ? lane.state() : TableState.PENDING,

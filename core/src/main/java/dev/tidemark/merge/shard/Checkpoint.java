@@ -86,7 +86,7 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
     ShardProgress last =
         counting(report, epoch, later.isPresent() ? pos : report.pos(), unreported);
     long soundPos = later.isPresent() ? 0 : soundPos(report, log);
-    return new Checkpoint(at, at, MergerState.salvaged(last, soundPos, seqFloor));
+    return new Checkpoint(at, at, MergerState.salvaged(last, soundPos, seqFloor, log.lastShapes()));
   }
 
   /**

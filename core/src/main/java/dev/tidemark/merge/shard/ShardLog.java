@@ -6,6 +6,8 @@ import dev.tidemark.merge.delivery.Tails;
 import dev.tidemark.merge.merger.WindowStore;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Output;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,11 @@ public interface ShardLog extends AutoCloseable {
   /** The last report of each of the shard's lanes in these topics that has been forgotten. */
   default List<ShardProgress> forgottenIn(Set<String> topics) {
     return List.of();
+  }
+
+  /** Each table's columns and key, by its last record in the topic of schemas. */
+  default Map<TableName, Shape> lastShapes() {
+    return Map.of();
   }
 
   /** Gives each batch that the journal holds now. */

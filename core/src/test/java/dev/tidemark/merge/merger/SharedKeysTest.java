@@ -226,7 +226,6 @@ class SharedKeysTest {
   }
 
   @Test
-  @KnownIssue("a fresh copy deletes only the rows since the one before it")
   void aFreshCopyDeletesWhatAnEarlierReleasesLeftStanding() {
     merger.setJournalIsCurrent(false);
     commit(change(null, row("left", 0, 0)));

@@ -37,6 +37,7 @@ import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
+import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.SchemaJson;
@@ -269,6 +270,20 @@ public final class KafkaShardLog implements ShardLog {
           return true;
         });
     return List.copyOf(latest.values());
+  }
+
+  @Override
+  public Map<TableName, Shape> lastShapes() {
+    Map<TableName, Shape> latest = new TreeMap<>();
+    reads.committed(
+        partition(Topic.SCHEMAS),
+        0,
+        record -> {
+          SchemaJson.shape(Slice.of(record.value()))
+              .ifPresent(shape -> latest.put(shape.name(), shape));
+          return true;
+        });
+    return latest;
   }
 
   @Override
