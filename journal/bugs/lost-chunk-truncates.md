@@ -17,7 +17,8 @@
 
 **Turned down.** Taking the aborted rows as the chunk without the hash. A lane that fails inside a chunk also ends it with `last`, and the rest would be missing from an `exact` table.
 
-**Cost.** A checkpoint with each commit during a copy, where it was two a second at most. A takeover asks for the journal's end. A table with several lanes is repaired whole. A late mark of a lost chunk can still have new chunks trimmed, which are then read again too.
+**Cost.** A checkpoint with each commit during a copy, where it was about two a second. Three runs each of `tidemark bench copy rows=5000000` on 32 cores gave 427,000 to 626,000 rows a second before and 535,000 to 556,000 after.
+In `lag-during-copy rows=5000000 rate=20000`, with 4,000 tables, p99 was 1.3 to 1.7 s before and 1.4 to 1.6 s after. A takeover asks for the journal's end. A table with several lanes is repaired whole. A late mark of a lost chunk can still have new chunks trimmed, which are then read again too.
 
 **Test.** `LostChunkTest`, `AbortedRowsIT`, and the planted shortcut `PASS_OVER_A_CHUNK_THAT_WAS_SENT`. The simulator's partitions now keep aborted records.
 
