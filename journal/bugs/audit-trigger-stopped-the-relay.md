@@ -12,7 +12,10 @@
 
 **Cost.** One more table. A crash or a failover empties it, so a waiting request is lost if the slot is lost as well (`KeptRequestsIT.oneOutlastsACrashAndTheSlot`).
 
-**Still open.** Some DDL cannot be left out: storing new `include` or `exclude` patterns, accepting a new guard, and publishing a table. Such a trigger fails those, as in 0.4.0, and the first two stop the relay.
-No fix was tried. Going on with the old patterns would publish partitions that are now excluded, and a wider `search_path` would let users run code as the administrator (`KeptRequestsIT.norARelayWithNewPatterns`).
+**Other DDL.** 0.4.0 had three more commands that such a trigger fails. If the comment with a new guard is refused, a sequence holds the guard, which is now a number. If that with new patterns is refused,
+an unlogged table holds them, and a sequence says so. After a crash the triggers then capture no new table until a node connects. A table that cannot be published fails alone, with the error.
 
-**Test.** `KeptRequestsIT.aFailingEventTriggerStopsNeitherARequestNorANewSlot` and `norARelayWhoseRoleHasANewName`.
+**Still open.** A table cannot join or leave the publication without DDL. An excluded one stays in it, and most errors there hold up the coordinator's other work on tables.
+A wider `search_path` would let users run code as the administrator, and `session_replication_role` would hide Tidemark's DDL from a trigger that is there to see it. Neither was built.
+
+**Test.** `KeptRequestsIT.aFailingEventTriggerStopsNeitherARequestNorANewSlot` and the four after it. `anExcludedTableLeavesThePublicationAllTheSame` is expected to fail.

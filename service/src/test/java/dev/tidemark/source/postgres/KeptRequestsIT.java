@@ -93,12 +93,20 @@ class KeptRequestsIT {
   }
 
   @Test
-  @KnownIssue("another's event trigger that fails stops the DDL which Tidemark needs")
   void norARelayWithNewPatterns() {
     database.execute(names.sql("SELECT @name@.select_tables('{public.former}', '{}')"));
     addEventTrigger("INSERT INTO ddl_log VALUES (tg_tag)");
+    String included = names.sql("SELECT @name@.selection() ->> 'include'");
 
     assertThatCode(() -> database.source().tail("relay").close()).doesNotThrowAnyException();
+    assertThat(database.query(included)).isEqualTo("[\"*\"]");
+
+    allowDdl();
+    for (int start = 0; start < 2; start++) {
+      database.execute(names.sql("SELECT @name@.select_tables('{public.later}', '{}')"));
+      assertThat(database.query(included)).isEqualTo("[\"public.later\"]");
+    }
+    assertThat(database.query(names.sql("SELECT @name@.selection_is_aside()"))).isEqualTo("f");
   }
 
   @Test

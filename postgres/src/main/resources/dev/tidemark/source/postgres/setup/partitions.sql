@@ -7,16 +7,45 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   selection CONSTANT text := json_build_object('include', include, 'exclude', exclude, 'sections', sections);
 BEGIN
-  IF obj_description('@name@.listed'::regproc, 'pg_proc') IS DISTINCT FROM selection THEN
-    EXECUTE format('COMMENT ON FUNCTION @name@.listed IS %L', selection);
+  IF obj_description('@name@.listed'::regproc, 'pg_proc') = selection THEN
+    -- Only now, as others see a sequence before they see the comment that was written with it.
+    IF @name@.selection_is_aside() THEN
+      PERFORM setval('@name@.selection_aside', 0);
+      DELETE FROM @name@.tidemark_scratch_selection;
+    END IF;
+    RETURN;
   END IF;
+  BEGIN
+    EXECUTE format('COMMENT ON FUNCTION @name@.listed IS %L', selection);
+  EXCEPTION WHEN OTHERS THEN
+    PERFORM setval('@name@.selection_aside', 1);
+  END;
+  INSERT INTO @name@.tidemark_scratch_selection SELECT true, selection WHERE @name@.selection_is_aside()
+  ON CONFLICT (single) DO UPDATE SET patterns = excluded.patterns;
+END $$;
+
+-- Another's event trigger may refuse the comment. The patterns are then kept aside, and the sequence
+-- says so. A crash empties the table, so nothing is selected until a node connects.
+CREATE SEQUENCE IF NOT EXISTS @name@.selection_aside MINVALUE 0;
+CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_selection (
+  single boolean PRIMARY KEY, patterns text) WITH (vacuum_truncate = false);
+
+CREATE OR REPLACE FUNCTION @name@.selection_is_aside() RETURNS boolean LANGUAGE sql AS $$
+  SELECT coalesce(pg_sequence_last_value(to_regclass('@name@.selection_aside')) = 1, false) $$;
+
+CREATE OR REPLACE FUNCTION @name@.selection() RETURNS json LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF @name@.selection_is_aside() THEN
+    RETURN (SELECT patterns FROM @name@.tidemark_scratch_selection);
+  END IF;
+  RETURN obj_description('@name@.listed'::regproc, 'pg_proc');
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.patterns(list text) RETURNS TABLE (pattern text, as_like text)
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN QUERY SELECT one, replace(regexp_replace(one, E'[%_\\\\]', E'\\\\\\&', 'g'), '*', '%')
-  FROM json_array_elements_text(obj_description('@name@.listed'::regproc, 'pg_proc')::json -> list) one;
+  FROM json_array_elements_text(@name@.selection() -> list) one;
 END $$;
 
 -- The table's own name if the list has it, or else the longest pattern that it matches.
