@@ -106,6 +106,18 @@ class NewTableTriggersIT {
     assertThat(published()).isEqualTo("public.fresh");
   }
 
+  /** Its earlier changes have no events, so it must get the gap of a start by the coordinator. */
+  @Test
+  void oneThatAVacuumHasEmptiedIsNotNew() {
+    run(CREATE + "|INSERT INTO fresh VALUES (1)|DELETE FROM fresh");
+    TestDatabase.await(() ->
+        application.execute("VACUUM fresh").query("SELECT pg_relation_size('fresh')").equals("0"));
+
+    run(GRANT + "|" + FULL);
+
+    assertThat(published()).isNull();
+  }
+
   @Test
   void anIdentityThatTheApplicationChoosesStands() {
     run(READ_ALL + "|BEGIN|" + CREATE + "|ALTER TABLE fresh REPLICA IDENTITY DEFAULT");

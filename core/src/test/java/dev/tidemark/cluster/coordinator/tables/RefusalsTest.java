@@ -9,13 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The roll call takes a failed lane's word only for the relation that was refused. */
+/** What the coordinator records of a table that it does not start. */
 class RefusalsTest {
   private final FakeWorld world = new FakeWorld();
   private final TableReconciler reconciler =
       new TableReconciler(
           world,
-          Config.parse("name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'"),
+          Config.parse(
+              "name = 'n'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\n"
+                  + "source.exclude = ['public.salaries']"),
           1,
           world,
           world,
@@ -34,6 +36,15 @@ class RefusalsTest {
               Mark.Refuse.class,
               mark -> assertThat(mark.relation()).isEqualTo(world.tables.get(name).relation()));
     }
+  }
+
+  /** The source may have published it, and the next relay would follow the route. */
+  @Test
+  void aTableThatAnExclusionNarrowlyMissesHasNoRoute() {
+    world.create("salarie", 1);
+
+    assertThat(settle()).singleElement().isInstanceOf(Mark.Refuse.class);
+    assertThat(world.routes()).singleElement().matches(route -> route.relation() == 0);
   }
 
   private List<Mark.ForTable> settle() {
