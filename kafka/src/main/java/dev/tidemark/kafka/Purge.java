@@ -1,20 +1,24 @@
 package dev.tidemark.kafka;
 
+import dev.tidemark.kafka.common.PipelineException;
 import dev.tidemark.kafka.common.Problem;
 import dev.tidemark.kafka.common.Topic;
 import dev.tidemark.kafka.common.TopicNames;
 import dev.tidemark.kafka.protocol.connection.Clients;
 import dev.tidemark.kafka.protocol.connection.Futures;
 import dev.tidemark.kafka.topics.Compaction;
+import dev.tidemark.kafka.topics.DeletionDelay;
 import dev.tidemark.kafka.topics.TableTopicSet;
 import dev.tidemark.kafka.topics.Topics;
 import dev.tidemark.model.table.Placement;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
@@ -108,14 +112,31 @@ public final class Purge {
     return LaggingConsumers.of(clients.admin(), cuts);
   }
 
-  public void delete() {
+  /** Returns once no broker's crash can undo it. {@code waiting} is told how long that takes. */
+  public void delete(Consumer<Duration> waiting) {
     List<String> names = cuts.keySet().stream().map(TopicPartition::topic).distinct().toList();
     Compaction.requireDeletable(topics, names);
     topics.maker().describe(names).values().forEach(this::requireReplicas);
+    Duration delay = DeletionDelay.of(clients, topics);
     Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
     cuts.forEach(
         (partition, offset) -> request.put(partition, RecordsToDelete.beforeOffset(offset)));
     Futures.await("delete records", clients.admin().deleteRecords(request).all());
+    waiting.accept(delay);
+    try {
+      Thread.sleep(delay);
+    } catch (InterruptedException e) {
+      throw PipelineException.of("wait for the brokers to save the deletion", e);
+    }
+    cuts.forEach(this::requireDeleted);
+  }
+
+  private void requireDeleted(TopicPartition partition, long cut) {
+    if (topics.extent(partition).start() < cut) {
+      throw new IllegalStateException(
+          "the records of %s are back, as a broker crashed before it had saved their deletion; purge again"
+              .formatted(describe(partition)));
+    }
   }
 
   /**

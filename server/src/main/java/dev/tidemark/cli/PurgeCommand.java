@@ -61,7 +61,10 @@ final class PurgeCommand implements Runnable {
       throw new IllegalStateException("nothing was deleted, as " + laggingConsumers.getFirst());
     }
     if (delete) {
-      purge.delete();
+      purge.delete(delay -> {
+        out.println("Waiting " + delay.toSeconds() + " s for the brokers to save the deletion.");
+        out.flush();
+      });
     }
     out.println(delete ? "Deleted:" : "To be deleted:");
     purge.plan().forEach(line -> out.println("  " + line));

@@ -43,6 +43,7 @@ public record BrokerSettings(
           Map.entry("log.index.size.max.bytes", "10485760"),
           Map.entry("log.retention.check.interval.ms", "300000"),
           Map.entry("log.initial.task.delay.ms", "30000"),
+          Map.entry("log.flush.start.offset.checkpoint.interval.ms", "60000"),
           Map.entry("log.segment.delete.delay.ms", "60000"),
           Map.entry("log.cleaner.dedupe.buffer.size", "134217728"));
 
@@ -122,6 +123,8 @@ public record BrokerSettings(
     properties.put("log.retention.check.interval.ms", "5000");
     properties.put("log.initial.task.delay.ms", "5000");
     properties.put("log.segment.delete.delay.ms", "5000");
+    // A crash undoes a deletion of records until this has passed, so purge waits for as long.
+    properties.put("log.flush.start.offset.checkpoint.interval.ms", "5000");
     properties.put("log.cleaner.dedupe.buffer.size", String.valueOf(16 << 20));
     properties.putAll(overrides);
     return properties;

@@ -111,6 +111,21 @@ class PurgeIT {
     }
   }
 
+  @Test
+  void theValuesStayGoneAfterABrokerCrash() {
+    try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).build()) {
+      captureWithTheColumn(rig);
+      rig.set("tables.\"public.in_*\".exclude_columns", List.of("phone"));
+      rig.restartNodesInTurn();
+      rig.run("status", "--wait-live=120").succeeded();
+
+      rig.run("purge", "--yes").succeeded();
+      rig.brokers().getFirst().restart();
+
+      assertThat(topicsWithTheValue(rig)).allMatch(topic -> topic.startsWith("rig._"));
+    }
+  }
+
   /** A change during a paused repair goes to early. */
   private static void captureWithTheColumn(Rig rig) {
     PostgresServer server = ((TestPostgres) rig.source()).server();

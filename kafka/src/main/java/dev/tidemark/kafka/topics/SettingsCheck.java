@@ -145,13 +145,15 @@ public final class SettingsCheck {
 
   /** Those of any one broker; empty if they may not be read. */
   Optional<Config> brokerConfig() {
-    ConfigResource any =
-        new ConfigResource(
-            ConfigResource.Type.BROKER, topics.brokers().iterator().next().idString());
-    var answer = clients.admin().describeConfigs(List.of(any)).all();
+    return brokerConfig(topics.brokers().iterator().next());
+  }
+
+  Optional<Config> brokerConfig(Node broker) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.BROKER, broker.idString());
+    var answer = clients.admin().describeConfigs(List.of(resource)).all();
     return Futures.failsWith(AuthorizationException.class, "read Kafka's settings", answer)
         ? Optional.empty()
-        : Optional.of(requireNonNull(Futures.await("read Kafka's settings", answer).get(any)));
+        : Optional.of(requireNonNull(Futures.await("read Kafka's settings", answer).get(resource)));
   }
 
   private void checkBroker(boolean hasTransactionLog, List<Problem> problems) {
