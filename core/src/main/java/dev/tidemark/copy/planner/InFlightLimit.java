@@ -31,7 +31,13 @@ final class InFlightLimit {
   private static final double LONGEST_WAY_MILLIS = 1000;
 
   /** Short enough to go unnoticed after an outage, which makes every chunk wait. */
-  private static final long LONGEST_REST_MILLIS = 2000;
+  private static final long LONGEST_STEP_MILLIS = 2000;
+
+  /**
+   * While even the fewest chunks wait too long, each rest builds on this much of the last. So none
+   * passes eight steps, and the copy ends however slow Kafka is.
+   */
+  private static final double REST_MEMORY = 0.875;
 
   private final int addedLagMillis;
   private final int fewest;
@@ -45,6 +51,7 @@ final class InFlightLimit {
   private boolean met;
   private boolean alone;
   private long restMillis;
+  private long lastRestMillis;
 
   InFlightLimit(int addedLagMillis, long chunkBytes) {
     this.addedLagMillis = addedLagMillis;
@@ -102,17 +109,23 @@ final class InFlightLimit {
       unqueuedMillis =
           Math.min(recentMillis, chunks <= fewest ? LONGEST_WAY_MILLIS : unqueuedMillis);
     }
-    double excessMillis = waitedMillis - LONGEST_WAY_MILLIS - 1.5 * addedLagMillis;
-    restMillis = Math.clamp((long) excessMillis, restMillis, LONGEST_REST_MILLIS);
+    rest(waitedMillis);
     // It may fall three times as fast as it rises, so a wait far over the aim ends within a round.
     double room = Math.clamp(1 - (waitedMillis - unqueuedMillis) / (share * addedLagMillis), -3, 1);
     met |= room < 0;
-    if (room > 0 && chunks > 2.0 * used) {
+    if (room > 0 && (chunks > 2.0 * used || lastRestMillis > 0)) {
       // Something else holds the copy back, and an allowance that it never used is not known to be
       // safe.
       return;
     }
     // The allowance can double in a round until the limit has been met, and is then eased.
     chunks = Math.clamp(chunks + (met ? room / 3 : room), fewest, ceiling);
+  }
+
+  private void rest(long waitedMillis) {
+    double excessMillis = waitedMillis - LONGEST_WAY_MILLIS - 1.5 * addedLagMillis;
+    double millis = REST_MEMORY * lastRestMillis + Math.min(excessMillis, LONGEST_STEP_MILLIS);
+    lastRestMillis = chunks <= fewest ? Math.max(0, (long) millis) : 0;
+    restMillis = Math.max(restMillis, (long) millis);
   }
 }

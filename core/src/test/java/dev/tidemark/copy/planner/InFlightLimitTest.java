@@ -117,7 +117,6 @@ class InFlightLimitTest {
   }
 
   @Test
-  @KnownIssue("lag can pass 5 s beside a default copy")
   void manyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds() {
     InFlightLimit each = new InFlightLimit(1_000, CHUNK_BYTES);
     long waitMillis = 500;
@@ -125,8 +124,34 @@ class InFlightLimitTest {
       each.merged(waitMillis);
       double busy = (double) waitMillis / (waitMillis + each.takeRestMillis());
       waitMillis = 500 + (long) (125 * 64 * each.chunks(MOST) * busy);
+      if (chunk >= 10) {
+        assertThat(waitMillis).isLessThan(5_000);
+      }
     }
-    assertThat(waitMillis).isLessThan(5_000);
+  }
+
+  @Test
+  void aRestGrowsToALimitAndEndsSoonAfterTheWaits() {
+    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
+    settle(pace, 10_000, 60_000);
+    assertThat(pace.takeRestMillis()).isBetween(15_900L, 16_000L);
+    for (int chunk = 0; chunk < 4; chunk++) {
+      pace.merged(100);
+      assertThat(pace.takeRestMillis()).isPositive();
+      assertThat(pace.chunks(MOST)).isOne();
+    }
+    pace.merged(100);
+    assertThat(pace.takeRestMillis()).isZero();
+    assertThat(settle(pace, 10_000, 50)).isEqualTo(MOST);
+  }
+
+  @Test
+  void anOutageThatHeldManyChunksCostsOnlyAShortRest() {
+    InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
+    for (int left = settle(pace, 10_000, 50); left > 0; left--) {
+      pace.merged(60_000);
+    }
+    assertThat(pace.takeRestMillis()).isLessThan(6_000);
   }
 
   @Test
@@ -151,7 +176,7 @@ class InFlightLimitTest {
   void smallChunksGetTheSameLeastBytes() {
     InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES / 8);
     assertThat(settle(pace, 10_000, 4_500)).isEqualTo(8);
-    assertThat(pace.takeRestMillis()).isEqualTo(250);
+    assertThat(pace.takeRestMillis()).isBetween(1_990L, 2_000L);
   }
 
   @Test
