@@ -21,10 +21,10 @@ public final class Brake {
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Rates in bytes a second. Up to twice the first counts as no copy. */
-  private static final long CONTROL_RATE = 4 << 20;
+  private static final long CONTROL_RATE = 1 << 20;
 
-  private static final long LEAST_RATE = 16 << 20;
-  private static final long FIRST_RATE = 40 << 20;
+  private static final long LEAST_RATE = 4 << 20;
+  private static final long FIRST_RATE = 8 << 20;
 
   private static final long CONTROL_EVERY_MILLIS = 60_000;
   private static final int LONGEST_CONTROL_ROUNDS = 28;
@@ -35,9 +35,15 @@ public final class Brake {
   /** Gross strain is proved within a second, so one that takes longer to return is a new one. */
   private static final long AT_ONCE_MILLIS = 3_000;
 
+  /**
+   * Finding the limit slows writes for two or three seconds. Any sooner, and those would be over a
+   * hundredth of all writes, and so set their p99.
+   */
+  private static final long HOLD_MILLIS = 360_000;
+
   private static final double CUT = 0.72;
   private static final double DEEP_CUT = 0.5;
-  private static final double FASTEST_GROWTH = 0.09;
+  private static final double FASTEST_GROWTH = 0.03;
   private static final double PEAK_MEMORY = 0.985;
 
   /**
@@ -66,6 +72,8 @@ public final class Brake {
   private double allowedRate = FIRST_RATE;
   private double peakRate;
   private double suspectRate;
+  private double heldRate;
+  private long holdMillis = NEVER;
 
   /** {@code server} names it in the log. */
   public Brake(String server, Strain strain) {
@@ -77,7 +85,7 @@ public final class Brake {
   long step(long bytesPerSecond, long nowMillis) {
     rates.accept((double) bytesPerSecond);
     writersMillis = strain.hasWriters() ? nowMillis : writersMillis;
-    boolean writers = nowMillis - writersMillis < WRITERS_GONE_MILLIS;
+    boolean writers = besideWriters(nowMillis);
     boolean aside = writers && isSyncing(nowMillis);
     if (nowMillis - roundMillis >= ROUND_MILLIS) {
       roundMillis = nowMillis;
@@ -106,10 +114,14 @@ public final class Brake {
    * then learns the usual anew.
    */
   void makeRoom(long nowMillis) {
-    if (nowMillis - writersMillis < WRITERS_GONE_MILLIS) {
+    if (besideWriters(nowMillis)) {
       allowedRate = LEAST_RATE;
       staleMillis = nowMillis + SETTLE_MILLIS;
     }
+  }
+
+  private boolean besideWriters(long nowMillis) {
+    return nowMillis - writersMillis < WRITERS_GONE_MILLIS;
   }
 
   /**
@@ -170,6 +182,9 @@ public final class Brake {
     if (!strain.rising() && nowMillis - relievedMillis >= AT_ONCE_MILLIS) {
       double growth = Math.min(FASTEST_GROWTH, Math.pow(++roundsSinceCut / GROWTH_ROUNDS, 2));
       allowedRate = Math.min(allowedRate * (1 + growth), Math.max(FIRST_RATE, 2 * peakRate));
+      if (besideWriters(nowMillis) && nowMillis - holdMillis < HOLD_MILLIS) {
+        allowedRate = Math.min(allowedRate, heldRate);
+      }
     }
   }
 
@@ -192,6 +207,9 @@ public final class Brake {
       }
       allow(quickReturns > 1 ? DEEP_CUT : CUT);
       roundsSinceCut = 0;
+      heldRate = allowedRate;
+      // If each cut began the hold anew, needless ones would add up and never be undone.
+      holdMillis = nowMillis - holdMillis < HOLD_MILLIS ? holdMillis : nowMillis;
     }
   }
 

@@ -2,7 +2,6 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Protection.Writing;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -63,10 +62,10 @@ class BrakeTest {
   }
 
   @RepeatedTest(SEEDS)
-  void aSourceThatCopesIsReadAtFullSpeedWithinSeconds() {
+  void aSourceThatCopesIsReadAtFullSpeedWithinAMinute() {
     writeMillis = _ -> 2;
-    assertThat(copy(2).skip(10).max().orElseThrow()).isLessThanOrEqualTo(40);
-    assertThat(copy(15).max()).hasValue(FULL);
+    assertThat(copy(2).skip(10).max().orElseThrow()).isLessThanOrEqualTo(8);
+    assertThat(copy(58).max()).hasValue(FULL);
     assertThat(mean(copy(300))).isGreaterThan(0.9 * FULL);
   }
 
@@ -106,10 +105,10 @@ class BrakeTest {
     brake.makeRoom(nowMillis);
     assertThat(copy(5).min()).hasValue(FULL);
     writeMillis = _ -> 2;
-    copy(20);
+    copy(60);
     brake.makeRoom(nowMillis);
-    assertThat(copy(1).min().orElseThrow()).isLessThanOrEqualTo(20);
-    assertThat(copy(20).max()).hasValue(FULL);
+    assertThat(copy(1).min().orElseThrow()).isLessThanOrEqualTo(5);
+    assertThat(copy(60).max()).hasValue(FULL);
   }
 
   @RepeatedTest(SEEDS)
@@ -138,8 +137,7 @@ class BrakeTest {
   }
 
   /** Slow writes in over a hundredth of the time are the writers' p99. */
-  @RepeatedTest(1)
-  @KnownIssue("a copy raises the writers' p99 past max_slowdown_percent")
+  @RepeatedTest(SEEDS)
   void aLongCopyKeepsTheWritersP99WithinTheMargin() {
     writeMillis = rate -> rate > 12 ? 6 : 2;
     rest(30);
@@ -161,7 +159,7 @@ class BrakeTest {
     copy(60);
     for (int checkpoint = 0; checkpoint < 10; checkpoint++) {
       assertThat(mean(copy(27))).isGreaterThan(0.7 * FULL);
-      assertThat(copy(3).skip(30).max()).hasValue(4);
+      assertThat(copy(3).skip(30).max()).hasValue(1);
     }
   }
 
@@ -172,7 +170,7 @@ class BrakeTest {
     copy(60);
     for (int checkpoint = 0; checkpoint < 10; checkpoint++) {
       assertThat(mean(copy(27))).isGreaterThan(0.7 * FULL);
-      assertThat(copy(3).skip(7).max()).hasValue(4);
+      assertThat(copy(3).skip(7).max()).hasValue(1);
     }
     syncing = () -> true;
     writeMillis = _ -> 2;
@@ -247,7 +245,7 @@ class BrakeTest {
   void checkpointsCostTheCopyLittle() {
     writeMillis = _ -> nowMillis % 100_000 > 70_000 ? 5 : nowMillis % 7_000 < 400 ? 8 : 2;
     copy(30);
-    assertThat(mean(copy(600))).isGreaterThan(0.8 * FULL);
+    assertThat(mean(copy(600))).isGreaterThan(0.75 * FULL);
   }
 
   @RepeatedTest(SEEDS)
@@ -257,10 +255,10 @@ class BrakeTest {
     writeMillis = _ -> 10;
     commitMillis = _ -> 80;
     working = _ -> 50;
-    double[] rates = copy(120).toArray();
-    assertThat(mean(DoubleStream.of(rates))).isGreaterThan(0.8 * FULL);
-    assertThat(DoubleStream.of(rates).limit(60).min()).hasValue(4);
-    assertThat(DoubleStream.of(rates).skip(2200).max()).hasValue(FULL);
+    double[] rates = copy(160).toArray();
+    assertThat(mean(DoubleStream.of(rates).skip(800))).isGreaterThan(0.8 * FULL);
+    assertThat(DoubleStream.of(rates).limit(60).min()).hasValue(1);
+    assertThat(DoubleStream.of(rates).skip(3000).max()).hasValue(FULL);
   }
 
   @RepeatedTest(SEEDS)
@@ -309,6 +307,14 @@ class BrakeTest {
     double[] eachFourSeconds = random.doubles(200, 1, 40).toArray();
     commitMillis = _ -> eachFourSeconds[(int) (nowMillis / 4000)];
     assertThat(mean(copy(600))).isGreaterThan(0.85 * FULL);
+  }
+
+  @RepeatedTest(SEEDS)
+  void needlessCutsDoNotAddUpOverHours() {
+    double[] eachFourSeconds = random.doubles(2000, 1, 4).toArray();
+    writeMillis = _ -> eachFourSeconds[(int) (nowMillis / 4000)];
+    copy(3600);
+    assertThat(mean(copy(3600))).isGreaterThan(75);
   }
 
   @RepeatedTest(SEEDS)
