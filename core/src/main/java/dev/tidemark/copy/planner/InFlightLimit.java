@@ -20,7 +20,6 @@ final class InFlightLimit {
   /** Tiny chunks cost the brokers by their number. */
   private static final int MOST_OF_FEWEST = 8;
 
-  private static final int AT_FIRST = 3;
   private static final int AVERAGED = 8;
 
   /**
@@ -56,8 +55,9 @@ final class InFlightLimit {
   InFlightLimit(int addedLagMillis, long chunkBytes) {
     this.addedLagMillis = addedLagMillis;
     fewest = Math.clamp(LEAST_BYTES / chunkBytes, 1, MOST_OF_FEWEST);
-    ceiling = Math.max(AT_FIRST, fewest);
-    chunks = ceiling;
+    // All shards begin at once, before any has seen a wait.
+    chunks = fewest;
+    ceiling = fewest;
   }
 
   /** Sets the part of the allowed lag that it aims for. */

@@ -65,18 +65,17 @@ class InFlightLimitTest {
   @Test
   void doesNotTakeTheQueueThatItStartsBehindForTheLengthOfTheWay() {
     InFlightLimit pace = new InFlightLimit(300, CHUNK_BYTES);
-    int atFirst = pace.chunks(MOST);
-    for (int chunk = 0; chunk < atFirst; chunk++) {
+    for (int chunk = 0; chunk < 20; chunk++) {
+      assertThat(pace.chunks(MOST)).isOne();
       pace.merged(3_000);
     }
-    assertThat(pace.chunks(MOST)).isLessThan(atFirst);
   }
 
   @Test
   void doesNotTakeAnEmptyFirstReadForTheLengthOfTheWay() {
     InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
     pace.merged(10);
-    assertThat(settle(pace, 10, 600)).isGreaterThan(12);
+    assertThat(settle(pace, 10, 600)).isGreaterThanOrEqualTo(12);
   }
 
   @Test
@@ -124,7 +123,7 @@ class InFlightLimitTest {
       each.merged(waitMillis);
       double busy = (double) waitMillis / (waitMillis + each.takeRestMillis());
       waitMillis = 500 + (long) (125 * 64 * each.chunks(MOST) * busy);
-      if (chunk >= 10) {
+      if (chunk >= 5) {
         assertThat(waitMillis).isLessThan(5_000);
       }
     }

@@ -28,7 +28,8 @@ public final class DeletionDelay {
             .map(settings::brokerConfig)
             .mapToLong(broker ->
                 Math.max(
-                    millis(broker, "log.flush.start.offset.checkpoint.interval.ms", INTERVAL_MILLIS),
+                    millis(
+                        broker, "log.flush.start.offset.checkpoint.interval.ms", INTERVAL_MILLIS),
                     millis(broker, "log.initial.task.delay.ms", FIRST_SAVE_MILLIS)))
             .max()
             .orElse(INTERVAL_MILLIS);
