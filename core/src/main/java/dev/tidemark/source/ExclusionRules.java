@@ -177,6 +177,9 @@ public record ExclusionRules(
             .ifPresent(column -> add(found, like(old, column)));
       }
     }
+    if (namesake.relation() == 0) {
+      found.addAll(UnseenRenames.suspects(namesake, found, table));
+    }
     return found.isEmpty() && namesake.relation() != 0
         ? blank
         : new Withholding(
@@ -185,7 +188,8 @@ public record ExclusionRules(
             blank.name(),
             namesake.name().equals(blank.name()) ? namesake.section() : blank.section(),
             both(blank.formerNames(), namesake.formerNames()),
-            found);
+            found,
+            namesake.order());
   }
 
   private static Withheld like(Withheld cause, Member column) {

@@ -24,6 +24,11 @@ public interface LogTail extends AutoCloseable {
     return confirmedBefore();
   }
 
+  /** What {@link Session#noteCatalogReach} had been told when the tail opened. */
+  default long catalogReach() {
+    return 0;
+  }
+
   /** Where the log ended when the tail opened: at or above every position ever delivered. */
   long end();
 

@@ -65,6 +65,14 @@ public interface Session extends AutoCloseable {
     return 0;
   }
 
+  /**
+   * Keeps the highest {@code Catalog#reach} that it has been given, and returns that. It outlasts
+   * Kafka, and so shows a catalog that has gone back in time. Zero if the source keeps none.
+   */
+  default long noteCatalogReach(long reach) {
+    return 0;
+  }
+
   /** What a read that began now would see. */
   Token token();
 

@@ -1,11 +1,20 @@
 package dev.tidemark.source;
 
 import dev.tidemark.model.table.TableName;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
 /** All the columns that a table has at one time, whether or not they are excluded. */
 public record TableColumns(long relation, TableName name, List<Member> columns) {
+  /** In the table's own order. */
+  public List<String> names() {
+    return columns.stream()
+        .sorted(Comparator.comparingInt(Member::number))
+        .map(Member::name)
+        .toList();
+  }
+
   /**
    * One column.
    *

@@ -49,7 +49,7 @@ final class ResnapshotCommand implements Runnable {
 
   private void restore() {
     try (Pipeline pipeline = Pipeline.open(config.loadRunning())) {
-      if (!pipeline.hasStartedTables() || !pipeline.isCatalogLost()) {
+      if (!(pipeline.exists() || pipeline.hasStartedTables()) || !pipeline.isCatalogLost()) {
         throw new IllegalStateException("the catalog has not been lost");
       }
       pipeline.restoreCatalog();

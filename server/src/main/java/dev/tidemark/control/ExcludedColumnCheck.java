@@ -19,8 +19,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,15 +42,19 @@ public final class ExcludedColumnCheck {
     tombstones = pipeline.catalog().allTombstones();
     Map<Placement, Long> relations = new HashMap<>();
     Map<Long, List<Placement>> homes = new HashMap<>();
+    Map<TableName, Placement> placements = new HashMap<>();
     for (Route route : pipeline.catalog().history()) {
+      placements.put(route.placement().table(), route.placement());
       if (route.relation() != 0) {
         relations.put(route.placement(), route.relation());
         homes.computeIfAbsent(route.relation(), _ -> new ArrayList<>()).add(route.placement());
       }
     }
+    List<List<TableName>> formerNames = pipeline.catalog().formerNames();
     ExclusionRules rules = config.exclusionRules();
     ExclusionMemory.Known known = new CatalogMemory(config, pipeline.catalog()).read();
     for (Placement table : chosen) {
+      placements.put(table.table(), table);
       Long relation = relations.get(table);
       Optional<Withholding> record =
           relation == null
@@ -64,11 +70,24 @@ public final class ExcludedColumnCheck {
           .flatMap(one -> one.columns().stream())
           .filter(column -> column.inForce() && column.listedAs() != null)
           .forEach(column -> names.add(column.name()));
-      for (Placement home : homes.getOrDefault(relation, List.of(table))) {
-        sought.computeIfAbsent(home, _ -> new TreeSet<>()).addAll(names);
-      }
+      allNames(homes.getOrDefault(relation, List.of(table)), formerNames).stream()
+          .map(placements::get)
+          .filter(Objects::nonNull)
+          .forEach(home -> sought.computeIfAbsent(home, _ -> new TreeSet<>()).addAll(names));
     }
     sought.values().removeIf(Set::isEmpty);
+  }
+
+  /** Only a name leads from one history of the source to the one before. */
+  private static Set<TableName> allNames(List<Placement> homes, List<List<TableName>> former) {
+    Set<TableName> names = new LinkedHashSet<>();
+    homes.forEach(home -> names.add(home.table()));
+    for (List<TableName> ofOneTable : former.reversed()) {
+      if (ofOneTable.stream().anyMatch(names::contains)) {
+        names.addAll(ofOneTable);
+      }
+    }
+    return names;
   }
 
   /** A line for each table that has some in its topic or in early. */

@@ -57,6 +57,11 @@ record GatedSession(Session session, Gate.Pass pass) implements Session {
   }
 
   @Override
+  public long noteCatalogReach(long reach) {
+    return session.noteCatalogReach(reach);
+  }
+
+  @Override
   public long server() {
     return session.server();
   }

@@ -27,6 +27,11 @@ record GatedTail(LogTail tail, Gate.Pass pass) implements LogTail {
   }
 
   @Override
+  public long catalogReach() {
+    return tail.catalogReach();
+  }
+
+  @Override
   public String server() {
     return tail.server();
   }

@@ -178,12 +178,9 @@ class MovingExclusionsIT {
     start();
     secrets.sql(ASIDE, "ALTER TABLE cards RENAME TO old_cards");
     secrets.awaitLive();
-    secrets.rig.killNodes();
     String cardsId = secrets.server().query(id.formatted("old_cards"));
 
-    secrets.server().stop();
-    secrets.rig.source().reinitialize();
-    secrets.server().resume();
+    secrets.replaceSource();
     secrets.sql(
         "DO $$ BEGIN WHILE lo_create(0)::bigint + 1 < %s LOOP END LOOP; END $$".formatted(cardsId));
     secrets.sql(
@@ -201,6 +198,19 @@ class MovingExclusionsIT {
 
     assertThat(filesThatHold(secrets.rig, "a restored pan")).isNotEmpty();
     secrets.assertNoLeak();
+  }
+
+  @Test
+  void aColumnThatIsRenamedAsideWhileTheSourceIsReplacedFailsItsTable() {
+    start();
+    secrets.replaceSource();
+    secrets.createCards("cards");
+    secrets.sql(ASIDE, "INSERT INTO cards VALUES ('visible', 'withheld', 'withheld')");
+    secrets.rig.startNodes();
+
+    secrets.await("cards", lane -> lane.error() != null || lane.digest().rows() == 2);
+    secrets.assertNoLeak();
+    assertThat(secrets.lanes("cards").getFirst().error()).contains("pan_old");
   }
 
   private void start() {

@@ -76,6 +76,26 @@ class PurgeAfterMigrationsIT {
   }
 
   @Test
+  void aFormerNameIsStillKnownAfterARestore() {
+    try (Secrets secrets = new Secrets(1)) {
+      Rig rig = secrets.rig;
+      secrets.createCards("cards");
+      rig.startNodes();
+      secrets.awaitLive();
+      secrets.sql("ALTER TABLE cards RENAME TO pay");
+      secrets.awaitLive();
+      secrets.replaceSource();
+      secrets.createCards("pay");
+      secrets.exclude(Map.of("pay", List.of("pan")));
+      rig.startNodes();
+      secrets.awaitLive();
+
+      assertThat(rig.run("check").out()).contains("of public.cards hold");
+      assertThat(rig.run("purge", "--yes").err()).contains("rig.public.cards");
+    }
+  }
+
+  @Test
   void nothingIsCutWhileAReplicaIsAway() {
     try (Rig rig = Rig.on(Kind.POSTGRES).nodes(1).brokers(3).set("shards", 1).build();
         Admin admin = Admin.create(Map.of("bootstrap.servers", rig.bootstrap()))) {

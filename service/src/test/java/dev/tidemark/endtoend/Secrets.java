@@ -58,6 +58,14 @@ final class Secrets implements AutoCloseable {
     rig.set("tables", sections);
   }
 
+  /** Kills the nodes, and puts an empty database in the source's place. */
+  void replaceSource() {
+    rig.killNodes();
+    server().crash();
+    rig.source().reinitialize();
+    server().resume();
+  }
+
   void awaitLive() {
     rig.watch()
         .await("every table is live", () -> rig.run("status", "--wait-live", "5").code() == 0);

@@ -63,6 +63,12 @@ public record Batch(
      */
     public static final long FIRST_RUN = 1;
 
+    /**
+     * As {@code journaledPos} in a shard's first batch of a history, if Kafka has forgotten one
+     * before it. That one's positions say nothing of the shard's, so this lies above all.
+     */
+    public static final long FORGOTTEN_HISTORY = Long.MAX_VALUE;
+
     /** As in batches of versions 2 and 3. */
     public Lineage(
         int epoch,
@@ -83,6 +89,12 @@ public record Batch(
     public Lineage withHead(long pos, long stamp) {
       return new Lineage(
           epoch, boot, comparedPos, pos, stamp, timeline, forkPos, openedPos, journaledPos);
+    }
+
+    /** For the batches that follow the empty one with which a shard begins. */
+    public Lineage introduced() {
+      long pos = journaledPos == FORGOTTEN_HISTORY ? 0 : journaledPos;
+      return new Lineage(epoch, boot, comparedPos, 0, FIRST_RUN, timeline, forkPos, openedPos, pos);
     }
 
     public Lineage journaled(long pos) {

@@ -37,6 +37,11 @@ public interface Catalog {
   /** Adds routes, and returns them with the placements in force. */
   List<Route> add(List<Route> routes);
 
+  /** For each table that had several names in an earlier history, those names; the latest last. */
+  default List<List<TableName>> formerNames() {
+    return List.of();
+  }
+
   /** In the order in which they were written. Those of an earlier history have no relation. */
   default List<Withholding> withholdings() {
     return List.of();
@@ -62,6 +67,21 @@ public interface Catalog {
    * No merger has a lane of these, so they need not be held until {@link #add} meets their names.
    */
   default void archive(Set<Tombstone> forgotten) {}
+
+  static int epochOf(long reach) {
+    return (int) (reach >> Integer.SIZE);
+  }
+
+  /** Its high half is the epoch, and its low half rises with each record of withheld columns. */
+  default long reach() {
+    return 0;
+  }
+
+  /**
+   * Says that the catalog once had this {@link #reach}. If it has less, now or later, it counts as
+   * lost for every node, and all calls throw until it has been restored.
+   */
+  default void expect(long reach) {}
 
   /** Whether a release before 0.4.0 began it. */
   default boolean predatesTombstones() {

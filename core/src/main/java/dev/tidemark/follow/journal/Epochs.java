@@ -20,6 +20,15 @@ public final class Epochs {
     return Math.max(one, other) / HISTORIES * HISTORIES + history;
   }
 
+  /** How often the catalog had been lost by this epoch. */
+  public static int lostCatalogs(int epoch) {
+    return epoch / HISTORIES;
+  }
+
+  public static boolean hasLaterHistory(int one, int other) {
+    return one % HISTORIES > other % HISTORIES;
+  }
+
   public static boolean shareHistory(int one, int other) {
     return one % HISTORIES == other % HISTORIES;
   }

@@ -92,7 +92,7 @@ final class Batcher {
                 : feed.lineage.withHead(first.pos(), first.stamp());
         outbox.append(
             feed.shard, feed.builder.finish(lineage, floor, feed.from, feed.from, 0), feed.from);
-        feed.lineage = feed.lineage.withHead(0, Batch.Lineage.FIRST_RUN);
+        feed.lineage = feed.lineage.introduced();
       }
     }
     outbox.awaitDurable();

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Notices that the source no longer has the log that the journal was made from, because it was
@@ -49,6 +50,7 @@ final class RestoreDetector {
   private static final long OVERTAKE_MICROS = 30_000_000;
 
   private final List<Head> heads = new ArrayList<>();
+  private final List<Integer> shardEpochs = new ArrayList<>();
   private final Set<Long> boots = new HashSet<>();
   private final Catalog catalog;
   private final Optional<Catalog.Binding> bound;
@@ -62,7 +64,8 @@ final class RestoreDetector {
     this.bound = catalog.binding();
     for (int shard = 0; shard < journal.shards(); shard++) {
       Optional<Batch> any = journal.last(shard).flatMap(BatchParser::parseIfIntact);
-      journalEpoch = Math.max(journalEpoch, any.map(batch -> batch.lineage().epoch()).orElse(0));
+      shardEpochs.add(any.map(batch -> batch.lineage().epoch()).orElse(0));
+      journalEpoch = Math.max(journalEpoch, shardEpochs.getLast());
       Optional<Batch> last =
           any.filter(batch -> Epochs.shareHistory(batch.lineage().epoch(), epoch()));
       last.ifPresent(batch -> boots.add(batch.lineage().boot()));
@@ -80,11 +83,22 @@ final class RestoreDetector {
   /** What each shard's batches are to say about their history. */
   List<Batch.Lineage> lineages(Catalog.Binding binding, LogTail tail) {
     boolean firstRun = binding.revision() == 0 && binding.boot() == tail.boot();
-    return heads.stream()
-        .map(head ->
-            (Epochs.shareHistory(binding.epoch(), epoch()) ? head : Head.NONE)
-                .lineage(binding.epoch(), tail, !undone.isEmpty(), provedPos, firstRun))
+    return IntStream.range(0, heads.size())
+        .mapToObj(shard ->
+            (Epochs.shareHistory(binding.epoch(), epoch()) ? heads.get(shard) : Head.NONE)
+                .lineage(binding.epoch(), tail, !undone.isEmpty(), provedPos, firstRun)
+                .journaled(
+                    hasForgotten(shard, binding, tail) ? Batch.Lineage.FORGOTTEN_HISTORY : 0))
         .toList();
+  }
+
+  /** Whether the source knows a history that came after the shard's, and the catalog was lost. */
+  private boolean hasForgotten(int shard, Catalog.Binding binding, LogTail tail) {
+    int last = shardEpochs.get(shard);
+    return last != 0
+        && !Epochs.shareHistory(binding.epoch(), last)
+        && Epochs.hasLaterHistory(Catalog.epochOf(tail.catalogReach()), last)
+        && Epochs.lostCatalogs(binding.epoch()) > Epochs.lostCatalogs(last);
   }
 
   /** Returns the binding under which this tail may be compared, and then relayed. */
@@ -93,6 +107,7 @@ final class RestoreDetector {
     if (binding != null && !binding.admits(address, tail.identity())) {
       throw new WrongSourceException(binding.address(), address);
     }
+    catalog.expect(tail.catalogReach());
     // What was read may be out of date by now, and must then not begin an epoch.
     bound.ifPresent(this::bind);
     if (binding == null && catalog.binding().isPresent()) {

@@ -2,6 +2,8 @@ package dev.tidemark.model.table;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param version one more than that of the record which it replaces; zero if it is not stored
  * @param section what the section of exactly this {@code name} listed, sorted; null if none did
  * @param formerNames those whose {@code exclude_columns} it keeps
+ * @param order the names of all its columns when the coordinator last looked
  */
 public record Withholding(
     long relation,
@@ -20,7 +23,20 @@ public record Withholding(
     TableName name,
     @Nullable List<String> section,
     List<TableName> formerNames,
-    List<Withheld> columns) {
+    List<Withheld> columns,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> order) {
+  /** As {@link Withheld#listedAs}, for a column that may be an excluded one under a new name. */
+  public static final String UNSURE = "";
+
+  public Withholding(
+      long relation,
+      int version,
+      TableName name,
+      @Nullable List<String> section,
+      List<TableName> formerNames,
+      List<Withheld> columns) {
+    this(relation, version, name, section, formerNames, columns, List.of());
+  }
 
   /**
    * One name of one column.
@@ -52,7 +68,7 @@ public record Withholding(
     /** Whether the listed column itself has, or has had, this other name. */
     @JsonIgnore
     public boolean isAlias() {
-      return !generated && listedAs != null && !listedAs.equals(name);
+      return !generated && listedAs != null && !listedAs.equals(name) && !listedAs.equals(UNSURE);
     }
 
     public Withheld endedAt(long pos) {
@@ -61,16 +77,16 @@ public record Withholding(
   }
 
   public Withholding with(List<TableName> otherNames, List<Withheld> otherColumns) {
-    return new Withholding(relation, version, name, section, otherNames, otherColumns);
+    return new Withholding(relation, version, name, section, otherNames, otherColumns, order);
   }
 
   /** As the record that replaces this version. */
   public Withholding next() {
-    return new Withholding(relation, version + 1, name, section, formerNames, columns);
+    return new Withholding(relation, version + 1, name, section, formerNames, columns, order);
   }
 
   /** For a source whose ids mean other things now. */
   public Withholding withoutRelation() {
-    return new Withholding(0, version, name, section, formerNames, columns);
+    return new Withholding(0, version, name, section, formerNames, columns, order);
   }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.bytes.Envelope;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.follow.journal.Catalog.Binding;
 import dev.tidemark.follow.journal.Catalog.Route;
+import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import dev.tidemark.model.table.Withholding;
 import java.util.List;
@@ -47,9 +48,13 @@ record CatalogRecord(
    * What only a snapshot has.
    *
    * @param archived a {@link NameFilter} of the tombstones that it or an earlier one has left out
+   * @param formerNames as {@code Catalog#formerNames}
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Snapshot(byte[] archived, boolean predatesTombstones) {}
+  record Snapshot(
+      byte[] archived,
+      boolean predatesTombstones,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<List<TableName>> formerNames) {}
 
   static CatalogRecord decode(Slice bytes) {
     return Envelope.isIntact(bytes) && Envelope.version(bytes) >= FIRST_COMPRESSED_VERSION

@@ -9,6 +9,7 @@ import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +38,8 @@ final class CatalogState {
   /** The one that was written last comes last. */
   private final Map<TableName, Tombstone> tombstones = new LinkedHashMap<>();
 
+  private final List<List<TableName>> formerNames = new ArrayList<>();
+
   final Withholdings withholdings = new Withholdings();
   private final NameFilter archived;
   private @Nullable Binding binding;
@@ -51,6 +54,10 @@ final class CatalogState {
 
   List<Route> routes() {
     return List.copyOf(routes);
+  }
+
+  List<List<TableName>> formerNames() {
+    return List.copyOf(formerNames);
   }
 
   Map<TableName, Tombstone> tombstones() {
@@ -103,6 +110,9 @@ final class CatalogState {
     record
         .withholdings()
         .forEach(record.snapshot() == null ? withholdings::revise : withholdings::restore);
+    if (record.snapshot() != null) {
+      formerNames.addAll(record.snapshot().formerNames());
+    }
     for (Route route : record.routes()) {
       routes.add(new Route(route.relation(), place(route.placement(), record)));
     }
@@ -159,7 +169,7 @@ final class CatalogState {
             ids,
             List.copyOf(kept.values()),
             basis,
-            new CatalogRecord.Snapshot(names.save(), predatesTombstones),
+            new CatalogRecord.Snapshot(names.save(), predatesTombstones, formerNames()),
             withholdings.all()));
   }
 
@@ -167,7 +177,18 @@ final class CatalogState {
   private void forgetRelations() {
     List<Route> earlier = routes();
     routes.clear();
-    earlier.forEach(route -> routes.add(new Route(0, route.placement())));
+    Map<Long, List<TableName>> names = new TreeMap<>();
+    for (Route route : earlier) {
+      routes.add(new Route(0, route.placement()));
+      names
+          .computeIfAbsent(route.relation(), _ -> new ArrayList<>())
+          .add(route.placement().table());
+    }
+    names.remove(0L);
+    names.values().stream()
+        .filter(own -> own.size() > 1)
+        .map(List::copyOf)
+        .forEach(formerNames::add);
     withholdings.forgetRelations();
   }
 

@@ -64,6 +64,13 @@ public final class KafkaCatalog implements Catalog {
   private long snapshotOffset = -1;
   private Fetches.@Nullable Fetched last;
   private boolean lost;
+
+  /** Of the last record that has raised the {@link #reach}. */
+  private long reachOffset;
+
+  /** The highest reach that this node knows of. Negative in a command, which only follows nodes. */
+  private long expectedReach = -1;
+
   private boolean predatesTombstones;
 
   public KafkaCatalog(BrokerClientPool brokerClients, Topics topics) {
@@ -104,6 +111,11 @@ public final class KafkaCatalog implements Catalog {
           namesakes(fresh)
               .orElseGet(() -> new CatalogRecord(null, fresh, Map.of(), List.of(), basis(), null)));
     }
+  }
+
+  @Override
+  public synchronized List<List<TableName>> formerNames() {
+    return catchUp().formerNames();
   }
 
   @Override
@@ -166,6 +178,22 @@ public final class KafkaCatalog implements Catalog {
   public synchronized boolean predatesTombstones() {
     catchUp();
     return predatesTombstones;
+  }
+
+  @Override
+  public synchronized long reach() {
+    catchUp();
+    return reachAsRead();
+  }
+
+  private long reachAsRead() {
+    return ((long) epoch() << Integer.SIZE) + reachOffset;
+  }
+
+  @Override
+  public synchronized void expect(long reach) {
+    expectedReach = Math.max(expectedReach, reach);
+    catchUp();
   }
 
   /** The ids of the topics that the pipeline may have written to; zero where it is not known. */
@@ -294,23 +322,47 @@ public final class KafkaCatalog implements Catalog {
 
   private void append(CatalogRecord record) {
     Slice value = record.encode();
-    var batch = Map.of(partition, EncodedBatch.of(value));
-    long offset =
-        brokerClients.use(on ->
-            requireNonNull(
-                new Appends(on, null, Topics.failsAsMissing(partition))
-                    .appendUnnumbered(batch)
-                    .get(partition)));
+    long offset = write(value);
     catchUp();
     receipts.add(new Receipt(topicId(), offset, CatalogReceipts.checksum(value), epoch()));
   }
 
+  private long write(Slice value) {
+    var batch = Map.of(partition, EncodedBatch.of(value));
+    return brokerClients.use(on ->
+        requireNonNull(
+            new Appends(on, null, Topics.failsAsMissing(partition))
+                .appendUnnumbered(batch)
+                .get(partition)));
+  }
+
   /** Tables placed anew, perhaps in other shards, would give old ids to new rows. */
   private CatalogState catchUp() {
-    if (isLost()) {
+    if (isLost() || (reachAsRead() < expectedReach && reportIfGoneBack())) {
       throw new PipelineException(loss().sentence());
     }
+    if (expectedReach >= 0) {
+      expectedReach = Math.max(expectedReach, reachAsRead());
+    }
     return state;
+  }
+
+  /**
+   * Receipts go back with the catalog when all of Kafka does, so this leaves one that no record
+   * matches. It writes first, as a deposed leader would only seem to lack the end.
+   */
+  private boolean reportIfGoneBack() {
+    long offset =
+        write(new CatalogRecord(null, List.of(), Map.of(), List.of(), null, null).encode());
+    readOn();
+    if (basis() < offset) {
+      throw new PipelineException("a broker that is behind answered for " + partition);
+    }
+    if (reachAsRead() >= expectedReach) {
+      return false;
+    }
+    receipts.add(new Receipt(topicId(), offset, -1, Catalog.epochOf(expectedReach)));
+    return true;
   }
 
   private void readOn() {
@@ -318,6 +370,7 @@ public final class KafkaCatalog implements Catalog {
     if (last != null && !fetch(last.offset(), 1).stream().findFirst().equals(Optional.of(last))) {
       state = new CatalogState(new byte[0]);
       snapshotOffset = -1;
+      reachOffset = 0;
       checksums.clear();
       last = null;
     }
@@ -370,7 +423,11 @@ public final class KafkaCatalog implements Catalog {
       lost = false;
     }
     Optional<Binding> before = state.binding();
+    int epochBefore = epoch();
     state.apply(record, CatalogRecord.renewsRoutes(bytes));
+    if (snapshot != null || epoch() != epochBefore || !record.withholdings().isEmpty()) {
+      reachOffset = offset;
+    }
     lost &= state.binding().equals(before) || !state.binding().orElseThrow().isUnknown();
   }
 }

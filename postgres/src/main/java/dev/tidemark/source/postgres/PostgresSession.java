@@ -194,6 +194,11 @@ final class PostgresSession implements Session {
     markWriter().request(marks);
   }
 
+  @Override
+  public long noteCatalogReach(long reach) {
+    return database.number(names.sql("SELECT @name@.catalog_reach(?)"), reach);
+  }
+
   private MarkWriter markWriter() {
     if (markWriter == null) {
       markWriter = new MarkWriter(database, names);

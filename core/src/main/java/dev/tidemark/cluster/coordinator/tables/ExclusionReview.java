@@ -124,7 +124,7 @@ final class ExclusionReview {
   }
 
   private Withholding review(Known known, TableColumns table) {
-    Withholding named = named(rules.tightened(known, table, ExclusionRules.PRESENT), table.name());
+    Withholding named = named(rules.tightened(known, table, ExclusionRules.PRESENT), table);
     Set<String> listed = rules.listed(named, table.name());
     List<Withheld> columns = new ArrayList<>();
     for (Withheld old : named.columns()) {
@@ -146,7 +146,8 @@ final class ExclusionReview {
    * A table keeps the lists of its former names until the section of its present one is written or
    * edited. A list that was there before the table came was not meant for it.
    */
-  private Withholding named(Withholding record, TableName name) {
+  private Withholding named(Withholding record, TableColumns table) {
+    TableName name = table.name();
     boolean sameName = name.equals(record.name());
     List<String> section = sameName && !agreed ? record.section() : rules.section(name);
     List<TableName> former =
@@ -156,7 +157,13 @@ final class ExclusionReview {
       former.clear();
     }
     return new Withholding(
-        record.relation(), record.version(), name, section, List.copyOf(former), record.columns());
+        record.relation(),
+        record.version(),
+        name,
+        section,
+        List.copyOf(former),
+        record.columns(),
+        table.names());
   }
 
   private boolean stays(Withheld withheld, Set<String> listed, TableColumns table) {
@@ -172,7 +179,14 @@ final class ExclusionReview {
     if (listed.contains(cause) || !agreed) {
       return true;
     }
-    Optional<String> objection = objection(table.name(), column, cause);
+    Optional<String> objection =
+        cause.equals(Withholding.UNSURE) && !withheld.generated()
+            ? Optional.of(
+                ("the columns of %s changed while the source was restored or replaced, and %s may be"
+                        + " an excluded one under a new name; add it to exclude_columns, from which"
+                        + " it can be taken again once the table is live")
+                    .formatted(table.name(), column.name()))
+            : objection(table.name(), column, cause);
     objection.ifPresent(reason -> objections.putIfAbsent(table.relation(), reason));
     return objection.isPresent();
   }

@@ -3,6 +3,7 @@ package dev.tidemark.cluster.coordinator.tables;
 import dev.tidemark.cluster.coordinator.tables.MarkChooser.Decision;
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
@@ -40,6 +41,7 @@ public final class TableReconciler implements AutoCloseable {
   private final Catalog catalog;
   private final TableTopics topics;
   private final Placements placements;
+  private final CatalogWitness witness;
   private final Cooldowns cooldowns;
   private final MarkChooser markChooser;
   private final FingerprintScanner fingerprintScanner;
@@ -69,6 +71,7 @@ public final class TableReconciler implements AutoCloseable {
     this.catalog = catalog;
     this.topics = topics;
     placements = new Placements(catalog, shards);
+    witness = new CatalogWitness(session, catalog);
     cooldowns = new Cooldowns(progress);
     markChooser =
         new MarkChooser(config, placements::isRouted, relation -> existing.contains(relation));
@@ -113,6 +116,7 @@ public final class TableReconciler implements AutoCloseable {
     if (!isBoundSource()) {
       return;
     }
+    witness.compare();
     included.clear();
     // A table is placed only once it exists. So if the placements are read before the source's
     // list, a placed table that is not in the list must be gone.
@@ -128,11 +132,9 @@ public final class TableReconciler implements AutoCloseable {
     }
     boolean firstTables = placements.isNew();
     starts.listed(firstTables ? included.keySet() : List.of(), placements.all(), progress);
+    boolean inView = firstTables && !isCatalogRebuilt();
     placements.place(
-        included.values(),
-        config,
-        table -> exclusions.trusts(table, firstTables),
-        this::mayHaveKey);
+        included.values(), config, table -> exclusions.trusts(table, inView), this::mayHaveKey);
     retire(sight, nowMillis);
     releaseRenamed(listed);
     List<PendingTable> pending = pendingTables();
@@ -142,6 +144,11 @@ public final class TableReconciler implements AutoCloseable {
     if (forgetsDroppedTables) {
       droppedTableCleaner.step(listed, nowMillis).forEach(markChooser::forget);
     }
+  }
+
+  /** Then the tables only seem to be the first, and the config was written before some came. */
+  private boolean isCatalogRebuilt() {
+    return catalog.binding().filter(bound -> Epochs.lostCatalogs(bound.epoch()) > 0).isPresent();
   }
 
   private boolean mayHaveKey(Listing table) {
@@ -271,6 +278,7 @@ public final class TableReconciler implements AutoCloseable {
             catalog,
             exclusionsAgreed,
             batch.stream().map(PendingTable::listing).toList());
+    witness.compare();
     Map<TableName, Description> descriptions =
         StartMarkGuard.describe(session, batch.stream().map(PendingTable::name).toList());
     ExclusionGuard guard = review.widen(exclusions);

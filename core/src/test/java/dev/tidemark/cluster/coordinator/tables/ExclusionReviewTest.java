@@ -6,6 +6,7 @@ import dev.tidemark.config.CatalogMemory;
 import dev.tidemark.config.Config;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.model.table.Withholding;
 import dev.tidemark.model.table.Withholding.Withheld;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.ExclusionRules;
@@ -16,6 +17,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a column that was withheld is let in again, and when it is not. */
 class ExclusionReviewTest {
@@ -150,6 +154,49 @@ class ExclusionReviewTest {
                 .columns())
         .extracting(Withheld::name)
         .contains("pan_old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "holder pan_old note pan, pan_old",
+    "holder note pan, note",
+    "pan holder note, holder",
+    "holder card note, card"
+  })
+  void aColumnThatMayHaveBeenRenamedBetweenTwoHistoriesFailsItsTable(String now, String suspect) {
+    restoreAs(now.split(" "));
+
+    assertThat(review(CARDS, true).toString()).contains(suspect + " may be an excluded one");
+    assertThat(withheld()).contains(suspect);
+  }
+
+  @Test
+  void itIsLetInOnceItHasBeenListed() {
+    restoreAs("holder", "other", "pan");
+    review(CARDS, true);
+
+    assertThat(review("'public.cards'.exclude_columns = ['pan', 'other']", true))
+        .isInstanceOf(Description.Usable.class);
+    assertThat(review(CARDS, true)).isInstanceOf(Description.Usable.class);
+    assertThat(withheld()).containsExactly("pan");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"holder pan note", "holder pan note added", "pan", "holder pan memo"})
+  void otherChangesBetweenTwoHistoriesFailNothing(String now) {
+    restoreAs(now.split(" "));
+
+    assertThat(review(CARDS, true)).isInstanceOf(Description.Usable.class);
+    assertThat(withheld()).containsExactly("pan");
+  }
+
+  private void restoreAs(String... columns) {
+    define("cards", "holder", "pan", "note");
+    review(CARDS, true);
+    Withholding earlier = world.withholdings().getFirst().withoutRelation();
+    world.withholdings.clear();
+    world.withholdings.put(Long.MAX_VALUE, earlier);
+    define("cards", columns);
   }
 
   private Set<String> heldAgainstABackup() {

@@ -47,6 +47,7 @@ public final class PostgresTail implements LogTail {
   private final long start;
   private final ReplicationSlot slot;
   private final ReplicationSlot.Relayed relayed;
+  private final long catalogReach;
   private final long end;
   private final long boot;
   private final Timeline timeline;
@@ -79,6 +80,7 @@ public final class PostgresTail implements LogTail {
     slot = new ReplicationSlot(database, names);
     slot.evict();
     relayed = slot.relayed();
+    catalogReach = database.number(names.sql("SELECT @name@.catalog_reach(0)"));
     start = takeSlot(guard);
     // Logs again what operators asked for in the log that a new slot has passed over.
     database.execute(names.sql("SELECT @name@.request('{}')"));
@@ -136,6 +138,11 @@ public final class PostgresTail implements LogTail {
   @Override
   public long confirmedAtLeast() {
     return relayed.atLeast();
+  }
+
+  @Override
+  public long catalogReach() {
+    return catalogReach;
   }
 
   @Override

@@ -60,6 +60,15 @@ BEGIN
   at_least := greatest(exactly, at_least);
 END $$;
 
+-- How far the pipeline's catalog in Kafka has come. Unlike a position, this holds in a dump too.
+CREATE SEQUENCE IF NOT EXISTS @name@.catalog_seen MINVALUE 0;
+
+-- Raises it to the given number, and returns it. Two calls that race may leave the lower.
+CREATE OR REPLACE FUNCTION @name@.catalog_reach(reached bigint) RETURNS bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT CASE WHEN last_value < reached THEN setval('@name@.catalog_seen', reached) ELSE last_value END
+  FROM @name@.catalog_seen $$;
+
 -- An operator's encrypted marks. The table is unlogged, so that no publication carries it away. A
 -- comment would outlast a crash, but to write one fires the event triggers of others.
 CREATE UNLOGGED TABLE IF NOT EXISTS @name@.tidemark_scratch_requests (scope bytea, pos bigint, marks bytea[])

@@ -1,0 +1,44 @@
+package dev.tidemark.source;
+
+import dev.tidemark.model.table.Withholding;
+import dev.tidemark.model.table.Withholding.Withheld;
+import java.util.List;
+
+/**
+ * Finds the columns that an excluded one may have been renamed to, between two histories of the
+ * source. No log tells of that time, and no id outlasts it. But a restore keeps the order of
+ * columns, a renamed one keeps its place, and a new one comes last. So if an excluded name has
+ * passed to another column, the first now stands where no column of its name stood before.
+ */
+final class UnseenRenames {
+  private UnseenRenames() {}
+
+  /** {@code found} are the table's columns that are withheld by their names. */
+  static List<Withheld> suspects(Withholding earlier, List<Withheld> found, TableColumns table) {
+    List<String> excluded =
+        earlier.columns().stream()
+            .filter(old -> old.inForce() && old.listedAs() != null && !old.generated())
+            .map(Withheld::name)
+            .filter(earlier.order()::contains)
+            .toList();
+    List<String> now = table.names();
+    return table.columns().stream()
+        .filter(column -> found.stream().noneMatch(one -> one.name().equals(column.name())))
+        .filter(column ->
+            excluded.stream()
+                .anyMatch(old -> mayHaveBeen(column.name(), old, earlier.order(), now)))
+        .map(column -> new Withheld(column.number(), column.name(), Withholding.UNSURE, 0))
+        .toList();
+  }
+
+  private static boolean mayHaveBeen(
+      String column, String excluded, List<String> before, List<String> now) {
+    return now.contains(excluded)
+        ? precedes(now, column, excluded) != precedes(before, column, excluded)
+        : !before.contains(column);
+  }
+
+  private static boolean precedes(List<String> order, String one, String other) {
+    return order.subList(0, order.indexOf(other)).contains(one);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tidemark.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.local.Broker;
+import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The broker's whole disk is put back, so that only the source knows how far the catalog had come.
+ */
+class KafkaGoesBackIT {
+  @AutoClose private final Secrets secrets = new Secrets(1);
+  private final Rig rig = secrets.rig;
+  private final Path disk = rig.directory().resolve("broker/data");
+  private final Path backup = rig.directory().resolve("backup");
+
+  @ParameterizedTest(name = "to before the pipeline: {0}")
+  @ValueSource(booleans = {true, false})
+  void exclusionsThatOnlyTheCatalogKnewWaitForTheOperator(boolean wholly) {
+    secrets.createCards("cards");
+    secrets.exclude(Map.of("cards", List.of("pan"), "pay*", List.of("pan")));
+    if (!wholly) {
+      start();
+    }
+    withBrokerDown(() -> Programs.copy(disk, backup));
+    secrets.createCards("payees");
+    start();
+    secrets.sql("ALTER TABLE payees RENAME pan TO pan_old; ALTER TABLE payees ADD pan text");
+    secrets.awaitLive();
+    secrets.createCards("spare");
+    secrets.await("spare", lane -> lane.error() != null);
+    putBack();
+
+    Programs.await(
+        "the node has stopped or copied",
+        () ->
+            rig.nodes().getLast().log().contains("--restore-catalog")
+                || rig.run("tail", "payees").out().contains("visible"));
+    assertThat(rig.run("tail", "payees").out()).doesNotContain("withheld");
+    assertThat(rig.run("check").out()).contains("--restore-catalog");
+
+    rig.killNodes();
+    secrets.exclude(Map.of("cards", List.of("pan"), "pay*", List.of("pan", "pan_old")));
+    rig.nodes().forEach(TestNode::start);
+    rig.run("resnapshot", "--restore-catalog").succeeded();
+    Programs.await("payees is copied", () -> rig.run("tail", "payees").out().contains("visible"));
+    Programs.await("spare is held back", () -> rig.run("status").out().contains("may be a copy"));
+    assertThat(Secrets.filesThatHold(rig, "withheld")).isEmpty();
+  }
+
+  @Test
+  void neitherSeqsNorTheEpochOfAHistoryThatKafkaHasForgottenAreUsedAgain() {
+    secrets.createCards("cards");
+    secrets.sql("SELECT pg_switch_wal(), txid_current();".repeat(4));
+    start();
+    withBrokerDown(() -> Programs.copy(disk, backup));
+    secrets.replaceSource();
+    secrets.createCards("cards");
+    start();
+    int epoch = rig.watch().shards().getFirst().epoch();
+    putBack();
+
+    try (Pipeline pipeline = Pipeline.open(rig.config())) {
+      Supplier<List<ShardProgress>> reports =
+          () ->
+              Stream.of(0, 1).flatMap(shard -> pipeline.progress().shard(shard).stream()).toList();
+      Programs.await(
+          "the new history is followed",
+          () -> reports.get().stream().filter(shard -> shard.epoch() >= epoch).count() == 2);
+      assertThat(reports.get()).allMatch(shard -> shard.epoch() > epoch);
+      Programs.await(
+          "seq has jumped",
+          () ->
+              reports.get().stream()
+                  .flatMap(shard -> shard.lanes().stream())
+                  .anyMatch(lane -> lane.state() == TableState.LIVE && lane.seq() > 1_000_000));
+    }
+  }
+
+  private void start() {
+    rig.startNodes();
+    secrets.awaitLive();
+  }
+
+  private void putBack() {
+    withBrokerDown(() -> {
+      Programs.delete(disk);
+      Programs.copy(backup, disk);
+    });
+    // The rig's watch still sees what Kafka has lost, so it cannot wait for them.
+    rig.nodes().forEach(TestNode::start);
+  }
+
+  private void withBrokerDown(Runnable step) {
+    rig.killNodes();
+    Broker broker = rig.brokers().getFirst();
+    broker.close();
+    step.run();
+    broker.restart();
+  }
+}
