@@ -78,7 +78,7 @@ public final class Sequencer {
     }
     boolean unseenFork = lineage.epoch() == epoch && mayHaveMissedAFork(lineage, restarted);
     // What landed after the new run's relay had looked at the journal may have been undone.
-    long vouchedPos = unseenFork ? 0 : restarted ? lineage.headPos() : Long.MAX_VALUE;
+    long vouchedPos = unseenFork ? 0 : restarted ? vouchedPos(lineage) : Long.MAX_VALUE;
     if (lineage.epoch() > epoch || batch.from().compareTo(cursor) > 0) {
       if (!skipTo(batch, vouchedPos, listener)) {
         return;
@@ -110,6 +110,12 @@ public final class Sequencer {
    */
   private boolean mayHaveMissedAFork(Batch.Lineage lineage, boolean restarted) {
     return boot == UNKNOWN_BOOT ? lineage.timeline() > 1 : restarted && lacksBatches(lineage);
+  }
+
+  /** The head may be of the new run itself, and above what that has in common with the last. */
+  private static long vouchedPos(Batch.Lineage lineage) {
+    long comparedPos = lineage.comparedPos();
+    return comparedPos == 0 ? lineage.headPos() : Math.min(comparedPos, lineage.headPos());
   }
 
   private boolean lacksBatches(Batch.Lineage lineage) {

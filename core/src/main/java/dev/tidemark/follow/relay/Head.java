@@ -48,7 +48,7 @@ record Head(long pos, long stamp, long boot, long comparedPos, int timeline) {
   Batch.Lineage lineage(int epoch, LogTail tail, boolean forked, long provedPos, boolean firstRun) {
     boolean sameRun = boot == tail.boot();
     long comparedNow = forked || pos == 0 ? 0 : pos > tail.start() ? pos : tail.confirmedBefore();
-    long doubtPos = !sameRun && provedPos < pos ? provedPos : 0;
+    long doubtPos = !sameRun && provedPos < pos && comparedNow < pos ? provedPos : 0;
     return new Batch.Lineage(
         epoch,
         tail.boot(),

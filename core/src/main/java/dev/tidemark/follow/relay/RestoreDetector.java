@@ -122,7 +122,10 @@ final class RestoreDetector {
         .forEach(head -> expectedStamps.put(head.pos(), head.stamp()));
     if (binding.boot() == tail.boot()) {
       provedPos = binding.provedPos();
-    } else if (!heads.stream().allMatch(head -> isProved(head, tail))) {
+    } else if (heads.stream().allMatch(head -> isProved(head, tail))) {
+      // An earlier run's batch may still land above these, and the log may be gone by then.
+      provedPos = heads.stream().mapToLong(Head::pos).max().orElseThrow();
+    } else {
       // Zero would say that all is proved.
       provedPos = Math.max(1, tail.confirmedAtLeast());
     }

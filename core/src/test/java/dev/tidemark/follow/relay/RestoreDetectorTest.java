@@ -205,6 +205,26 @@ class RestoreDetectorTest implements Catalog, JournalWriter {
   }
 
   @Test
+  void whatLandsAfterTheComparisonIsNotVouchedForOnceTheLogHasExpired() {
+    relay(new Tail(100, HEAD_TXID));
+    assertThat(relay(Tail.withNewSlot(2, 0, Timeline.NONE)).forkPos()).isZero();
+
+    last = new Batch.Lineage(1, 1, 0, 240, 9);
+    assertThat(relay(Tail.withNewSlot(2, 0, Timeline.NONE)).forkPos()).isEqualTo(HEAD_POS);
+  }
+
+  /** The merger has passed over that run's batches, as late ones of the last had gone further. */
+  @Test
+  void norIsItIfTheHeadIsOfTheNewRun() {
+    binding = new Binding("address", "identity", 1, 1, 0, "", 2, 150);
+    last = new Batch.Lineage(1, 2, 150, 150, 0);
+    Batch.Lineage lineage = relay(Tail.withNewSlot(2, 0, Timeline.NONE));
+    Batch next = new Batch(lineage, 250, Cursor.after(250), Cursor.after(270), 0, null, List.of());
+
+    assertThat(gaps(new Sequencer(1, 1, Cursor.after(240), null), next)).containsExactly(150L);
+  }
+
+  @Test
   void aSiblingTimelineBeginsAnEpoch() {
     last = new Batch.Lineage(1, 1, 0, 0, 0, 2, 0);
 
