@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -224,6 +225,14 @@ final class LaneLifecycle {
   private static void retire(LaneState lane, Mark.Retire retire) {
     // Leaving a table out ends any failure, but what a failed table has emitted is not taken back.
     if (retire.dropped() ? !heeds(lane, retire.basis()) : lane.generation() > retire.basis()) {
+      return;
+    }
+    // The list may be older than the table. An id beyond this mark's is of a former history.
+    Token listed = retire.listedAfter();
+    if (listed != null
+        && lane.alteredBy != 0
+        && lane.alteredBy < lane.shard.transaction.txid()
+        && !listed.sees(lane.alteredBy)) {
       return;
     }
     lane.agreeOnWritten(retire.written());

@@ -147,9 +147,20 @@ public sealed interface Mark {
   /**
    * The table is no longer captured. With {@code dropped} its output is emptied, and else it
    * stands.
+   *
+   * @param listedAfter a token from before the list that lacked the table; null if it was listed
    */
-  record Retire(Placement placement, long basis, boolean written, boolean dropped)
-      implements ForTable {}
+  record Retire(
+      Placement placement,
+      long basis,
+      boolean written,
+      boolean dropped,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Token listedAfter)
+      implements ForTable {
+    public Retire(Placement placement, long basis, boolean written, boolean dropped) {
+      this(placement, basis, written, dropped, null);
+    }
+  }
 
   /**
    * The catalog has this tombstone, so a retired lane that has gone no further need not be kept.

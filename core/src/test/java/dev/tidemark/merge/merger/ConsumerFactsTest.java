@@ -287,6 +287,18 @@ class ConsumerFactsTest implements Output {
         .returns(null, LaneProgress::eventsTo);
   }
 
+  @Test
+  void aListThatIsOlderThanATablesDdlRetiresNothing() {
+    Token older = new Token(pos + 1, List.of());
+    commit(altered(CAPTURE.shape()));
+
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true, older));
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.COPYING);
+
+    mark(new Mark.Retire(CAPTURE.placement(), pos, false, true, new Token(pos, List.of())));
+    assertThat(merger.report(pos, true).lanes().getFirst().state()).isEqualTo(TableState.RETIRED);
+  }
+
   private static Shape withEnum(String... labels) {
     Shape old = CAPTURE.shape();
     List<Column> columns = new ArrayList<>(old.columns());

@@ -20,6 +20,10 @@ final class CatalogSight {
     token = session.token();
   }
 
+  Token token() {
+    return token;
+  }
+
   boolean isBehind(List<LaneProgress> lanes) {
     return lanes.stream()
         .mapToLong(LaneProgress::alteredBy)

@@ -5,6 +5,7 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressView;
 import dev.tidemark.model.progress.TableState;
@@ -13,6 +14,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Session.Listing;
+import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -113,9 +115,7 @@ public final class TableReconciler implements AutoCloseable {
       return;
     }
     nextListMillis = nowMillis + LIST_MILLIS;
-    if (!isBoundSource()) {
-      return;
-    }
+    requireBoundSource();
     witness.compare();
     included.clear();
     // A table is placed only once it exists. So if the placements are read before the source's
@@ -135,7 +135,7 @@ public final class TableReconciler implements AutoCloseable {
     boolean inView = firstTables && !isCatalogRebuilt();
     placements.place(
         included.values(), config, table -> exclusions.trusts(table, inView), this::mayHaveKey);
-    retire(sight, nowMillis);
+    retire(sight.token(), nowMillis);
     releaseRenamed(listed);
     List<PendingTable> pending = pendingTables();
     pending.removeIf(table -> sight.isBehind(table.lanes()));
@@ -156,10 +156,15 @@ public final class TableReconciler implements AutoCloseable {
         .noneMatch(shape -> shape.key().isEmpty());
   }
 
-  /** Until the relay has met a replaced source, the catalog's ids are those of another database. */
-  private boolean isBoundSource() {
-    return catalog.binding().filter(bound -> !bound.isUnknown()).stream()
-        .allMatch(bound -> bound.identity().equals(session.identity()));
+  /**
+   * The catalog's ids are those of the bound database. Either the relay has yet to meet a replaced
+   * source, or this session is still on the former one, which only a new session can tell.
+   */
+  private void requireBoundSource() {
+    if (catalog.binding().filter(bound -> !bound.isUnknown()).stream()
+        .anyMatch(bound -> !bound.identity().equals(session.identity()))) {
+      throw new SourceException("the relay and the coordinator are on different databases");
+    }
   }
 
   private List<PendingTable> pendingTables() {
@@ -192,7 +197,7 @@ public final class TableReconciler implements AutoCloseable {
     return pendingTables;
   }
 
-  private void retire(CatalogSight sight, long nowMillis) {
+  private void retire(Token listedAfter, long nowMillis) {
     List<Decision> decisions = new ArrayList<>();
     List<TableName> released = new ArrayList<>();
     for (Placement placement : placements.all()) {
@@ -200,16 +205,15 @@ public final class TableReconciler implements AutoCloseable {
       if (!included.containsKey(name) && !cooldowns.held(name)) {
         List<LaneProgress> lanes = progress.lanes(placement);
         boolean dropped = config.includes(name);
-        boolean due =
-            RequiredAction.mustRetire(lanes)
-                || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED));
-        if (due && !sight.isBehind(lanes)) {
+        if (RequiredAction.mustRetire(lanes)
+            || (!dropped && lanes.stream().anyMatch(lane -> lane.state() == TableState.FAILED))) {
           Mark mark =
               new Mark.Retire(
                   placement,
                   PendingTable.basis(lanes),
                   PendingTable.written(lanes),
-                  dropped && !keepsRows(lanes));
+                  dropped && !keepsRows(lanes),
+                  dropped ? listedAfter : null);
           decisions.add(new Decision(placement, mark, LIST_MILLIS));
           if (!dropped) {
             released.add(name);

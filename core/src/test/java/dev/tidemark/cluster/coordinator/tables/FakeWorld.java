@@ -52,6 +52,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
   final Map<Long, Withholding> withholdings = new TreeMap<>();
   int layout = 1;
   boolean upgraded;
+  String boundIdentity = "identity";
 
   /** Runs once. */
   Runnable afterListing = () -> {};
@@ -302,7 +303,7 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
 
   @Override
   public Optional<Binding> binding() {
-    return Optional.of(new Binding("source", "identity", epoch));
+    return Optional.of(new Binding("source", boundIdentity, epoch));
   }
 
   @Override

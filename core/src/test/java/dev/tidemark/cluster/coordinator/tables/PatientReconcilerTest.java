@@ -1,12 +1,14 @@
 package dev.tidemark.cluster.coordinator.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.config.Config;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.SourceException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +60,15 @@ class PatientReconcilerTest {
     setSecondLane(TableState.PENDING, 1_000_000, false);
 
     assertThat(settle()).singleElement().isInstanceOf(Mark.Start.class);
+  }
+
+  @Test
+  void norOnASessionToADatabaseThatTheRelayHasLeft() {
+    setSecondLane(TableState.PENDING, 0, false);
+    world.boundIdentity = "restored";
+
+    assertThatThrownBy(this::settle).isInstanceOf(SourceException.class);
+    assertThat(world.merge()).isEmpty();
   }
 
   private void setSecondLane(TableState state, long alteredBy, boolean checksKeys) {
