@@ -102,6 +102,7 @@ final class Database {
   int crashes;
   Timeline timeline = new Timeline(1, Map.of());
 
+  private final NavigableMap<Long, Integer> historiesByBoot = new TreeMap<>(Map.of(0L, 0));
   private long nextTxid = 1000;
   private long nextId = 1;
 
@@ -134,6 +135,14 @@ final class Database {
 
   static int historyOf(long commitMicros) {
     return (int) (commitMicros % 1000);
+  }
+
+  /**
+   * A report's last commit may be one that two histories share, while its position lies beyond
+   * their fork. The run of the source that its merger was reading then tells them apart.
+   */
+  int historyOf(long commitMicros, long boot) {
+    return Math.max(historyOf(commitMicros), historiesByBoot.floorEntry(boot).getValue());
   }
 
   /** The history that made what this one has at that position. */
@@ -246,6 +255,7 @@ final class Database {
     }
     ancestries.add(new TreeMap<>(backup.ancestry()));
     ancestries.getLast().put(pos, histories.size());
+    historiesByBoot.put(1L + crashes, histories.size());
     histories.add(new TreeMap<>());
     relations.forEach(relation -> recordTruth(relation.name));
   }

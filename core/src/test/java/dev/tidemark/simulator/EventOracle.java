@@ -80,8 +80,7 @@ final class EventOracle {
     }
   }
 
-  void reported(ShardProgress report) {
-    int history = Database.historyOf(report.commitMicros());
+  void reported(ShardProgress report, int history) {
     for (LaneProgress lane : report.lanes()) {
       Oracle.LaneId id = new Oracle.LaneId(lane.placement().table(), lane.lane());
       Account account = account(id);

@@ -225,10 +225,10 @@ final class Oracle {
   }
 
   /** P1 and P2: a report vouches for every lane of its shard, changed or not. */
-  void reported(ShardProgress report) {
+  void reported(ShardProgress report, long boot) {
     world.trace(report);
-    events.reported(report);
-    int history = Database.historyOf(report.commitMicros());
+    int history = database.historyOf(report.commitMicros(), boot);
+    events.reported(report, history);
     histories.put(report.shard(), history);
     for (LaneProgress lane : report.lanes()) {
       LaneId id = new LaneId(lane.placement().table(), lane.lane());

@@ -5,6 +5,7 @@ import dev.tidemark.merge.delivery.Delivery.Written;
 import dev.tidemark.merge.delivery.Destination;
 import dev.tidemark.merge.delivery.Lease;
 import dev.tidemark.merge.delivery.Offsets;
+import dev.tidemark.merge.shard.Places;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
@@ -272,7 +273,7 @@ final class SimulatedSender {
       if (progress != null) {
         topics.report = progress;
         progress.lanes().forEach(lane -> topics.lanes.put(lane.placement().table(), lane));
-        broker.oracle.reported(progress);
+        broker.oracle.reported(progress, Places.boot(commit.place()));
         if (commit.state() != null) {
           boolean allLive =
               topics.lanes.values().stream().allMatch(lane -> lane.state() == TableState.LIVE);
