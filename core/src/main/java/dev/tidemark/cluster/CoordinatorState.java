@@ -1,5 +1,6 @@
 package dev.tidemark.cluster;
 
+import dev.tidemark.source.Protection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ public final class CoordinatorState {
   private volatile boolean prepared;
   private volatile boolean settled;
   private volatile int borrowedConnections;
+  private volatile boolean commandReads;
   private final Map<String, Long> brakes = new ConcurrentHashMap<>();
   private volatile long brakeOnAll;
   private volatile boolean writersBehind;
@@ -47,8 +49,14 @@ public final class CoordinatorState {
     return borrowedConnections;
   }
 
-  public void setBorrowedConnections(int borrowedConnections) {
-    this.borrowedConnections = borrowedConnections;
+  /** Only a command that reads tables keeps its connection. */
+  boolean commandReads() {
+    return commandReads;
+  }
+
+  public void setPlaces(Protection.Places places) {
+    borrowedConnections = places.borrowed();
+    commandReads = places.commands() > 0;
   }
 
   /** Whether it has settled, and each dead node's connections have been ended at least once. */

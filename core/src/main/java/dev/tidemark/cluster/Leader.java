@@ -186,8 +186,11 @@ final class Leader {
     connections.grant(nodes, number, pendingDisconnects.nodes().isEmpty());
     pendingDisconnects.mayConnect(balancer.relay());
 
+    // The command keeps to the other half.
+    long allowed =
+        Math.ceilDiv(quotas.readBytesPerSecond(), coordinatorState.commandReads() ? 2 : 1);
     long cap =
-        LongStream.of(quotas.readBytesPerSecond(), coordinatorState.brakeOnAll())
+        LongStream.of(allowed, coordinatorState.brakeOnAll())
             .filter(rate -> rate > 0)
             .min()
             .orElse(0);

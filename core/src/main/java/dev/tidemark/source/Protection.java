@@ -38,7 +38,7 @@ public interface Protection {
 
   /** The cluster's connections, as the source counts them. One that keeps no count has room. */
   default Places places() {
-    return new Places(Integer.MAX_VALUE, 0);
+    return new Places(Integer.MAX_VALUE, 0, 0);
   }
 
   /**
@@ -55,8 +55,9 @@ public interface Protection {
    *
    * @param free how many more sessions fit just now
    * @param borrowed how many of the readers' places commands or other users have taken
+   * @param commands how many of those are commands'
    */
-  record Places(int free, int borrowed) {}
+  record Places(int free, int borrowed, int commands) {}
 
   /**
    * The application's writes over some time, from counting the writers that are in a transaction.

@@ -5,6 +5,7 @@ import dev.tidemark.control.Control;
 import dev.tidemark.copy.reader.RateCap;
 import dev.tidemark.kafka.Pipeline;
 import dev.tidemark.status.Units;
+import dev.tidemark.verify.CapShare;
 import dev.tidemark.verify.Finding;
 import dev.tidemark.verify.Verifier;
 import java.io.PrintWriter;
@@ -36,7 +37,9 @@ final class VerifyCommand implements Callable<Integer> {
       // none.
       control.apply(List.of(), request.timeout());
       Pipeline pipeline = control.pipeline();
-      LongConsumer pace = new RateCap(config.source()::maxReadBytesPerSecond).newReader();
+      long cap = config.source().maxReadBytesPerSecond();
+      LongConsumer pace =
+          new RateCap(new CapShare(cap, pipeline.progress(), pipeline.shards())).newReader();
       Verifier.Access access =
           new Verifier.Access(
               control,

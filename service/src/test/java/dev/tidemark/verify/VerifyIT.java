@@ -8,9 +8,12 @@ import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
 import dev.tidemark.testing.CommandResult;
+import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -106,6 +109,42 @@ class VerifyIT {
           .as("no repair fell back on a truncate")
           .allMatch(lane -> lane.firstSeq() == 1);
       rig.assertExact();
+    }
+  }
+
+  @Test
+  void itSharesTheCapOnReadsWithACopy() {
+    String fill =
+        """
+        CREATE TABLE %1$s (id int PRIMARY KEY, v text); ALTER TABLE %1$s REPLICA IDENTITY FULL;
+        INSERT INTO %1$s SELECT i, repeat('x', 1024) FROM generate_series(1, %2$d) i
+        """;
+    try (Rig rig =
+        Rig.on(Kind.POSTGRES)
+            .nodes(1)
+            .set("shards", 1)
+            .set("source.max_read_mb_s", 2)
+            .set("source.max_slowdown_percent", 0)
+            .set("copy.chunk_mb", 0.25)
+            .build()) {
+      PostgresServer server = ((TestPostgres) rig.source()).server();
+      server.execute(fill.formatted("proved", 12_000));
+      rig.startNodes();
+      rig.run("status", "--wait-live=120").succeeded();
+      server.execute(fill.formatted("copied", 80_000));
+      LongSupplier rows =
+          () ->
+              rig.watch().shards().getFirst().lanes().stream()
+                  .mapToLong(lane -> lane.digest().rows())
+                  .sum();
+      rig.watch().await("the copy is under way", () -> rows.getAsLong() > 13_000);
+      long startNanos = System.nanoTime();
+      long before = rows.getAsLong();
+
+      rig.run("verify", "proved").succeeded();
+
+      double mebibytes = (12_000 + rows.getAsLong() - before) / 1024.0;
+      assertThat(mebibytes / ((System.nanoTime() - startNanos) / 1e9)).isLessThan(2.5);
     }
   }
 

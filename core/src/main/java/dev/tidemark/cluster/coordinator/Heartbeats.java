@@ -64,7 +64,7 @@ public final class Heartbeats implements AutoCloseable {
     strain.addCommit((nanoClock.getAsLong() - startNanos) / 1000);
     if (nowMillis >= nextHeadroomMillis) {
       nextHeadroomMillis = nowMillis + HEADROOM_MILLIS;
-      coordinatorState.setBorrowedConnections(session.protection().places().borrowed());
+      coordinatorState.setPlaces(session.protection().places());
       OptionalLong headroom = session.protection().headroomBytes();
       coordinatorState.setHeadroomBytes(headroom.isPresent() ? headroom.getAsLong() : null);
       coordinatorState.setFailover(

@@ -46,7 +46,8 @@ public record Backends(Database database, Names names, int maxConnections) {
             row -> {
               int room =
                   row.getObject(4) == null ? share : Math.min(share, row.getInt(4) - row.getInt(2));
-              return new Protection.Places(room - row.getInt(1), share - room + row.getInt(3));
+              return new Protection.Places(
+                  room - row.getInt(1), share - room + row.getInt(3), row.getInt(3));
             },
             names.application(Source.COMMAND))
         .getFirst();

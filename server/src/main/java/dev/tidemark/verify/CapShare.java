@@ -1,0 +1,48 @@
+package dev.tidemark.verify;
+
+import dev.tidemark.model.progress.LaneProgress;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * The bytes a second that verifying may read, or zero for no cap. While it is connected, the
+ * coordinator holds the nodes to half of the cap. It takes their half too if they have nothing to
+ * read. For one thread.
+ */
+public final class CapShare implements LongSupplier {
+  private static final long LOOK_NANOS = 500_000_000;
+
+  private final long cap;
+  private final ProgressView progress;
+  private final int shards;
+  private long lookedNanos = System.nanoTime() - LOOK_NANOS;
+  private long share;
+
+  public CapShare(long cap, ProgressView progress, int shards) {
+    this.cap = cap;
+    this.progress = progress;
+    this.shards = shards;
+  }
+
+  @Override
+  public long getAsLong() {
+    if (cap > 0 && System.nanoTime() - lookedNanos >= LOOK_NANOS) {
+      boolean nodesRead =
+          IntStream.range(0, shards)
+              .boxed()
+              .flatMap(shard -> progress.shard(shard).stream())
+              .flatMap(report -> report.lanes().stream())
+              .anyMatch(CapShare::isBeingRead);
+      share = Math.ceilDiv(cap, nodesRead ? 2 : 1);
+      lookedNanos = System.nanoTime();
+    }
+    return share;
+  }
+
+  private static boolean isBeingRead(LaneProgress lane) {
+    return !lane.paused()
+        && (lane.state() == TableState.COPYING || lane.state() == TableState.REPAIRING);
+  }
+}
