@@ -8,6 +8,7 @@ import dev.tidemark.source.Protection;
 import dev.tidemark.source.Session;
 import dev.tidemark.source.Source;
 import dev.tidemark.source.SourceException;
+import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,35 @@ class ConnectionLimitIT {
     database.execute("CREATE ROLE " + role + " LOGIN");
     source =
         database.source(SERVER.url(database.name).replace("postgres@", role + "@"), database.name);
+  }
+
+  @Test
+  void theScriptForANewRoleLeavesTheFormerItsRightsWhileThatHasTheSlot() {
+    database.execute(source.admin().setUpScript(), "CREATE ROLE next_" + role + " LOGIN");
+    String script =
+        database
+            .source(
+                SERVER.url(database.name).replace("postgres@", "next_" + role + "@"), database.name)
+            .admin()
+            .setUpScript();
+    String mayUse =
+        "SELECT has_schema_privilege('%s', '%s', 'USAGE')::text"
+            .formatted(role, Names.of(database.name).object());
+
+    try (var _ = source.tail("former")) {
+      database.execute(script);
+    }
+    assertThat(database.query(mayUse)).isEqualTo("true");
+
+    TestDatabase.await(() ->
+        database
+            .query(
+                "SELECT count(*) FROM pg_stat_activity WHERE usename = '"
+                    + role
+                    + "' AND backend_type = 'walsender'")
+            .equals("0"));
+    database.execute(script);
+    assertThat(database.query(mayUse)).isEqualTo("false");
   }
 
   @Test
@@ -92,7 +122,7 @@ class ConnectionLimitIT {
     assertThat(next.protection().places().free()).isZero();
     next.protection().disconnect("frozen");
     TestDatabase.await(
-        () -> next.protection().places().equals(new Protection.Places(LIMIT - 2, 1)));
+        () -> next.protection().places().equals(new Protection.Places(LIMIT - 2, 1, 1)));
   }
 
   @Test

@@ -1,5 +1,6 @@
 REVOKE ALL ON ALL ROUTINES IN SCHEMA @name@ FROM PUBLIC;
--- Default privileges may have opened the new schema to others.
+-- Default privileges may have opened the new schema to others. A former role keeps its rights while
+-- it has the slot, as its nodes are still at work. It can read the marks in the log in any case.
 DO $$
 DECLARE
   other text;
@@ -8,7 +9,9 @@ BEGIN
     SELECT CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
     FROM pg_namespace, aclexplode(nspacl || (
       SELECT relacl FROM pg_class WHERE oid = '@name@.tidemark_state'::regclass))
-    WHERE nspname = '@name@' AND grantee <> nspowner
+    WHERE nspname = '@name@' AND grantee <> nspowner AND NOT EXISTS (
+      SELECT FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+      WHERE slot_name = '@name@' AND usesysid = grantee)
   LOOP
     EXECUTE format('REVOKE ALL ON @name@.tidemark_state FROM %s', other);
     EXECUTE format('REVOKE ALL ON SCHEMA @name@ FROM %s', other);
