@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The partitions and lanes that are being read. Reports add to them. */
 final class Feeds {
-  private static final long BUFFER_BYTES = 32 << 20;
+  static final long BUFFER_BYTES = 32 << 20;
+
+  /** Only for partitions that are being delivered, as those that wait would take it all. */
+  private static final long RESERVE_BYTES = 48 << 20;
 
   private final String earlyTopic;
   private final Topics topics;
@@ -25,6 +29,10 @@ final class Feeds {
   private final Map<TopicPartition, Long> savedOffsets;
   private final Map<LaneId, Cursor.Saved> savedLanes;
   private final Map<TopicPartition, Long> rewinds = new HashMap<>();
+
+  /** Such a partition is fetched again only once delivery has made room in it. */
+  private final Set<TopicPartition> cutShort = new HashSet<>();
+
   private SourcePosition deliveredTo;
   private long spareBytes;
 
@@ -129,7 +137,7 @@ final class Feeds {
 
   /** Fetches for the partitions that have not used their share of the buffer. */
   void poll(Duration wait, Topics.Receiver receiver) {
-    spareBytes = 2 * BUFFER_BYTES - feeds.values().stream().mapToLong(Feed::queuedBytes).sum();
+    spareBytes = BUFFER_BYTES - feeds.values().stream().mapToLong(Feed::queuedBytes).sum();
     try {
       topics.poll(wait, full(), receiver);
     } finally {
@@ -156,10 +164,12 @@ final class Feeds {
       return;
     }
     long before = feed.queuedBytes();
-    long next = feed.add(records, nextOffset, Math.max(shareBytes(), before + spareBytes));
+    long spare = spareBytes + (cutShort.contains(partition) ? RESERVE_BYTES : 0);
+    long next = feed.add(records, nextOffset, Math.max(shareBytes(), before + spare));
     spareBytes -= feed.queuedBytes() - before;
     if (next < nextOffset) {
       rewinds.put(partition, next);
+      cutShort.add(partition);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.tidemark.client;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,17 +27,21 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class KafkaTopics implements Topics {
   private static final int CONFIRMATIONS = 4;
   private static final long CONFIRMATION_GAP_MILLIS = 1000;
+  private static final int LEAST_PARTITION_FETCH_BYTES = 16 << 10;
 
   private final String pipeline;
   private final Map<String, Object> settings;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Map<String, Object> consuming;
+  private final Map<TopicPartition, Long> positions = new HashMap<>();
+  private KafkaConsumer<byte[], byte[]> consumer;
+  private int partitionFetchBytes = ConsumerConfig.DEFAULT_MAX_PARTITION_FETCH_BYTES;
   private final Admin admin;
   private final PollLimit pollLimit = new PollLimit();
 
   KafkaTopics(String pipeline, Map<String, Object> settings) {
     this.pipeline = pipeline;
     this.settings = settings;
-    Map<String, Object> consuming = new HashMap<>(settings);
+    consuming = new HashMap<>(settings);
     // A partition that is resumed waits for the fetch under way.
     consuming.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 25);
     consuming.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
@@ -48,7 +51,7 @@ final class KafkaTopics implements Topics {
     consuming.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     consuming.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     consuming.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    consumer = new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), pollLimit);
+    consumer = newConsumer(partitionFetchBytes);
     try {
       admin = Admin.create(settings);
     } catch (RuntimeException e) {
@@ -85,10 +88,32 @@ final class KafkaTopics implements Topics {
 
   @Override
   public void read(Map<TopicPartition, Long> offsets) {
-    Set<TopicPartition> all = new HashSet<>(consumer.assignment());
-    all.addAll(offsets.keySet());
-    consumer.assign(all);
+    positions.putAll(offsets);
+    // What a partition's share of the buffer cannot hold is dropped, and fetched again.
+    int fitting =
+        Math.max(
+            LEAST_PARTITION_FETCH_BYTES,
+            Integer.highestOneBit((int) (Feeds.BUFFER_BYTES / Math.max(1, positions.size()))));
+    if (fitting < partitionFetchBytes) {
+      KafkaConsumer<byte[], byte[]> former = consumer;
+      consumer = newConsumer(fitting);
+      partitionFetchBytes = fitting;
+      seek(positions);
+      former.close();
+    } else {
+      seek(offsets);
+    }
+  }
+
+  private void seek(Map<TopicPartition, Long> offsets) {
+    consumer.assign(positions.keySet());
     offsets.forEach(consumer::seek);
+  }
+
+  private KafkaConsumer<byte[], byte[]> newConsumer(int fetchBytes) {
+    Map<String, Object> all = new HashMap<>(consuming);
+    all.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, fetchBytes);
+    return new KafkaConsumer<>(all, new ByteArrayDeserializer(), pollLimit);
   }
 
   @Override
@@ -119,6 +144,7 @@ final class KafkaTopics implements Topics {
     pollLimit.renew();
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+      records.nextOffsets().forEach((partition, next) -> positions.put(partition, next.offset()));
       records
           .nextOffsets()
           .forEach((partition, next) ->
@@ -127,6 +153,7 @@ final class KafkaTopics implements Topics {
       offsets(admin, e.partitions(), OffsetSpec.earliest())
           .forEach((partition, start) -> {
             consumer.seek(partition, start);
+            positions.put(partition, start);
             receiver.trimmed(partition, start);
           });
     }
