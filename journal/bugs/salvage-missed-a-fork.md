@@ -10,6 +10,8 @@ taken the report there.
 
 **Fix.** A fork counts unless the journal shows that the last reported commit came from the same run of the source.
 
-**Cost.** If that commit has been trimmed, the gap reaches back to a failover that was announced before. That needs a relay that has run ever since.
+If the journal has neither that commit nor a fork from the reported position, and the source has ever failed over, the gap begins at 0. A first fix trusted a batch that began below the report, but a second seed showed that it can be the new primary's.
 
-**Test.** `LostFailoverTest.aSalvageHeedsAForkWhoseRelayMissedTheLastBatch`.
+**Cost.** If that commit has been trimmed, the gap is wider than need be.
+
+**Tests.** `LostFailoverTest.aSalvageHeedsAForkWhoseRelayMissedTheLastBatch` and `alsoIfTheNextRelayHasBegunBelowTheLastReport`.

@@ -95,20 +95,17 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
    * last reported commit is known to have had its fork announced.
    */
   private static long soundPos(ShardProgress last, ShardLog log) {
-    long[] pos = {last.pos()};
-    boolean[] reachesBack = {false};
+    boolean[] hasFailedOver = {false};
+    boolean[] forksFromReport = {false};
     Map<Long, Long> forksByBoot = new HashMap<>();
     Set<Long> reportedBoots = new HashSet<>();
     log.scanJournal(bytes ->
         BatchParser.parseIfIntact(bytes)
             .ifPresent(batch -> {
               Batch.Lineage lineage = batch.lineage();
-              reachesBack[0] |=
-                  batch.from().pos() <= last.pos()
-                      || (lineage.headPos() != 0 && lineage.headPos() <= last.pos());
-              if (!reachesBack[0] && lineage.timeline() > 1) {
-                pos[0] = 0;
-              } else if (lineage.forkPos() != 0) {
+              hasFailedOver[0] |= lineage.timeline() > 1;
+              if (lineage.forkPos() != 0) {
+                forksFromReport[0] |= lineage.headPos() == last.pos();
                 forksByBoot.merge(lineage.boot(), lineage.forkPos(), Math::min);
               }
               if (batch.entries().stream().anyMatch(entry -> isLastOf(last, entry))) {
@@ -116,7 +113,8 @@ record Checkpoint(JournalPosition windowsFrom, JournalPosition at, MergerState m
               }
             }));
     forksByBoot.keySet().removeAll(reportedBoots);
-    return forksByBoot.values().stream().reduce(pos[0], Math::min);
+    long pos = hasFailedOver[0] && reportedBoots.isEmpty() && !forksFromReport[0] ? 0 : last.pos();
+    return forksByBoot.values().stream().reduce(pos, Math::min);
   }
 
   private static boolean isLastOf(ShardProgress report, Entry entry) {

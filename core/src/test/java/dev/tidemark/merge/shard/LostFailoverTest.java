@@ -80,6 +80,20 @@ class LostFailoverTest {
     assertGapCoversTheFork();
   }
 
+  /**
+   * A late batch hid the head from the first relay, so the new primary's began below the report.
+   */
+  @Test
+  void alsoIfTheNextRelayHasBegunBelowTheLastReport() {
+    shard.lineage = new Batch.Lineage(1, 2, 0, forkPos, 0, 2, 0);
+    shard.commitMicros = 2;
+    table.heartbeat();
+    shard.loseCheckpoints();
+    shard.takeOver();
+
+    assertGapCoversTheFork();
+  }
+
   private void assertGapCoversTheFork() {
     table.heartbeat();
     table.goLive();
