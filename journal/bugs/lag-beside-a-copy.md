@@ -1,9 +1,24 @@
-# Lag passes 5 s beside a default copy (open)
+# Lag passes 5 s beside a default copy (open, in part)
 
 **Found by** the project's own benchmarks, with 5.1 to 14.7 s.
 
-**Cause, in part.** Each shard keeps a chunk on its way whatever the wait, and rests for two seconds at most. Many shards on one slow broker add up to more than the promise allows.
+**Cause.** Each shard began with three chunks, kept one on its way whatever the wait, and rested for two seconds at most. Many shards on one slow broker add up to more than the promise allows.
 
-**Not tried yet.** A rest that grows until the wait is back under the aim.
+**Changed.** A shard begins with one chunk. While that waits too long, each rest builds on the last, up to 16 s, so the copy still ends.
+In the model of 64 shards, the wait now settles under 5 s, where it stayed at 6.65.
 
-**Test.** `InFlightLimitTest.manyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds`, marked as a known issue. It is a model of the brokers' queue.
+**On real processes that is not enough.** 16 shards copied 16 tables of 200,000 rows, under a Kafka quota of 3 MB/s, with `max_slowdown_percent = 0`.
+Each is one run on a busy machine. The lag is that of a table that took four inserts a second.
+
+| | before | after |
+|---|---|---|
+| Worst lag in the first minute, s | 36 | 43 |
+| Worst lag of each later 10 s | 9.5 to 14.3, and 6.1 and 4.0 at the end | 11.5, then 3.7 to 7.8, and less at the end |
+| The copy, s | 145 | 192 |
+
+**What is left.** All shards send their first chunk before any has seen a wait, and one that has little left sees few. That takes an allowance for the whole cluster, which was not tried.
+
+**Tried and failed.** A copy also crawls when Kafka is slow for another reason, and the longer rests make that worse: with waits of 3 s, a shard rests 4 s after each chunk instead of 0.5.
+Putting up to 3 s down to the way let eight shards in the model queue for 4 s, and 64 for over 5. A shard cannot tell the others' queue from a slow Kafka, so the lag comes first.
+
+**Tests.** `InFlightLimitTest.manyShardsThatShareASlowBrokerKeepTheLagUnderFiveSeconds` passes. `soDoTheirFirstChunks` and `alsoFromThreeSecondsOfIt` are marked as known issues. All are models of the brokers' queue.

@@ -2,6 +2,7 @@ package dev.tidemark.cluster.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.source.Protection.Writing;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -142,6 +143,21 @@ class BrakeTest {
     writeMillis = rate -> rate > 12 ? 6 : 2;
     rest(30);
     assertThat(share(copy(600), rate -> rate > 12)).isLessThan(0.01);
+  }
+
+  @RepeatedTest(1)
+  @KnownIssue("a copy raises the writers' p99 past max_slowdown_percent")
+  void soDoesOneThatCausesOnlyShortStalls() {
+    DoubleSummaryStatistics stalled = new DoubleSummaryStatistics();
+    writeMillis =
+        rate -> {
+          boolean stalls = rate > 12 && nowMillis % 2000 == 0;
+          stalled.accept(stalls ? 1 : 0);
+          return stalls ? 50 : 2;
+        };
+    rest(30);
+    copy(600);
+    assertThat(stalled.getAverage()).isLessThan(0.01);
   }
 
   @RepeatedTest(SEEDS)

@@ -130,6 +130,13 @@ class InFlightLimitTest {
   }
 
   @Test
+  @KnownIssue("lag can pass 5 s as a copy begins beside a slow Kafka")
+  void soDoTheirFirstChunks() {
+    InFlightLimit each = new InFlightLimit(1_000, CHUNK_BYTES);
+    assertThat(500 + 125 * 64 * each.chunks(MOST)).isLessThan(5_000);
+  }
+
+  @Test
   void aRestGrowsToALimitAndEndsSoonAfterTheWaits() {
     InFlightLimit pace = new InFlightLimit(1_000, CHUNK_BYTES);
     settle(pace, 10_000, 60_000);
