@@ -157,8 +157,8 @@ public final class LogExclusions extends Exclusions {
     }
 
     @Override
-    public void created(Shape shape, List<TableName> parents, boolean late) {
-      next.created(shape, parents, late);
+    public void created(Shape shape, List<TableName> parents, long sibling, boolean late) {
+      next.created(shape, parents, sibling, late);
     }
 
     @Override

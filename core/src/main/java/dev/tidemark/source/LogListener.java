@@ -30,9 +30,10 @@ public interface LogListener {
    * The source itself has begun to log a new table, whose changes may follow in this transaction.
    *
    * @param parents the tables that it is a partition of, the nearest first
+   * @param sibling the relation of a logged table under the same root, or zero
    * @param late whether the table may have had changes before, which the log lacks
    */
-  default void created(Shape shape, List<TableName> parents, boolean late) {
+  default void created(Shape shape, List<TableName> parents, long sibling, boolean late) {
     altered(shape.relation(), new Description.Usable(shape), true);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.KnownIssue;
 import dev.tidemark.kafka.Observe;
 import dev.tidemark.kafka.Pipeline;
+import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -47,6 +49,8 @@ class SharedKeysIT {
             .set("tables.\"public.filled_*\".topic", "rig.public.filled")
             .set("tables.\"public.named*\".topic", "rig.public.named")
             .set("tables.\"public.slow_*\".topic", "rig.public.slow")
+            .set("tables.\"public.job_*\".topic", "rig.public.job")
+            .set("tables.\"yard.*\".topic", "rig.{schema}")
             .build();
     server = ((TestPostgres) rig.source()).server();
     for (String root : List.of("moved", "merged", "merged_back", "emptied", "renamed")) {
@@ -283,6 +287,72 @@ class SharedKeysIT {
     server.execute("DROP TABLE named_a");
 
     assertSinkHas("named", "1b");
+  }
+
+  @Test
+  void anArchivedTableThatWasAttachedLaterRestatesNothing() {
+    String table =
+        "CREATE TABLE job_%1$s (LIKE job INCLUDING ALL); ALTER TABLE job_%1$s REPLICA IDENTITY FULL; INSERT INTO job_%1$s VALUES %2$s";
+    server.execute(
+        "CREATE TABLE job (id int PRIMARY KEY, depot text) PARTITION BY LIST (id)",
+        "CREATE TABLE old_jobs (LIKE job INCLUDING ALL) PARTITION BY LIST (id)");
+    for (String sql :
+        List.of(
+            table.formatted(1, "(1, 'a'), (2, 'a')"),
+            "ALTER TABLE old_jobs ATTACH PARTITION job_1 DEFAULT",
+            table.formatted(2, "(1, 'b'), (2, 'b')"),
+            "DELETE FROM job_2 WHERE id = 1",
+            table.formatted(3, "(2, 'c')"))) {
+      server.execute(sql);
+      awaitLive();
+    }
+
+    server.execute("DROP TABLE job_2; ALTER TABLE job ATTACH PARTITION job_3 DEFAULT");
+
+    assertSinkHas("job", "2c");
+  }
+
+  @Test
+  void aRowSurvivesAMoveThatRewritesItsNumericKey() {
+    server.execute(
+        """
+        CREATE TABLE rated (id numeric, depot text) PARTITION BY LIST (depot);
+        CREATE TABLE rated_a PARTITION OF rated (PRIMARY KEY (id)) FOR VALUES IN ('a');
+        CREATE TABLE rated_b PARTITION OF rated (PRIMARY KEY (id)) FOR VALUES IN ('b');
+        INSERT INTO rated VALUES (1.5, 'a')
+        """);
+    awaitLive();
+
+    server.execute("UPDATE rated SET id = 1.50, depot = 'b'; INSERT INTO rated VALUES (2, 'b')");
+    awaitLive();
+
+    assertThat(records("rated"))
+        .filteredOn(record -> !record.at("/after/id/scale").asString().equals("0"))
+        .last()
+        .returns("b", record -> record.at("/after/depot").asString());
+  }
+
+  @Test
+  void aNewPartitionJoinsItsSiblingsInASchemasTopicThoughTheirRootWasRenamed() {
+    server.execute(
+        """
+        CREATE SCHEMA yard; CREATE TABLE yard.t0 (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE yard.p0 PARTITION OF yard.t0 FOR VALUES IN (0)
+        """);
+    for (int step = 1; step < 5; step++) {
+      awaitLive();
+      server.execute(
+          "ALTER TABLE yard.t%d RENAME TO t%2$d; CREATE TABLE yard.p%2$d PARTITION OF yard.t%2$d FOR VALUES IN (%2$d)"
+              .formatted(step - 1, step));
+    }
+    awaitLive();
+
+    assertThat(rig.watch().shards())
+        .flatMap(ShardProgress::lanes)
+        .filteredOn(lane -> lane.placement().topic().equals("rig.yard"))
+        .hasSize(5)
+        .map(lane -> lane.placement().shards())
+        .satisfies(shards -> assertThat(Set.copyOf(shards)).hasSize(1));
   }
 
   @Test

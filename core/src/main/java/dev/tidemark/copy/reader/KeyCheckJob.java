@@ -16,12 +16,16 @@ import dev.tidemark.output.debezium.KeyedView;
 import dev.tidemark.output.encoding.LatestByKey;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Finds the partitions that have lost one of a lane's keys, in the eyes of a consumer that goes by
@@ -33,6 +37,21 @@ final class KeyCheckJob implements Job {
   private static final int FILTER_BITS = 1 << 25;
 
   private record KeyRecord(Slice table, Slice key, long offset, boolean removes) {}
+
+  /** A table whose last record of a key is a row, and the rank of that record. */
+  private record Holder(Slice table, long rank) {
+    static Holder of(Slice bytes) {
+      ByteReader in = new ByteReader(bytes);
+      return new Holder(requireNonNull(in.readSized()), in.readLong());
+    }
+
+    Slice bytes() {
+      ByteWriter out = new ByteWriter(table.length() + 16);
+      out.writeSized(table);
+      out.writeLong(rank);
+      return out.slice();
+    }
+  }
 
   private final JobContext context;
   private final Work.CheckKeys work;
@@ -74,14 +93,20 @@ final class KeyCheckJob implements Job {
     if (family.size() < 2) {
       return List.of();
     }
-    return losers(family.keySet()).stream()
+    Set<Slice> current = namesOf(family.values(), siblings::holdsCurrentRows);
+    Set<Slice> doubtful = namesOf(family.values(), siblings::hasNoFormerRoot);
+    return losers(family.keySet(), current, doubtful).stream()
         .map(name -> requireNonNull(family.get(name)))
-        .filter(siblings::holdsCurrentRows)
         .map(Mark.Restate::new)
         .toList();
   }
 
-  private Set<Slice> losers(Set<Slice> tables) {
+  /**
+   * Gives those of the {@code current} tables that have lost a key. Nothing says under which root a
+   * {@code doubtful} one began, so it counts as replaced if another has a later row with its key.
+   */
+  private Set<Slice> losers(Set<Slice> tables, Set<Slice> current, Set<Slice> doubtful) {
+    Set<Slice> replaced = new HashSet<>();
     BitSet ownKeys = new BitSet();
     scan(Set.of(nameOf(own)), record -> ownKeys.set(bit(record.key())));
     Set<Slice> losers = new LinkedHashSet<>();
@@ -103,17 +128,31 @@ final class KeyCheckJob implements Job {
         boolean removes = last.rank() % 2 == 1;
         byKey.put(key, last.rank(), removes ? null : table);
         if (!removes) {
-          byKey.expect(key, table);
+          byKey.expect(key, new Holder(table, last.rank()).bytes());
         }
         beat();
       });
       byKey.forEach(key -> {
-        if (key.row() == null) {
-          losers.addAll(key.expected());
+        List<Holder> holders = key.expected().stream().map(Holder::of).toList();
+        long newest =
+            holders.stream()
+                .filter(holder -> current.contains(holder.table()))
+                .mapToLong(Holder::rank)
+                .max()
+                .orElse(0);
+        for (Holder holder : holders) {
+          if (key.row() == null) {
+            losers.add(holder.table());
+          }
+          if (holder.rank() < newest && doubtful.contains(holder.table())) {
+            replaced.add(holder.table());
+          }
         }
         beat();
       });
     }
+    losers.retainAll(current);
+    losers.removeAll(replaced);
     return losers;
   }
 
@@ -162,6 +201,10 @@ final class KeyCheckJob implements Job {
     out.writeSized(table);
     out.writeSized(key);
     return out.slice();
+  }
+
+  private static Set<Slice> namesOf(Collection<Placement> tables, Predicate<Placement> wanted) {
+    return tables.stream().filter(wanted).map(KeyCheckJob::nameOf).collect(Collectors.toSet());
   }
 
   private static Slice nameOf(Placement placement) {

@@ -64,6 +64,10 @@ final class Siblings {
         .isPresent();
   }
 
+  boolean hasNoFormerRoot(Placement table) {
+    return formerRoot(table).isEmpty();
+  }
+
   private Set<TableName> rootsWithOwnColumns(List<Placement> tables) {
     Map<TableName, Long> samples = new HashMap<>();
     for (Placement table : tables) {

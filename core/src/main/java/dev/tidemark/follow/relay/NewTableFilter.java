@@ -17,7 +17,7 @@ public interface NewTableFilter {
   NewTableFilter NONE = _ -> Map.of();
 
   /** What the source says of a table that it has begun to log. */
-  record Created(Shape shape, List<TableName> parents, boolean late) {}
+  record Created(Shape shape, List<TableName> parents, long sibling, boolean late) {}
 
   /** How a table is captured, and what is left of an earlier one of its name. */
   record Admitted(Capture capture, @Nullable Tombstone namesake) {}

@@ -33,8 +33,8 @@ final class NewTables implements LogListener {
   }
 
   @Override
-  public void created(Shape shape, List<TableName> parents, boolean late) {
-    waiting.add(new Created(shape, parents, late));
+  public void created(Shape shape, List<TableName> parents, long sibling, boolean late) {
+    waiting.add(new Created(shape, parents, sibling, late));
     if (waiting.size() == BATCH_TABLES) {
       admit();
     }
@@ -82,7 +82,7 @@ final class NewTables implements LogListener {
     for (Created table : waiting) {
       NewTableFilter.Admitted found = admitted.get(table.shape().relation());
       if (found == null) {
-        next.created(table.shape(), table.parents(), table.late());
+        next.created(table.shape(), table.parents(), table.sibling(), table.late());
       } else {
         Tombstone namesake = found.namesake() == null ? null : found.namesake().dated();
         next.mark(Slice.of(new Mark.Created(found.capture(), table.late(), namesake).encode()));

@@ -3,7 +3,6 @@ package dev.tidemark.merge.merger;
 import dev.tidemark.bytes.ByteWriter;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.TableState;
-import dev.tidemark.model.row.Image;
 import dev.tidemark.output.RecordFlags;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -144,7 +143,10 @@ final class Handovers {
 
   private static Key keyOf(LaneState lane, Slice image) {
     ByteWriter cells = new ByteWriter(32);
-    lane.capture().shape().key().forEach(column -> cells.writeSized(Image.cell(image, column)));
+    lane.capture()
+        .shape()
+        .key()
+        .forEach(column -> cells.writeSized(lane.hasher.cell(image, column)));
     return new Key(lane.placement.topic(), cells.slice());
   }
 }

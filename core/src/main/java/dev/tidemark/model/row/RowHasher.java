@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places a row on the hash axis, by its key if the table has one and else by its whole image.
@@ -36,13 +37,16 @@ public final class RowHasher {
   public long hash(Slice image) {
     long hash = keyColumns.length == 0 ? hashOf(image) : 0;
     for (int column : keyColumns) {
-      Slice cell = Image.cell(image, column);
-      if (cell != null && decimals.get(column)) {
-        cell = withoutTrailingZeros(cell);
-      }
+      Slice cell = cell(image, column);
       hash = hash * 0x9E3779B97F4A7C15L + (cell == null ? 0 : hashOf(cell));
     }
     return hash >>> (Long.SIZE - BITS);
+  }
+
+  /** A key's column as it is hashed. */
+  public @Nullable Slice cell(Slice image, int column) {
+    Slice cell = Image.cell(image, column);
+    return cell != null && decimals.get(column) ? withoutTrailingZeros(cell) : cell;
   }
 
   /** Uses the low bits, so that every bucket of the hash axis feeds all lanes evenly. */

@@ -23,6 +23,12 @@ final class AmbiguousKeys {
   /** The years in which microseconds pass 64 bits. */
   private static final Pattern LAST_YEARS = Pattern.compile("2942\\d\\d-");
 
+  /** The encoding counts a day as 24 hours, and a month as about 30 days. */
+  private static final Pattern DAYS_OR_MORE = Pattern.compile(".* (year|mon|day)");
+
+  private static final Pattern NOT_IN_UTC = Pattern.compile("(?!.*\\+00$)|24");
+  private static final Pattern ANY = Pattern.compile("");
+
   private record Suspect(int column, Pattern beginning, Slice member) {}
 
   private final List<Suspect> suspects = new ArrayList<>();
@@ -35,6 +41,10 @@ final class AmbiguousKeys {
             case BITS -> LEADING_ZERO;
             case "numeric" -> settings.decimalStrings() ? null : INFINITE;
             case "timestamp without time zone" -> LAST_YEARS;
+            case "interval" -> DAYS_OR_MORE;
+            case "time with time zone" -> NOT_IN_UTC;
+            case BITS + "[]", "interval[]", "time with time zone[]" -> ANY;
+            case "numeric[]" -> settings.decimalStrings() ? null : ANY;
             default -> null;
           };
       if (beginning != null) {
@@ -54,7 +64,10 @@ final class AmbiguousKeys {
   }
 
   private static String typeOf(Column column) {
-    return column.type().replaceFirst("\\(\\d+\\)", "");
+    return column
+        .type()
+        .replaceFirst("\\(\\d+\\)", "")
+        .replaceFirst("^interval [a-z ]+", "interval");
   }
 
   /** {@code out} ends with the key's object. */

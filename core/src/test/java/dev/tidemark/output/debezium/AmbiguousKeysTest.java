@@ -19,6 +19,10 @@ class AmbiguousKeysTest {
   @CsvSource({
     "bit varying, 1;01;001;0;00;",
     "bit varying(8), 1;01",
+    "interval, 1 year;365 days 06:00:00;8766:00:00;1 day;24:00:00",
+    "interval day to second(3), 1 day;24:00:00",
+    "time with time zone, 12:00:00+01;11:00:00+00;00:00:00+00;24:00:00+00",
+    "numeric[], {1.5};{1.50}",
     "numeric, Infinity;-Infinity;NaN;1",
     "timestamp without time zone, infinity;294276-12-31 23:59:59;294260-01-01 00:00:00"
   })

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.Description;
@@ -263,6 +264,20 @@ class OverlappingDdlIT {
     List<Column> columns = alterations.getLast().now().usableShape().orElseThrow().columns();
     assertThat(columns).extracting(Column::name).containsExactly("n", "m", "c");
     assertThat(columns.get(1).labels()).containsExactly("sad", "glad");
+  }
+
+  @Test
+  @KnownIssue(
+      "ALTER TABLE is described when it runs, and a new column's enum can grow before its commit")
+  void aNewColumnIsAnnouncedWithTheLabelsThatItsEnumHasAtTheCommit() {
+    Client migration = database.client().execute("BEGIN", "ALTER TABLE t ADD s state");
+    database.execute("ALTER TYPE state ADD VALUE 'old'");
+
+    migration.execute("COMMIT");
+
+    assertThat(database.alterations(shape).getLast().now().usableShape().orElseThrow().columns())
+        .last()
+        .returns(List.of("new", "old"), Column::labels);
   }
 
   @Test

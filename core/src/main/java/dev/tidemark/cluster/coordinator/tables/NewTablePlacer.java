@@ -14,6 +14,7 @@ import dev.tidemark.model.table.Tombstone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Places new tables for the relay, by the rules that the coordinator will apply when it starts
@@ -65,6 +66,11 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
             lanes,
             shards,
             () -> catalog.routes().stream().map(Route::placement).toList(),
+            () ->
+                catalog.routes().stream()
+                    .filter(route -> table.sibling() != 0 && route.relation() == table.sibling())
+                    .map(route -> route.placement().table())
+                    .collect(Collectors.toSet()),
             () -> !table.shape().key().isEmpty()));
   }
 }

@@ -1,5 +1,9 @@
 package dev.tidemark.cluster.coordinator.tables;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
@@ -92,6 +96,11 @@ final class Placements {
     }
     ShardChooser placer = new ShardChooser(shards, tables, placed);
     homeless.sort(Comparator.comparingDouble(table -> -placer.weight(table)));
+    Map<TableName, Set<TableName>> byRoot =
+        tables.stream()
+            .filter(table -> !table.parents().isEmpty())
+            .collect(
+                groupingBy(table -> table.parents().getLast(), mapping(Listing::name, toSet())));
     List<Route> added = new ArrayList<>();
     List<Placement> known = new ArrayList<>(placed.values());
     for (Listing table : homeless) {
@@ -104,6 +113,10 @@ final class Placements {
               lanes,
               shards,
               () -> known,
+              () ->
+                  table.parents().isEmpty()
+                      ? Set.of()
+                      : byRoot.getOrDefault(table.parents().getLast(), Set.of()),
               () -> keyed.test(table)));
       added.add(new Route(routed.test(table.name()) ? table.relation() : 0, known.getLast()));
     }

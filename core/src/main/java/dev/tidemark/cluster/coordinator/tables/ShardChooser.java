@@ -9,7 +9,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -48,9 +50,10 @@ final class ShardChooser {
    * partitions of its table. A row can move between those, and a consumer that goes by key needs
    * its delete and its return in one Kafka partition, which in a shared topic is the shard. So it
    * joins a sibling among those {@code placed}. Where a section spells the topic out, any table
-   * there may be one, as it may be attached later or have a root that was renamed. If none has as
-   * many lanes as its config asks for, a {@code keyed} partition still does, and is then refused
-   * until that config agrees.
+   * there may be attached later. If no sibling has as many lanes as its config asks for, a {@code
+   * keyed} partition still does, and is then refused until that config agrees.
+   *
+   * @param attached tables that have its root now, whatever that was called when they were placed
    */
   static Placement place(
       Config config,
@@ -59,23 +62,27 @@ final class ShardChooser {
       List<Integer> chosen,
       int shards,
       Supplier<Collection<Placement>> placed,
+      Supplier<Set<TableName>> attached,
       BooleanSupplier keyed) {
     Placement placement = config.topics().place(table, parents, chosen);
     if (!placement.mayHaveSiblings() || config.table(table).format() != Format.DEBEZIUM) {
       return placement;
     }
     boolean pinned = config.topics().isPinned(placement);
+    Set<TableName> beside = attached.get();
+    Predicate<Placement> sameRoot =
+        other -> placement.hasRootOf(other) || beside.contains(other.table());
     List<Integer> lanes =
         placed.get().stream()
-            .filter(other ->
-                placement.isSiblingOf(other) || (pinned && other.topic().equals(placement.topic())))
+            .filter(other -> other.topic().equals(placement.topic()))
+            .filter(other -> pinned || placement.isSiblingOf(other) || sameRoot.test(other))
             .min(
-                Comparator.comparing((Placement sibling) -> !placement.hasRootOf(sibling))
+                Comparator.comparing((Placement sibling) -> !sameRoot.test(sibling))
                     .thenComparing(sibling -> sibling.lanes() != chosen.size())
                     .thenComparing(sibling -> sibling.parents().isEmpty()))
             .filter(sibling ->
                 sibling.lanes() == chosen.size()
-                    || (placement.hasRootOf(sibling) && keyed.getAsBoolean()))
+                    || (sameRoot.test(sibling) && keyed.getAsBoolean()))
             .map(Placement::shards)
             .orElse(parents.isEmpty() ? chosen : byName(parents.getLast(), chosen.size(), shards));
     return config.topics().place(table, parents, lanes);

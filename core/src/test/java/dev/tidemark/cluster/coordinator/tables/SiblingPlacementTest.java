@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class SiblingPlacementTest {
   private static final TableName ROOT = new TableName("public", "events");
   private static final String TOPIC = "n.public.events";
+  private static final String PINNED = "n.pinned";
 
   @Test
   void debeziumPartitionsInOneTopicGiveAKeyTheSameKafkaPartition() {
@@ -73,7 +74,7 @@ class SiblingPlacementTest {
 
   @Test
   void tablesThatAreAllYetToBeAttachedShareTheirShards() {
-    assertThat(place("debezium", TOPIC, List.of()).stream().map(Placement::shards).distinct())
+    assertThat(place("debezium", PINNED, List.of()).stream().map(Placement::shards).distinct())
         .hasSize(1);
   }
 
@@ -102,9 +103,9 @@ class SiblingPlacementTest {
             kafka.bootstrap = 'k:1'
             source.url = 'store://s:1'
             output.format = '%s'
-            tables.'public.*'.topic = '%s'
+            %s.topic = '%s'
             """
-                .formatted(format, topic));
+                .formatted(format, topic.equals(PINNED) ? "tables.'public.*'" : "output", topic));
     Placements placements = new Placements(new FakeWorld(), 4);
     placements.route(Stream.of(earlier).map(placed -> new Route(0, placed)).toList());
     placements.place(

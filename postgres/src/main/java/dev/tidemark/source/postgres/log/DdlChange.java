@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param definition null if the table was dropped, or the cause is unknown
  */
 record DdlChange(
-    long relation, Cause cause, @Nullable Definition definition, List<TableName> parents) {
+    long relation,
+    Cause cause,
+    @Nullable Definition definition,
+    List<TableName> parents,
+    long sibling) {
 
   enum Cause {
     /** Nothing is known to have touched stored values, though a new column may have a default. */
@@ -44,7 +48,7 @@ record DdlChange(
     if (definition != null) {
       Description now = definition.describe(options);
       if (isCreation() && now instanceof Description.Usable usable) {
-        listener.created(usable.shape(), parents, cause == Cause.ATTACHED);
+        listener.created(usable.shape(), parents, sibling, cause == Cause.ATTACHED);
       } else {
         int prior = definition.captured(options).size() - added(definition, options).size();
         listener.altered(

@@ -43,7 +43,7 @@ final class Newcomers {
   DdlChange judge(DdlChange change) {
     return change.isCreation() && changed.contains(change.relation())
         ? new DdlChange(
-            change.relation(), DdlChange.Cause.VALUES, change.definition(), change.parents())
+            change.relation(), DdlChange.Cause.VALUES, change.definition(), change.parents(), 0)
         : change;
   }
 

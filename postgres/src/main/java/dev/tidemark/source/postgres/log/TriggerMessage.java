@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param definition the first table's; null if the tables were dropped, or the cause is unknown
  * @param names by relation, without the schema
  * @param parents of a new partition, the nearest first; otherwise null
+ * @param sibling a published table under the same root as a new partition, if there is one
  */
 record TriggerMessage(
     long relation,
@@ -22,7 +23,8 @@ record TriggerMessage(
     DdlChange.Cause cause,
     @Nullable Definition definition,
     @Nullable Map<Long, String> names,
-    @Nullable List<TableName> parents) {
+    @Nullable List<TableName> parents,
+    @Nullable Long sibling) {
 
   static TriggerMessage parse(Slice json) {
     return Definition.JSON.readValue(
@@ -31,11 +33,12 @@ record TriggerMessage(
 
   List<DdlChange> alterations() {
     List<TableName> above = parents == null ? List.of() : parents;
+    long beside = sibling == null ? 0 : sibling;
     if (relations == null) {
-      return List.of(new DdlChange(relation, cause, definition, above));
+      return List.of(new DdlChange(relation, cause, definition, above, beside));
     }
     return relations.stream()
-        .map(each -> new DdlChange(each, cause, definitionOf(each), above))
+        .map(each -> new DdlChange(each, cause, definitionOf(each), above, beside))
         .toList();
   }
 

@@ -75,6 +75,13 @@ BEGIN
       FROM pg_partition_ancestors(relations[1]) WITH ORDINALITY above
       JOIN pg_class c ON c.oid = relid JOIN pg_namespace n ON n.oid = relnamespace
       WHERE ordinality > 1 ORDER BY ordinality) END,
+    'sibling', CASE WHEN cause IN ('CREATED', 'ATTACHED') THEN (
+      WITH RECURSIVE below (id) AS (
+        SELECT pg_partition_root(relations[1])::oid
+        UNION ALL
+        SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = id)
+      SELECT id::bigint FROM below
+      WHERE id <> ALL (relations) AND @name@.published(id) IS NOT NULL LIMIT 1) END,
     'names', (SELECT json_object_agg(oid, relname) FROM pg_class
               WHERE cause <> 'UNKNOWN' AND oid = ANY (relations)));
 END $$;
