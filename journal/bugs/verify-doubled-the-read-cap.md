@@ -8,6 +8,6 @@
 
 **Cost.** Beside each other, each takes twice as long. The nodes give way within about two seconds.
 
-**Left.** Several `verify` commands at once do not know of each other, and each takes that share.
+**Left.** Several `verify` commands at once do not know of each other, and each takes that share. A command could count the others before a scan, but its one connection is busy during it, so it would need a channel to the coordinator. That was not tried. `VerifyIT.soItDoesWithAnotherOfItsKind` is a known issue.
 
 **Test.** `VerifyIT.itSharesTheCapOnReadsWithACopy`.

@@ -3,16 +3,17 @@ package dev.tidemark.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.KnownIssue;
 import dev.tidemark.load.Layout;
 import dev.tidemark.load.RowShape;
 import dev.tidemark.load.Table;
 import dev.tidemark.load.Tidewater;
 import dev.tidemark.testing.CommandResult;
-import dev.tidemark.testing.PostgresServer;
 import dev.tidemark.testing.Rig;
 import dev.tidemark.testing.TestPostgres;
 import dev.tidemark.testing.TestSource.Kind;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -114,24 +115,9 @@ class VerifyIT {
 
   @Test
   void itSharesTheCapOnReadsWithACopy() {
-    String fill =
-        """
-        CREATE TABLE %1$s (id int PRIMARY KEY, v text); ALTER TABLE %1$s REPLICA IDENTITY FULL;
-        INSERT INTO %1$s SELECT i, repeat('x', 1024) FROM generate_series(1, %2$d) i
-        """;
-    try (Rig rig =
-        Rig.on(Kind.POSTGRES)
-            .nodes(1)
-            .set("shards", 1)
-            .set("source.max_read_mb_s", 2)
-            .set("source.max_slowdown_percent", 0)
-            .set("copy.chunk_mb", 0.25)
-            .build()) {
-      PostgresServer server = ((TestPostgres) rig.source()).server();
-      server.execute(fill.formatted("proved", 12_000));
-      rig.startNodes();
-      rig.run("status", "--wait-live=120").succeeded();
-      server.execute(fill.formatted("copied", 80_000));
+    try (Rig rig = capped()) {
+      startWithATable(rig, 12_000);
+      fill(rig, "copied", 80_000);
       LongSupplier rows =
           () ->
               rig.watch().shards().getFirst().lanes().stream()
@@ -146,6 +132,48 @@ class VerifyIT {
       double mebibytes = (12_000 + rows.getAsLong() - before) / 1024.0;
       assertThat(mebibytes / ((System.nanoTime() - startNanos) / 1e9)).isLessThan(2.5);
     }
+  }
+
+  @Test
+  @KnownIssue("verify commands do not know of each other")
+  void soItDoesWithAnotherOfItsKind() {
+    try (Rig rig = capped()) {
+      startWithATable(rig, 40_000);
+      long startNanos = System.nanoTime();
+
+      var other = CompletableFuture.supplyAsync(() -> rig.run("verify"));
+      rig.run("verify").succeeded();
+      other.join().succeeded();
+
+      assertThat(2 * 40_000 / 1024.0 / ((System.nanoTime() - startNanos) / 1e9)).isLessThan(2.1);
+    }
+  }
+
+  private static Rig capped() {
+    return Rig.on(Kind.POSTGRES)
+        .nodes(1)
+        .set("shards", 1)
+        .set("source.max_read_mb_s", 2)
+        .set("source.max_slowdown_percent", 0)
+        .set("copy.chunk_mb", 0.25)
+        .build();
+  }
+
+  private static void startWithATable(Rig rig, int kibibytes) {
+    fill(rig, "proved", kibibytes);
+    rig.startNodes();
+    rig.run("status", "--wait-live=120").succeeded();
+  }
+
+  private static void fill(Rig rig, String table, int kibibytes) {
+    ((TestPostgres) rig.source())
+        .server()
+        .execute(
+            """
+            CREATE TABLE %1$s (id int PRIMARY KEY, v text); ALTER TABLE %1$s REPLICA IDENTITY FULL;
+            INSERT INTO %1$s SELECT i, repeat('x', 1024) FROM generate_series(1, %2$d) i
+            """
+                .formatted(table, kibibytes));
   }
 
   private static Table quiet(String name) {
