@@ -7,7 +7,7 @@ With `partitions`, the two forms could also be in different partitions.
 
 **Cause.** A row's hash follows the key's text, and the format drops trailing zeros, as Debezium does. The hash picks the lane, and a repair puts a delete before an insert only among equal hashes.
 
-**Fix.** In that format such a column is hashed without its trailing zeros.
+**Fix.** In that format such a column is hashed without its trailing zeros. A move between partitions compares keys in the same way, which a tester of the fix found missing.
 
 **Failed first.** Refusing such a table if it has `partitions`. That left the repair wrong, and was taken out again.
 A `__text_` member would change the keys of ordinary values such as 1.50, and a sink that reads the key by its schema would not see it.
@@ -16,4 +16,4 @@ A `__text_` member would change the keys of ordinary values such as 1.50, and a 
 
 **Still open.** A table that an earlier release began keeps its hashes. Its lanes hold rows by them, and so does a copy that is under way. Changing them takes a new copy of every such table, and most never rewrite a key.
 
-**Tests.** `CompactionIT.aRepairThatGivesNumericKeysTrailingZerosKeepsTheirRows` and `LanesOfKeysTest`, whose second case is marked as a known issue.
+**Tests.** `CompactionIT.aRepairThatGivesNumericKeysTrailingZerosKeepsTheirRows`, `SharedKeysIT.aRowSurvivesAMoveThatRewritesItsNumericKey` and `LanesOfKeysTest`, whose second case is marked as a known issue.
