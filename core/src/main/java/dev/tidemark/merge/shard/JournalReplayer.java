@@ -16,8 +16,10 @@ import dev.tidemark.merge.merger.OutputLosses;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.mark.Staged;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +67,9 @@ final class JournalReplayer implements AutoCloseable {
   private Sequencer sequencer;
   private long offset;
   private long commitMillis;
+
+  /** Null until a chunk from before the takeover turns out to be lost. */
+  private @Nullable RestoreLookahead lookahead;
 
   JournalReplayer(
       int shard,
@@ -143,7 +148,7 @@ final class JournalReplayer implements AutoCloseable {
       fetch(waitMillis);
     }
     boolean slow = false;
-    while (!waiting.isEmpty() && !slow && !awaitsSave()) {
+    while (!waiting.isEmpty() && !slow && !awaitsSave() && !awaitsRelay(waitMillis)) {
       Parsed next = waiting.removeFirst();
       slow = next.hasChunks() || !next.batch().from().betweenTransactions();
       merger.setJournalIsCurrent(next.version() >= FIRST_CURRENT);
@@ -175,7 +180,39 @@ final class JournalReplayer implements AutoCloseable {
     if (batchOffset >= tails.journalEnd()) {
       return Novelty.ALL;
     }
-    return committed.isFurthest() ? new Novelty(tails.aborted().lastPos(), false) : Novelty.NONE;
+    return lookahead != null && lookahead.rulesOutARestore()
+        ? new Novelty(sentPos(), false)
+        : Novelty.NONE;
+  }
+
+  /** As far as the topics show, no earlier owner has stored a record above this position. */
+  private long sentPos() {
+    return committed.isFurthest() ? tails.aborted().lastPos() : Long.MAX_VALUE;
+  }
+
+  /** The topics can show that a lost chunk was never sent only if Kafka has not gone back. */
+  private boolean awaitsRelay(int waitMillis) {
+    if (lookahead == null && meetsALostChunk(waiting.getFirst())) {
+      lookahead = new RestoreLookahead(here(), tails.journalEnd());
+      for (Parsed next : waiting) {
+        lookahead.read(next.offset(), next.batch());
+      }
+    }
+    if (lookahead == null || lookahead.isDone()) {
+      return false;
+    }
+    lookahead.poll(log, waitMillis);
+    if (lookahead.isDone()) {
+      log.seek(waiting.getLast().offset() + 1);
+    }
+    return !lookahead.isDone();
+  }
+
+  private boolean meetsALostChunk(Parsed next) {
+    return phase == Phase.EMIT
+        && next.offset() < tails.journalEnd()
+        && next.batch().to().pos() > sentPos()
+        && chunksOf(next.batch()).stream().anyMatch(staged -> log.staging().fetch(staged).isEmpty());
   }
 
   private void fetch(int waitMillis) {
@@ -221,17 +258,22 @@ final class JournalReplayer implements AutoCloseable {
   }
 
   private boolean announceChunks(Batch batch) {
-    boolean any = false;
+    List<Staged> chunks = phase == Phase.REFILL ? List.of() : chunksOf(batch);
+    chunks.forEach(log.staging()::expect);
+    return !chunks.isEmpty();
+  }
+
+  private List<Staged> chunksOf(Batch batch) {
+    List<Staged> chunks = new ArrayList<>();
     for (Entry entry : batch.entries()) {
-      if (entry instanceof Entry.Marked(long _, Mark.High high) && phase != Phase.REFILL) {
+      if (entry instanceof Entry.Marked(long _, Mark.High high)) {
         Staged staged = high.stagedFor(shard);
         if (!staged.equals(Staged.NOTHING)) {
-          log.staging().expect(staged);
-          any = true;
+          chunks.add(staged);
         }
       }
     }
-    return any;
+    return chunks;
   }
 
   private void advancePhase() {

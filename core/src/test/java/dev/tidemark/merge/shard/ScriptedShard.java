@@ -196,8 +196,30 @@ final class ScriptedShard implements ShardLog, Output {
     open.removeLast();
   }
 
+  void loseOldestChunk() {
+    chunks.keySet().removeIf(staged -> staged.offset() == 0);
+  }
+
   void loseStaging() {
     chunks.clear();
+  }
+
+  /** Returns what puts Kafka back to now. The next batch tells how far the journal had come. */
+  Runnable backUp() {
+    int batches = journal.size();
+    int records = committed.size();
+    Map<Staged, List<Segment>> staged = Map.copyOf(chunks);
+    byte[] savedPlace = place;
+    byte[] savedState = state;
+    return () -> {
+      journal.subList(batches, journal.size()).clear();
+      committed.subList(records, committed.size()).clear();
+      chunks.clear();
+      chunks.putAll(staged);
+      place = savedPlace;
+      state = savedState;
+      lineage = lineage.journaled(cursor.pos());
+    };
   }
 
   long journalEnd() {
