@@ -212,7 +212,8 @@ final class JournalReplayer implements AutoCloseable {
     return phase == Phase.EMIT
         && next.offset() < tails.journalEnd()
         && next.batch().to().pos() > sentPos()
-        && chunksOf(next.batch()).stream().anyMatch(staged -> log.staging().fetch(staged).isEmpty());
+        && chunksOf(next.batch()).stream()
+            .anyMatch(staged -> log.staging().fetch(staged).isEmpty());
   }
 
   private void fetch(int waitMillis) {
