@@ -33,8 +33,13 @@ public final class ImageBuilder {
             ? new Slice(cells.array(), 0, keptBytes)
             : Slice.of(Arrays.copyOf(cells.array(), keptBytes));
     cells = large ? new ByteWriter(256) : cells;
+    clear();
+    return image;
+  }
+
+  /** Drops the cells of an image that was not finished, as after a damaged record. */
+  public void clear() {
     cells.setLength(0);
     keptBytes = 0;
-    return image;
   }
 }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Capture;
+import dev.tidemark.model.table.Column;
 import dev.tidemark.model.table.Format;
 import dev.tidemark.model.table.Settings;
 import dev.tidemark.output.encoding.OutputSplitter;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,14 +26,15 @@ class BatchWeightTest {
     "DEBEZIUM, true, 200"
   })
   void recordsOpenToLessThanFourTimesTheirWeight(Format format, boolean schemas, int columns) {
-    Capture capture =
-        Samples.capture(
-            Samples.placement("p", "t", 0),
-            new Settings(format, false, schemas, false, false),
-            IntStream.range(0, columns)
-                .mapToObj(index -> Samples.column("legacy_field_" + index, "text"))
-                .toList(),
-            List.of());
+    assertWeighsEnough(
+        new Settings(format, false, schemas, false, false),
+        IntStream.range(0, columns)
+            .mapToObj(index -> Samples.column("legacy_field_" + index, "text"))
+            .toList());
+  }
+
+  private static void assertWeighsEnough(Settings settings, List<Column> columns) {
+    Capture capture = Samples.capture(Samples.placement("p", "t", 0), settings, columns, List.of());
     Recorder out = new Recorder(capture);
     long[] weight = {0};
     OutputSplitter splitter =
@@ -50,6 +53,14 @@ class BatchWeightTest {
     out.records.clear();
     splitter.change(new Change(2, 10, row, row, 7, 8, null), RecordFlags.EXACT);
     assertThat(opened(out)).isLessThan(4 * weight[0]);
+  }
+
+  @Test
+  void anEnumsLabelsCountWhereEachRecordListsThem() {
+    List<String> labels = IntStream.range(0, 2000).mapToObj(index -> "zone " + index).toList();
+    Column zone = new Column("zone", "zone", Column.Kind.TEXT, Column.Order.LABELS, true, labels);
+
+    assertWeighsEnough(new Settings(Format.DEBEZIUM, false, true, false, false), List.of(zone));
   }
 
   private static long opened(Recorder out) {

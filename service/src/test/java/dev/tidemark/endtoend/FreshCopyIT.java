@@ -44,9 +44,20 @@ class FreshCopyIT {
 
   @Test
   void itDeletesTheRowsThatWentMeanwhile() {
-    server.execute("ALTER TABLE cards REPLICA IDENTITY DEFAULT", "DELETE FROM cards WHERE id > 2");
-    rig.run("resnapshot", "--fresh", "public.cards").succeeded();
-    server.execute("ALTER TABLE cards REPLICA IDENTITY FULL");
+    deleteUnseenAndCopyAfresh();
+
+    assertSinkHas(1, 2);
+  }
+
+  /** The topic then has records of both columns, among them the deletes of 8 and 10. */
+  @Test
+  void recordsOfFormerColumnsNeitherStopItNorBringADeleteTwice() {
+    server.execute("ALTER TABLE cards ADD note text DEFAULT 'x'");
+    awaitLive();
+    server.execute("DELETE FROM cards WHERE id > 7", "ALTER TABLE cards DROP note");
+    awaitLive();
+
+    deleteUnseenAndCopyAfresh();
 
     assertSinkHas(1, 2);
   }
@@ -70,6 +81,12 @@ class FreshCopyIT {
     copyAfreshAfterALoss("DROP TABLE cards");
 
     assertSinkHas();
+  }
+
+  private void deleteUnseenAndCopyAfresh() {
+    server.execute("ALTER TABLE cards REPLICA IDENTITY DEFAULT", "DELETE FROM cards WHERE id > 2");
+    rig.run("resnapshot", "--fresh", "public.cards").succeeded();
+    server.execute("ALTER TABLE cards REPLICA IDENTITY FULL");
   }
 
   private void copyAfreshAfterALoss(String meanwhile) {

@@ -51,6 +51,7 @@ final class DebeziumDecoder implements Consumer<Slice> {
 
   @Override
   public void accept(Slice value) {
+    image.clear();
     JsonScanner in = new JsonScanner(value);
     if (in.take(EnvelopeFields.SCHEMA)) {
       in.any();

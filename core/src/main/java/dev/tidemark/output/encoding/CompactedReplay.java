@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** As {@link LaneReplay} for a compacted topic, in which a hole is no flaw. */
 public final class CompactedReplay {
-  /** Takes each record with its Kafka key. {@code row} is null for a tombstone. */
+  /**
+   * Takes each record with its Kafka key. {@code row} is null for a tombstone, and for a record
+   * that cannot be decoded, as that too ends its key's earlier row.
+   */
   public interface Sink {
     void accept(TopicReader.Stored record, Slice key, @Nullable OutputRow row);
   }
@@ -49,6 +52,7 @@ public final class CompactedReplay {
         sink.accept(record, key, decoded);
       } catch (DamagedDataException e) {
         flaw(record, "cannot be decoded: " + e.getMessage());
+        sink.accept(record, key, null);
       }
     }
   }

@@ -81,6 +81,9 @@ public final class OutputSplitter {
     long names = 0;
     for (Column column : capture.shape().columns()) {
       names += copies * column.name().length() + perColumn;
+      if (settings.debeziumSchemas()) {
+        names += column.labels().stream().mapToLong(label -> 2L * (label.length() + 1)).sum();
+      }
     }
     return switch (settings.format()) {
       case ARROW -> Math.max(16, names / 8);

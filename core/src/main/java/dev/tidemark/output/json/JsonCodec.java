@@ -134,6 +134,7 @@ public final class JsonCodec implements Codec {
   }
 
   private OutputRow read(JsonScanner in, ImageBuilder image) {
+    image.clear();
     in.expect(SEQ);
     long seq = in.number();
     in.expect(POS);
