@@ -3,9 +3,11 @@ package dev.tidemark.kafka;
 import static dev.tidemark.kafka.protocol.connection.Futures.await;
 import static dev.tidemark.output.Samples.image;
 import static dev.tidemark.output.Samples.insert;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.follow.journal.Catalog;
+import dev.tidemark.kafka.common.KafkaOptions;
 import dev.tidemark.local.Broker;
 import dev.tidemark.merge.shard.ShardLog;
 import dev.tidemark.model.table.Format;
@@ -19,7 +21,10 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,9 +70,53 @@ class RemadeTopicIT {
       remake(admin, table, 3);
       commit(pipeline, table, 1, 1);
 
-      var topic = new ConfigResource(ConfigResource.Type.TOPIC, table.topic());
-      var found = await("look", admin.describeConfigs(List.of(topic)).all()).get(topic);
-      assertThat(found.get("retention.ms").value()).isEqualTo("-1");
+      assertThat(retention(admin, table)).isEqualTo("-1");
+    }
+  }
+
+  @Test
+  void norAfterItsFirstWriterHasDied() {
+    var always =
+        new KafkaOptions("s", brokers.getFirst().bootstrap(), Map.of(), 2, false, true, false);
+    try (Pipeline pipeline = Pipeline.open(always);
+        Admin admin = Admin.create(pipeline.clientProperties())) {
+      pipeline.create();
+      Placement table = Samples.placement("s", "t", 0);
+      create(pipeline, table);
+      try (ShardLog log = takeOver(pipeline, table)) {
+        write(log, table, 1);
+        Observe.commit(pipeline, log, 1);
+      }
+
+      remake(admin, table, 3);
+      leaveAnAbortedRecord(pipeline, table);
+      try (ShardLog log = takeOver(pipeline, table)) {
+        write(log, table, 2);
+        Observe.commit(pipeline, log, 2);
+      }
+
+      assertThat(retention(admin, table)).isEqualTo("-1");
+    }
+  }
+
+  @Test
+  void norAfterAPlainBatch() {
+    try (Pipeline pipeline = Observe.create(brokers.getFirst().bootstrap(), "u", Map.of());
+        Admin admin = Admin.create(pipeline.clientProperties())) {
+      Placement table = Samples.placement("u", "t", 0);
+      create(pipeline, table);
+      try (ShardLog log = takeOver(pipeline, table)) {
+        write(log, table, 1);
+        Observe.commit(pipeline, log, 1);
+
+        remake(admin, table, 3);
+        Observe.commit(pipeline, log, 2);
+        write(log, table, 3);
+        log.flush();
+        Observe.commit(pipeline, log, 3);
+      }
+
+      assertThat(retention(admin, table)).isEqualTo("-1");
     }
   }
 
@@ -89,6 +138,40 @@ class RemadeTopicIT {
     }
   }
 
+  private static ShardLog takeOver(Pipeline pipeline, Placement table) {
+    ShardLog log = pipeline.openShard(0, "node");
+    log.recover();
+    log.readTails(List.of(table)).close();
+    return log;
+  }
+
+  private static void leaveAnAbortedRecord(Pipeline pipeline, Placement table) {
+    Map<String, Object> properties = pipeline.clientProperties();
+    properties.put("transactional.id", "dying");
+    try (var producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      var own = new ProducerRecord<byte[], byte[]>(table.topic(), new byte[1]);
+      own.headers().add("table", table.table().toString().getBytes(UTF_8));
+      own.headers().add("seq", "2".getBytes(UTF_8)).add("pos", "2".getBytes(UTF_8));
+      var _ = producer.send(own);
+      producer.flush();
+      producer.abortTransaction();
+    }
+  }
+
+  private static void write(ShardLog log, Placement table, long seq) {
+    Lane lane = new Lane(Samples.capture(table, Format.JSON), 0);
+    log.output().change(lane, insert(seq, seq, image("" + seq)), RecordFlags.LAST);
+  }
+
+  private static String retention(Admin admin, Placement table) {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, table.topic());
+    var found = await("look", admin.describeConfigs(List.of(topic)).all()).get(topic);
+    return found.get("retention.ms").value();
+  }
+
   private static void create(Pipeline pipeline, Placement table) {
     pipeline.catalog().add(List.of(new Catalog.Route(7, table)));
     pipeline.createTopics(List.of(table));
@@ -103,9 +186,8 @@ class RemadeTopicIT {
   /** Each record's position is its seq. */
   private static void commit(Pipeline pipeline, Placement table, long firstSeq, long lastSeq) {
     try (ShardLog log = pipeline.openShard(0, "node")) {
-      Lane lane = new Lane(Samples.capture(table, Format.JSON), 0);
       for (long seq = firstSeq; seq <= lastSeq; seq++) {
-        log.output().change(lane, insert(seq, seq, image("" + seq)), RecordFlags.LAST);
+        write(log, table, seq);
       }
       Observe.commit(pipeline, log, lastSeq);
     }

@@ -55,6 +55,9 @@ public final class Takeover {
     /** Reads each partition until its scan is done, unless it is missing or denied. */
     void read(Map<Destination, ? extends Scan> scans);
 
+    /** No commit is known in this partition's present topic, which a broker may have made. */
+    default void distrust(Destination destination) {}
+
     long journalEnd();
 
     void pause(long millis);
@@ -101,6 +104,12 @@ public final class Takeover {
         wentBack.add(one);
       }
     });
+    for (Destination one : all) {
+      Offsets.Next end = ends.getOrDefault(one, Offsets.Next.START);
+      if (!end.isInTopicOf(counted.getOrDefault(one, Offsets.Next.START))) {
+        partitions.distrust(one);
+      }
+    }
     if (saved != null && !saved.producers().isEmpty()) {
       Map<Destination, TailScan> scans =
           shutOut(hasCheckpoint, saved.producers(), counted, ends, plain);

@@ -89,6 +89,11 @@ record KafkaPartitions(
   }
 
   @Override
+  public void distrust(Destination destination) {
+    committer.distrust(partition(destination));
+  }
+
+  @Override
   public void read(Map<Destination, ? extends Scan> scans) {
     Map<TopicPartition, Scan> byPartition = new HashMap<>();
     scans.forEach((destination, scan) -> byPartition.put(partition(destination), scan));

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class Committer implements Sender.Worker {
   private final Consumer<Set<String>> mendTopics;
   private final Writes writes;
   private final Map<TopicPartition, Written> uncommitted = new HashMap<>();
+  private final Set<TopicPartition> distrusted = ConcurrentHashMap.newKeySet();
 
   /**
    * Takes over the link, which is that of the transactions.
@@ -51,17 +53,9 @@ public final class Committer implements Sender.Worker {
   @Override
   public void work(Sender.Turn turn) {
     transactions.join(turn.queues().keySet(), recreateTopics);
-    Set<String> begun = new HashSet<>();
-    Writes.await(writes.store(turn.queues(), turn.release()))
-        .forEach((at, written) -> {
-          uncommitted.merge(at, written, Written::and);
-          if (written.offset() == 0) {
-            begun.add(at.topic());
-          }
-        });
-    if (!begun.isEmpty()) {
-      mendTopics.accept(begun);
-    }
+    Map<TopicPartition, Written> stored = Writes.await(writes.store(turn.queues(), turn.release()));
+    stored.forEach((at, written) -> uncommitted.merge(at, written, Written::and));
+    mendTopicsOf(stored);
     if (turn.commits()) {
       Map<TopicPartition, Long> ends = new HashMap<>();
       uncommitted.forEach((at, written) -> ends.put(at, written.end()));
@@ -101,6 +95,27 @@ public final class Committer implements Sender.Worker {
       }
       work(new Sender.Turn(queues, false, List.of(() -> {}), _ -> {}));
       return allowed;
+    }
+  }
+
+  /**
+   * Has the partition's next record count as its first, as an earlier owner may have died before it
+   * looked at the topic. Call it only before the first turn.
+   */
+  public void distrust(TopicPartition partition) {
+    distrusted.add(partition);
+  }
+
+  /** Call it before the commit that follows these records, on any thread. */
+  void mendTopicsOf(Map<TopicPartition, Written> stored) {
+    Set<String> begun = new HashSet<>();
+    stored.forEach((at, written) -> {
+      if (distrusted.remove(at) || written.offset() == 0) {
+        begun.add(at.topic());
+      }
+    });
+    if (!begun.isEmpty()) {
+      mendTopics.accept(begun);
     }
   }
 

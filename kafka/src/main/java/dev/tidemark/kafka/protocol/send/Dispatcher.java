@@ -156,9 +156,10 @@ public final class Dispatcher implements Sender.Worker {
 
     @Override
     public Map<Destination, Written> awaitPlain() {
-      Map<Destination, Written> written = output(Writes.await(plain));
+      Map<TopicPartition, Written> stored = Writes.await(plain);
+      committer.mendTopicsOf(stored);
       handOverUnlessItCommits();
-      return written;
+      return output(stored);
     }
 
     @Override
