@@ -78,16 +78,25 @@ class GrantedColumnsIT {
 
   @Test
   void aRevokedColumnReachesNoTopicUntilItIsGrantedAgain() {
+    revokeAndGrant("SELECT (memo) ON t", "capture", "may not read memo");
+  }
+
+  @Test
+  void norDoesATableWhoseSchemaIsRevoked() {
+    revokeAndGrant("USAGE ON SCHEMA public", "PUBLIC, capture", "USAGE");
+  }
+
+  private void revokeAndGrant(String right, String holders, String error) {
     String write = "UPDATE t SET memo = 'withheld'; UPDATE t SET memo = ''";
-    secrets.sql("REVOKE SELECT (memo) ON t FROM capture", write);
+    secrets.sql("REVOKE " + right + " FROM " + holders, write);
     secrets.assertNoLeak();
-    secrets.await("t", lane -> String.valueOf(lane.error()).contains("may not read memo"));
+    secrets.await("t", lane -> String.valueOf(lane.error()).contains(error));
     secrets.rig.killNodes();
     secrets.sql(write);
     secrets.rig.startNodes();
     secrets.assertNoLeak();
 
-    secrets.sql("UPDATE t SET memo = 'later'", "GRANT SELECT (memo) ON t TO capture");
+    secrets.sql("UPDATE t SET memo = 'later'", "GRANT " + right + " TO capture");
     secrets.awaitLive();
 
     assertThat(secrets.lanes("t").getFirst().gap()).isNotNull();

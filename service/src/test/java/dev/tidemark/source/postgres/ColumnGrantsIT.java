@@ -32,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ColumnGrantsIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
+  private static final String CLOSE_THE_SCHEMA = "REVOKE USAGE ON SCHEMA public FROM PUBLIC, @role";
+
   private static final String ALTER_EVERY_TABLE =
       """
       DO $$ DECLARE one regclass; BEGIN
@@ -122,7 +124,8 @@ class ColumnGrantsIT {
       strings = {
         "REVOKE ALL ON t FROM @role; GRANT SELECT (id) ON t TO @role",
         "GRANT SELECT (mail) ON t TO @role; REVOKE SELECT (mail) ON t FROM @role",
-        "REVOKE ALL ON t FROM PUBLIC"
+        "REVOKE ALL ON t FROM PUBLIC",
+        CLOSE_THE_SCHEMA + "; GRANT USAGE ON SCHEMA public TO @role"
       })
   void aRevokeThatLeavesTheCapturedColumnsDisturbsNothing(String ddl) {
     assertThat(logOf("BEGIN", ddl, "INSERT INTO t VALUES (0, 'm')", "COMMIT"))
@@ -173,6 +176,50 @@ class ColumnGrantsIT {
 
     assertThat(rows(logOf("REVOKE pg_read_all_data FROM @role", "INSERT INTO t VALUES (0, 'm')")))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableLeavesTheLogWithTheUseOfItsSchema(boolean wholeTable) {
+    if (wholeTable) {
+      database.execute("GRANT SELECT ON t TO " + administrator.role());
+    }
+
+    List<Event> events = logOf(CLOSE_THE_SCHEMA + "; INSERT INTO t VALUES (0, 'm')");
+
+    assertThat(rows(events)).isEmpty();
+    assertThat(refusals(events)).isNotEmpty().allMatch(reason -> reason.contains("may not read"));
+  }
+
+  @Test
+  void aNodeNoticesIfThatUseGoesWithAMembership() {
+    database.execute(
+        "GRANT pg_read_all_data TO " + administrator.role(),
+        CLOSE_THE_SCHEMA.replace("@role", administrator.role()),
+        "GRANT SELECT ON t TO " + administrator.role());
+    LogRecorder log = database.closeLater(new LogRecorder(administrator.source().tail("relay")));
+    assertThat(refusals(log.events(session))).isEmpty();
+
+    database.execute("REVOKE pg_read_all_data FROM " + administrator.role());
+    session.fingerprints(List.of(shape.relation()));
+
+    assertThat(refusals(log.events(session))).isNotEmpty();
+  }
+
+  @Test
+  void aTableThatIsMovedToAClosedSchemaKeepsTheEventsBeforeThat() {
+    database.execute(
+        "CREATE TABLE u (id int); ALTER TABLE u REPLICA IDENTITY FULL",
+        "GRANT SELECT ON u TO " + administrator.role());
+    session.capture(List.of(new TableName("public", "u")));
+
+    List<Event> events =
+        logOf(
+            "CREATE SCHEMA attic; REVOKE ALL ON SCHEMA attic FROM PUBLIC;"
+                + " INSERT INTO u VALUES (0); ALTER TABLE u SET SCHEMA attic");
+
+    assertThat(rows(events)).containsExactly(Image.of(List.of("0")));
+    assertThat(refusals(events)).isEmpty();
   }
 
   @Test

@@ -130,7 +130,7 @@ public final class CaptureProblems {
   static Problem ungranted(TableName name, String column) {
     return problem(
         "Tidemark's role may not read %s of %s".formatted(column, name),
-        "add it to exclude_columns, or grant SELECT on it");
+        "add it to exclude_columns, or grant SELECT on it and USAGE on its schema");
   }
 
   static Problem rowSecurity(TableName name, String role) {

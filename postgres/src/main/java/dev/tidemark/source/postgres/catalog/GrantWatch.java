@@ -14,7 +14,7 @@ public final class GrantWatch {
   private final Database database;
   private final Names names;
 
-  /** By relation, the columns that the log has been told of. */
+  /** By relation, the columns that the log has been told of. A star stands for all. */
   private final Map<Long, List<String>> told = new HashMap<>();
 
   public GrantWatch(Database database, Names names) {
@@ -25,8 +25,10 @@ public final class GrantWatch {
   public void check(List<Long> relations) {
     String sql =
         """
-        SELECT c.oid, %s AS withheld FROM pg_class c
-        WHERE c.oid = ANY (?::bigint[]::oid[]) AND NOT has_table_privilege(c.oid, 'SELECT')
+        SELECT c.oid, CASE WHEN usable THEN %s ELSE '{*}' END AS withheld
+        FROM pg_class c, has_schema_privilege(c.relnamespace, 'USAGE') usable
+        WHERE c.oid = ANY (?::bigint[]::oid[])
+          AND NOT (usable AND has_table_privilege(c.oid, 'SELECT'))
         """
             .formatted(Inventory.WITHHELD_COLUMNS);
     Map<Long, List<String>> found = new HashMap<>();

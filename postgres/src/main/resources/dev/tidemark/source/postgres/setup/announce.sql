@@ -14,7 +14,7 @@ BEGIN
   END IF;
   RETURN QUERY WITH existing (tables) AS (
     SELECT array_agg(oid) FROM pg_class WHERE oid = ANY (relations)
-    GROUP BY relnamespace, relkind, relpersistence, relreplident),
+    GROUP BY relnamespace, relkind, relpersistence, relreplident, @name@.shut_out(reader, oid, relnamespace)),
   present AS MATERIALIZED (SELECT ARRAY(SELECT unnest(tables) FROM existing) AS ids),
   columns (tables, place, generated) AS (
     SELECT array_agg(attrelid), attnum, attgenerated <> '' FROM pg_attribute

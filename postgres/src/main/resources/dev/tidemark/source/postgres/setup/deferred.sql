@@ -14,9 +14,15 @@ DECLARE
     SELECT prrelid FROM pg_publication_rel
     WHERE prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])
       AND NOT has_table_privilege(reader, prrelid, 'SELECT'));
+  closed CONSTANT oid[] := ARRAY(
+    SELECT oid FROM pg_namespace
+    WHERE oid > 0 AND @name@.mine(xmin) AND NOT has_schema_privilege(reader, oid, 'USAGE'));
 BEGIN
   RETURN @name@.touched(partial)
-    || ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (partial) AND @name@.mine(xmin));
+    || ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (partial) AND @name@.mine(xmin))
+    || CASE WHEN closed <> '{}' THEN @name@.followed(ARRAY(
+      SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = ANY (closed)
+        AND classid = 'pg_class'::regclass AND @name@.shut_out(reader, objid, refobjid))) END;
 END $$;
 
 -- For the tables of a type, a schema or an extension. With no catalog, for the grants.

@@ -16,6 +16,19 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.odd_money() RETURNS boolean
 LANGUAGE sql STABLE SET lc_monetary = 'C' AS $$ SELECT @odd_money@ $$;
 
+-- Whether the role may not use the table's schema. A table that this transaction has put there does
+-- not count, as the changes that it had under its former name are owed.
+CREATE OR REPLACE FUNCTION @name@.shut_out(reader oid, relation oid, namespace oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  IF has_schema_privilege(reader, namespace, 'USAGE') IS NOT FALSE THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (
+    SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = relation
+      AND refclassid = 'pg_namespace'::regclass AND @name@.mine(xmin));
+END $$;
+
 -- The one description of a table, for capture, for reads and for the event triggers. It takes no
 -- lock on the table. A column is "recent" if this transaction has written it, and it is not among the
 -- first "older" that the table ever had.
@@ -56,7 +69,8 @@ BEGIN
           JOIN pg_attribute i ON i.attrelid = e.adrelid AND i.attnum = d.refobjsubid
           WHERE e.adrelid = a.attrelid AND e.adnum = a.attnum) END,
         'generated', a.attgenerated::text, 'filled', a.atthasmissing,
-        'number', a.attnum, 'ungranted', NOT has_column_privilege(reader, a.attrelid, a.attnum, 'SELECT'),
+        'number', a.attnum, 'ungranted', NOT has_column_privilege(reader, a.attrelid, a.attnum, 'SELECT')
+          OR (SELECT @name@.shut_out(reader, c.oid, n.oid)),
         'recent', a.attnum > older AND @name@.mine(a.xmin),
         'parts', CASE WHEN b.typtype <> 'b' OR b.typelem <> 0 THEN ARRAY(
           SELECT format_type(part, NULL) FROM unnest(@name@.parts(b.oid)) part WHERE part < 16384) END,

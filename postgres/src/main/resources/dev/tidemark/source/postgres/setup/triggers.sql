@@ -147,7 +147,7 @@ BEGIN
   ELSE
     IF tag = 'REVOKE' THEN
       -- While a trigger waits for the commit, its table cannot be altered, so none waits in vain.
-      IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type = 'TABLE') THEN
+      IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA')) THEN
         PERFORM @name@.note_grants('{}') WHERE @name@.latest('@name@.narrowed()') <> '{}';
       END IF;
       RETURN;
