@@ -43,7 +43,7 @@ The rule was that the stronger promise stays. Where the system does not keep it,
 | Set-up locks each table, and may need a restart. | No fix is possible: PostgreSQL has no other way to log old rows. The script waits half a second at most for a lock. |
 | A copy slows writers, and full identity writes more WAL. | The first is a known issue. The second is the price of whole old rows. |
 | Updates can be refused after hidden DDL, or an upgrade with no statistics. | Known issues: [one](bugs/hidden-ddl.md), [two](bugs/updates-after-an-upgrade-without-statistics.md). |
-| Triggers can fail DDL, `SET UNLOGGED` is rejected, and scans hold back vacuum. | The first is a known issue. The second is [fixed](bugs/new-table-has-no-events-at-first.md). The third is PostgreSQL's rule for a snapshot, and blocks no write. |
+| Triggers can fail DDL, `SET UNLOGGED` is rejected, and scans hold back vacuum. | The first is a known issue. The second is [fixed](bugs/new-table-has-no-events-at-first.md#what-was-kept). The third is PostgreSQL's rule for a snapshot, and blocks no write. |
 | A huge commit delays all tables. | [Known issue](bugs/huge-commit-delays-every-table.md), with no fix possible. |
 | Lag passes 5 s beside a copy. | Known issue, as above. |
 | Lag passes 5 s at the brokers' limit, or with a broker cut off. | The second is [fixed](bugs/cut-off-broker-stalled-shards.md). Overload may delay output, but transactions bring it on sooner, which is a [known issue](bugs/transactions-lag-with-many-topics.md). |

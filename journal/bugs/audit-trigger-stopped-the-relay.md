@@ -13,7 +13,7 @@
 **Cost.** One more table. A crash or a failover empties it, so a waiting request is lost if the slot is lost as well (`KeptRequestsIT.oneOutlastsACrashAndTheSlot`).
 
 **Other DDL.** 0.4.0 had three more commands that such a trigger fails. If the comment with a new guard is refused, a sequence holds the guard, which is now a number. If that with new patterns is refused,
-an unlogged table holds them, and a sequence says so. After a crash the triggers then capture no new table until a node connects. A table that cannot be published fails alone, with the error.
+an unlogged table holds them, and a sequence says so. After a crash the triggers then capture no new partition until a node connects. A table that cannot be published fails alone, with the error.
 
 **Still open.** A table cannot join or leave the publication without DDL. An excluded one stays in it, and most errors there hold up the coordinator's other work on tables.
 A wider `search_path` would let users run code as the administrator, and `session_replication_role` would hide Tidemark's DDL from a trigger that is there to see it. Neither was built.

@@ -16,8 +16,8 @@ it on in `progress`. The client cuts no later than that, and lists the absent ta
 **Cost.** The coordinator lists the source's tables up to five times a second, and about once with thousands. Consumers of all tables' rows lag a few tenths of a second more,
 and stand still while there is no coordinator. Marks and reports have one more field, which 0.4.0's consumers pass over.
 
-**Left.** A table that was made and dropped between two roll calls was never captured. The triggers now [publish most new tables](new-table-has-no-events-at-first.md), which gives them a lane.
+**Left.** A table that is made and dropped between two roll calls is never captured, so a cut within its life lacks it.
 
 **Tests.** `ExactCutTest`, `ConsumerFactsTest`, `NewTablesIT`.
 
-**Still open.** One that the triggers pass over leaves no trace, as `OpenBugsOfConsumersIT` shows. Announcing it at its creation would place a future partition without its parents. Announcing it at its drop should work, and has not been tried.
+**Still open.** `OpenBugsOfConsumersIT` shows the table that leaves no trace, and is expected to fail. Publishing new tables from the trigger [was undone](new-table-has-no-events-at-first.md). Announcing such a table at its drop should work, and has not been tried.

@@ -87,9 +87,7 @@ class EventsIT {
 
   @Test
   void ofATableThatStartsLateWhileATransactionIsOpen() throws SQLException {
-    // The event triggers would publish one from a plain CREATE TABLE.
-    server.execute(
-        "CREATE TABLE late AS SELECT 0::bigint AS id WITH NO DATA; ALTER TABLE late ADD PRIMARY KEY (id)");
+    create("late");
     insert("late");
     rig.watch().await("it is refused", () -> isIn("late", "failed"));
     insert("late");

@@ -41,6 +41,7 @@ class OpenBugsOfOutputIT {
   }
 
   @Test
+  @KnownIssue("a new table has no events until it has full identity")
   void aNewTableHasEventsFromItsFirstRow() {
     server.execute(
         "CREATE TABLE late (id int PRIMARY KEY)",
@@ -50,18 +51,6 @@ class OpenBugsOfOutputIT {
     awaitLive();
 
     assertThat(topic("rig.early")).anyMatch(value -> value.contains("\"id\":4711"));
-  }
-
-  @Test
-  @KnownIssue("a table that the trigger passes over has no events until it has full identity")
-  void soHasOneThatIsMadeWithRows() {
-    server.execute(
-        "CREATE TABLE filled AS SELECT 4712 AS id",
-        "DELETE FROM filled",
-        "ALTER TABLE filled REPLICA IDENTITY FULL");
-    awaitLive();
-
-    assertThat(topic("rig.early")).anyMatch(value -> value.contains("\"id\":4712"));
   }
 
   private static void awaitLive() {

@@ -233,6 +233,23 @@ class PartitionsIT {
     assertThat(published()).isNull();
   }
 
+  /** Its earlier changes have no events, so it must begin with a gap when it is attached. */
+  @Test
+  void aTableThatAVacuumHasEmptiedIsNotNew() {
+    database.execute(
+        "CREATE TABLE used (id int); CREATE TABLE unused (id int)",
+        "INSERT INTO used VALUES (1)",
+        "DELETE FROM used");
+    TestDatabase.Client client = database.client();
+    TestDatabase.await(
+        () -> client.execute("VACUUM used").query("SELECT pg_relation_size('used')").equals("0"));
+    database.session();
+    String isNew = Names.of(database.name).sql("SELECT @name@.never_written('%s'::regclass)");
+
+    assertThat(database.query(isNew.formatted("used"))).isEqualTo("f");
+    assertThat(database.query(isNew.formatted("unused"))).isEqualTo("t");
+  }
+
   @Test
   void aPartitionOfAnExcludedTableIsCapturedOnlyIfItIsIncludedMoreClosely() {
     database.session();
@@ -253,14 +270,11 @@ class PartitionsIT {
   @Test
   void ddlNeitherWaitsForABusyPublicationNorLeavesATableUnwritable() {
     assumeTrue(SERVER.majorVersion() >= 15, "version 14 does not lock a publication");
-    database.execute(
-        "CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless AS SELECT 1 AS id");
+    database.execute("CREATE TABLE keyed (id int PRIMARY KEY)", "CREATE TABLE keyless (id int)");
     Shape keyed = database.capture("keyed");
-    database.execute("DELETE FROM keyless");
     database.capture("keyless");
     String add = Names.of(database.name).sql("ALTER PUBLICATION @name@ ADD TABLE one");
-    TestDatabase.Client backfill =
-        database.client().execute("BEGIN", "CREATE TABLE one AS SELECT", add);
+    TestDatabase.Client backfill = database.client().execute("BEGIN", "CREATE TABLE one ()", add);
     TestDatabase.Client migration = database.client().execute("SET statement_timeout = '20s'");
 
     migration.execute("ALTER TABLE keyed REPLICA IDENTITY DEFAULT");

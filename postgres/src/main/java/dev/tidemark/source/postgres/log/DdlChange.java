@@ -30,9 +30,9 @@ record DdlChange(
     VALUES,
     /** A default was dropped, which is also how a generated column becomes an ordinary one. */
     DEFAULT_DROPPED,
-    /** The table is new, and is logged from here on. It has never had a row. */
+    /** The table is a new partition, and is logged from here on. It has never had a row. */
     CREATED,
-    /** The same, but for a table that had a life before. */
+    /** The same, but for a table that had a life before it was attached. */
     ATTACHED,
     /** Only the grants count, which are those that the transaction ends with. */
     GRANTS,
@@ -40,14 +40,11 @@ record DdlChange(
     UNKNOWN
   }
 
-  boolean isCreation() {
-    return cause == Cause.CREATED || cause == Cause.ATTACHED;
-  }
-
   void deliver(LogListener listener, SourceOptions options) {
     if (definition != null) {
       Description now = definition.describe(options);
-      if (isCreation() && now instanceof Description.Usable usable) {
+      if ((cause == Cause.CREATED || cause == Cause.ATTACHED)
+          && now instanceof Description.Usable usable) {
         listener.created(usable.shape(), parents, sibling, cause == Cause.ATTACHED);
       } else {
         int prior = definition.captured(options).size() - added(definition, options).size();

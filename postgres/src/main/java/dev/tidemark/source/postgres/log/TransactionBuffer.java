@@ -34,7 +34,6 @@ final class TransactionBuffer implements AutoCloseable {
   private final SourceOptions options;
   private final Relations relations;
   private final SpilledEvents spill;
-  private final Newcomers newcomers;
 
   /** Nothing may be said of a table after its drop. */
   private final Set<Long> dropped = new HashSet<>();
@@ -49,7 +48,6 @@ final class TransactionBuffer implements AutoCloseable {
   TransactionBuffer(Relations relations) {
     this.relations = relations;
     options = relations.options();
-    newcomers = new Newcomers(options.patterns());
     spill = new SpilledEvents(options.spillDirectory());
   }
 
@@ -71,7 +69,6 @@ final class TransactionBuffer implements AutoCloseable {
     alterations.stream().filter(Relations::isDrop).forEach(one -> dropped.add(one.relation()));
     if (announcement.cause() != DdlChange.Cause.GRANTS) {
       relations.proposed(alterations);
-      alterations.forEach(newcomers::note);
       add(ALTERATION, 0, 0, json, null);
     }
   }
@@ -95,7 +92,6 @@ final class TransactionBuffer implements AutoCloseable {
     spill.drain(block -> replay(block, listener, pos, txid, commitMicros));
     replay(events.slice(), listener, pos, txid, commitMicros);
     events.setLength(0);
-    newcomers.clear();
     if (begun) {
       listener.commit();
     }
@@ -152,7 +148,7 @@ final class TransactionBuffer implements AutoCloseable {
         case ALTERATION -> {
           for (DdlChange alteration : TriggerMessage.parse(requireNonNull(first)).alterations()) {
             relations.committed(alteration);
-            newcomers.judge(alteration).deliver(listener, options);
+            alteration.deliver(listener, options);
           }
         }
         default -> {

@@ -36,7 +36,6 @@ final class InstallationScript {
           "protection.sql",
           "spares.sql",
           "partitions.sql",
-          "new_tables.sql",
           "unlogged.sql",
           "triggers.sql",
           "deferred.sql",
@@ -88,15 +87,12 @@ final class InstallationScript {
         + selection(installation);
   }
 
-  /** Tells the event triggers which new tables are wanted. */
+  /** Tells the event triggers which new partitions are wanted. */
   static String selection(Installation installation) {
     return installation.names().sql("SELECT @name@.select_tables")
-        + "(%s, %s, %s);\n"
+        + "(%s, %s);\n"
             .formatted(
-                array(installation.patterns().include()),
-                array(installation.patterns().exclude()),
-                array(
-                    installation.patterns().excludedColumns().keySet().stream().sorted().toList()));
+                array(installation.patterns().include()), array(installation.patterns().exclude()));
   }
 
   private static String array(List<String> texts) {

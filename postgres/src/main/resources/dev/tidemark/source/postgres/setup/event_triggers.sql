@@ -1,6 +1,3 @@
--- Not before the triggers' own functions are up to date, as dropping fires them.
-DROP FUNCTION IF EXISTS @name@.publish_partition(regclass), @name@.select_tables(text[], text[]);
-
 -- What is in order is left untouched, so that running this script again costs no new copy. Triggers
 -- fire in the order of their names: "clash" must see a table while it is still published, and
 -- "unlogged" needs "path". The log is whole without those and "partition", so guard() leaves them out.
@@ -19,7 +16,7 @@ BEGIN
        'ALTER EXTENSION, ALTER INDEX, ALTER SEQUENCE, ALTER VIEW, CREATE VIEW, '
        'ALTER MATERIALIZED VIEW, ALTER FOREIGN TABLE, REVOKE', 'on_ddl'),
     ('@name@_clash', 'ddl_command_end', 'CREATE PUBLICATION, ALTER PUBLICATION, ALTER TABLE', 'on_clash'),
-    ('@name@_partition', 'ddl_command_end', 'CREATE TABLE, ALTER TABLE, CREATE SCHEMA, GRANT', 'on_partition'),
+    ('@name@_partition', 'ddl_command_end', 'CREATE TABLE, ALTER TABLE, CREATE SCHEMA', 'on_partition'),
     ('@name@_path', 'ddl_command_start', 'ALTER TABLE', 'note_path'),
     ('@name@_unlogged', 'ddl_command_start', 'ALTER TABLE', 'make_way')
   ) wanted (name, event, tags, handler)

@@ -1,11 +1,9 @@
--- The patterns of source.include, source.exclude and the sections that exclude columns, for the
--- trigger below, which must work while no node runs. They are kept in a comment, as that survives a
--- crash and is in no publication.
-CREATE OR REPLACE FUNCTION @name@.select_tables(
-  include text[], exclude text[], sections text[] DEFAULT '{}') RETURNS void
+-- The patterns of source.include and source.exclude, for the trigger below, which must work while
+-- no node runs. They are kept in a comment, as that survives a crash and is in no publication.
+CREATE OR REPLACE FUNCTION @name@.select_tables(include text[], exclude text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  selection CONSTANT text := json_build_object('include', include, 'exclude', exclude, 'sections', sections);
+  selection CONSTANT text := json_build_object('include', include, 'exclude', exclude);
 BEGIN
   IF obj_description('@name@.listed'::regproc, 'pg_proc') = selection THEN
     -- Only now, as others see a sequence before they see the comment that was written with it.
@@ -137,10 +135,10 @@ BEGIN
           FROM pg_class WHERE oid = relation);
 END $$;
 
--- Logs a new table's changes from here on. One that has never had a row has lost none.
+-- Logs a new partition's changes from here on. One that has never had a row has lost none.
 -- Writers may be queued behind this transaction, so with no spare free it waits only briefly for
 -- the main publication. Failing that, the coordinator adds the table and announces a gap.
-CREATE OR REPLACE FUNCTION @name@.publish_new(relation regclass) RETURNS void
+CREATE OR REPLACE FUNCTION @name@.publish_partition(relation regclass) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '200ms' AS $$
 BEGIN
   IF current_setting('@name@.publication_busy', true) = 'yes' THEN
@@ -153,7 +151,7 @@ BEGIN
     WHEN @name@.latest('@name@.never_written(%s)', relation::oid::text)::boolean
     THEN 'CREATED' ELSE 'ATTACHED' END);
 EXCEPTION WHEN lock_not_available THEN
-  -- The transaction's other tables need not wait in turn.
+  -- The transaction's other partitions need not wait in turn.
   PERFORM set_config('@name@.publication_busy', 'yes', true);
 END $$;
 
@@ -169,7 +167,7 @@ BEGIN
     -- One below an attached table may not be locked yet, and must not be waited for.
     EXECUTE format('LOCK TABLE ONLY %s NOWAIT; %s', relation, grants);
     EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', relation);
-    PERFORM @name@.publish_new(relation);
+    PERFORM @name@.publish_partition(relation);
   END IF;
 EXCEPTION WHEN OTHERS THEN
   RAISE WARNING 'Tidemark could not capture the partition % (%); run tidemark check', relation, SQLERRM;
@@ -201,7 +199,5 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.on_partition() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
 BEGIN
-  PERFORM @name@.adopt(relation) FROM unnest(@name@.latest('@name@.new_partitions()')::oid[]) relation
-  WHERE TG_TAG <> 'GRANT';
-  PERFORM @name@.adopt_tables(TG_TAG);
+  PERFORM @name@.adopt(relation) FROM unnest(@name@.latest('@name@.new_partitions()')::oid[]) relation;
 END $$;

@@ -1,7 +1,7 @@
--- PostgreSQL refuses SET UNLOGGED for a published table, and a new table is published without being
--- asked. So it leaves the publication before that command. A trigger is told nothing of a command
--- that has yet to run, which leaves its text. If that is misread, the command is refused after all,
--- or another table of the same user that the text names has a gap and a repair.
+-- PostgreSQL refuses SET UNLOGGED for a published table, so the table leaves the publication before
+-- that command. A trigger is told nothing of a command that has yet to run, which leaves its text.
+-- If that is misread, the command is refused after all, or another table of the same user that the
+-- text names has a gap and a repair.
 
 -- The others have a search path of their own. This one has only the user's rights.
 CREATE OR REPLACE FUNCTION @name@.note_path() RETURNS event_trigger LANGUAGE plpgsql AS $$

@@ -1,0 +1,66 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.testing.PostgresServer;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An ordinary role can make a captured table of its own unlogged. */
+class UnloggedIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private TestDatabase.Client application;
+
+  @BeforeEach
+  void captureNamesakes() {
+    String owner = database.name + "_owner";
+    database.execute(
+        "CREATE ROLE " + owner,
+        "GRANT CREATE ON DATABASE %s TO %s; GRANT CREATE ON SCHEMA public TO %2$s"
+            .formatted(database.name, owner));
+    application = database.client().execute("SET SESSION AUTHORIZATION " + owner);
+    run("CREATE SCHEMA other|CREATE TABLE t (id int)|CREATE TABLE other.t (id int)");
+    run("ALTER TABLE t REPLICA IDENTITY FULL|ALTER TABLE other.t REPLICA IDENTITY FULL");
+    database.session().capture(List.of(new TableName("public", "t"), new TableName("other", "t")));
+    assertThat(published()).isEqualTo("other public");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t SET UNLOGGED",
+        "alter table if exists only\n\"public\" . T /* why; */ add c int,set\tunlogged",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE|ALTER TABLE \"t\" SET UNLOGGED|COMMIT",
+        "DO $$ BEGIN EXECUTE 'ALTER TABLE t SET UN' || 'LOGGED'; END $$"
+      })
+  void theCommandGoesThrough(String command) {
+    run(command);
+
+    assertThat(published()).isEqualTo("other");
+  }
+
+  @Test
+  void onlyTheTableThatIsMadeUnloggedLeavesThePublication() {
+    run("ALTER TABLE t ADD c text DEFAULT 'ALTER TABLE t SET UNLOGGED'");
+    run("ALTER TABLE t ADD d int -- ALTER TABLE t SET UNLOGGED");
+    run("SET search_path = other, public|ALTER TABLE t SET UNLOGGED");
+
+    assertThat(published()).isEqualTo("public");
+  }
+
+  private void run(String statements) {
+    application.execute(statements.split("(?<![ |])\\|", -1));
+  }
+
+  private String published() {
+    return database.query(
+        "SELECT string_agg(schemaname, ' ' ORDER BY schemaname) FROM pg_publication_tables");
+  }
+}
