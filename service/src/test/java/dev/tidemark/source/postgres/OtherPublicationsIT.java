@@ -121,6 +121,37 @@ class OtherPublicationsIT {
 
   @ParameterizedTest
   @MethodSource("clashes")
+  void soDoesOneThatWasRevokedAndExcludedSince(String clash) {
+    captureAndRevoke();
+    database.execute(
+        Names.of(database.name).sql("SELECT @name@.select_tables('{*}', '{public.people}')"));
+
+    String warnings = administrator.run(clash);
+
+    write();
+    assertThat(warnings).contains("replica identity of public.people");
+  }
+
+  /** Turning the triggers off stands for an upgrade of PostgreSQL. */
+  @ParameterizedTest
+  @CsvSource({"public.other, d", "public.people, f"})
+  void aClashThatNoCommandBroughtIsMendedInARevokedTableUnlessThatIsExcluded(
+      String excluded, String identity) {
+    captureAndRevoke();
+    Names names = Names.of(database.name);
+    database.execute(
+        names.sql("SELECT @name@.select_tables('{*}', '{" + excluded + "}')"),
+        names.sql("ALTER EVENT TRIGGER @name@_clash DISABLE"),
+        "CREATE PUBLICATION theirs FOR TABLE people (id, mail)");
+
+    administrator.run(names.sql("SELECT @name@.protect_writes()"));
+
+    assertThat(database.query("SELECT relreplident FROM pg_class WHERE relname = 'people'"))
+        .isEqualTo(identity);
+  }
+
+  @ParameterizedTest
+  @MethodSource("clashes")
   void theClashIsRefusedIfTheTriggersMayNotAlterTheTable(String clash) {
     administrator.setUp();
     capture("people");
@@ -317,6 +348,13 @@ class OtherPublicationsIT {
 
     write();
     database.execute("UPDATE shared SET id = 1");
+  }
+
+  private void captureAndRevoke() {
+    administrator.setUp();
+    capture("people");
+    database.execute("REVOKE SELECT ON people FROM " + administrator.role());
+    assertThat(capture("people")).isInstanceOf(Description.Refused.class);
   }
 
   private void assertUntouched() {

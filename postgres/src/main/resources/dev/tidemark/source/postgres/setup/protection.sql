@@ -37,8 +37,9 @@ END $$;
 -- Takes REPLICA IDENTITY FULL back from each table that another publication now clashes with, and
 -- gives it a key as its identity. The application's writes matter more than the table's capture.
 -- A table with no key is left: PostgreSQL refuses its updates under any identity.
--- If this role may not alter a captured table, a command that concerns the clashing publication,
--- which is then among the blamed ones, is refused instead.
+-- The blamed publications are those that the running command concerns. For a clash with one of them
+-- any table gives way, as nothing records which ones Tidemark once gave that identity. If this role
+-- may not alter a captured table, the command is refused instead.
 CREATE OR REPLACE FUNCTION @name@.give_way(relations oid[], blamed name[]) RETURNS void
 LANGUAGE plpgsql STABLE SET lock_timeout = '500ms'
 SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -48,13 +49,17 @@ DECLARE
   publication text;
   identity text;
   alterable boolean;
+  captured boolean;
 BEGIN
   FOR relation, publication, alterable IN
     SELECT oid, @clash@ ->> 'publication', pg_has_role(relowner, 'USAGE') FROM pg_class c
     WHERE oid = ANY (relations) AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'f'
   LOOP
-    CONTINUE WHEN publication IS NULL OR @name@.published(relation) IS NULL
-      AND has_any_column_privilege(reader, relation, 'SELECT') IS NOT TRUE;
+    CONTINUE WHEN publication IS NULL;
+    captured := @name@.published(relation) IS NOT NULL;
+    CONTINUE WHEN publication <> ALL (blamed) AND NOT captured
+      AND has_any_column_privilege(reader, relation, 'SELECT') IS NOT TRUE
+      AND (NOT @name@.listed(relation, 'include') OR @name@.listed(relation, 'exclude'));
     -- The best key is one that every column list includes, and that has no generated column.
     SELECT CASE WHEN indisprimary THEN 'DEFAULT' ELSE format('USING INDEX %I', relname) END
     INTO identity FROM pg_index JOIN pg_class ON oid = indexrelid, LATERAL (
@@ -71,7 +76,7 @@ BEGIN
       indisprimary DESC, indexrelid LIMIT 1;
     CONTINUE WHEN NOT FOUND;
     IF NOT alterable THEN
-      CONTINUE WHEN publication <> ALL (blamed) OR @name@.published(relation) IS NULL;
+      CONTINUE WHEN publication <> ALL (blamed) OR NOT captured;
       RAISE object_not_in_prerequisite_state USING MESSAGE = format(
         'the publication %s would make updates of %s fail, and Tidemark may not take REPLICA IDENTITY FULL back from it',
         publication, relation),
@@ -81,8 +86,10 @@ BEGIN
     PERFORM @name@.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, identity));
     -- The event triggers do this too, but may be off.
     PERFORM @name@.unpublish(relation);
-    RAISE WARNING 'Tidemark no longer captures %, and has set its replica identity to %', relation, identity
-    USING DETAIL = format('With REPLICA IDENTITY FULL, the publication %s would make its updates fail.', publication),
+    RAISE WARNING USING MESSAGE = format(CASE
+      WHEN captured THEN 'Tidemark no longer captures %s, and has set its replica identity to %s'
+      ELSE 'Tidemark has set the replica identity of %s to %s' END, relation, identity),
+          DETAIL = format('With REPLICA IDENTITY FULL, the publication %s would make its updates fail.', publication),
           HINT = 'tidemark check says what to do.';
   END LOOP;
 EXCEPTION WHEN lock_not_available THEN
