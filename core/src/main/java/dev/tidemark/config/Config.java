@@ -231,14 +231,17 @@ public record Config(
   }
 
   /**
-   * For a table that is gone, of which only the parents that it was placed under are known. It may
-   * have moved since, so if any section says "delete", only its own counts.
+   * For a table that is gone; empty if the file does not settle it. Only the parents that it was
+   * placed under are known, and it may have left them since. So if sections differ, only its own
+   * counts, and a parent's "delete" never does.
    */
-  public boolean keepsOnDrop(Placement gone) {
+  public Optional<Boolean> keepsOnDrop(Placement gone) {
     TableName name = gone.table();
-    return keepOnDrop.of(name, gone.parents()).orElse(false)
-        && (!keepOnDrop.values().contains(false)
-            || keepOnDrop.section(name, gone.parents()).equals(Optional.of(name.toString())));
+    boolean own = keepOnDrop.section(name, gone.parents()).equals(Optional.of(name.toString()));
+    return keepOnDrop
+        .of(name, gone.parents())
+        .filter(keeps -> own || !keepOnDrop.values().contains(!keeps))
+        .filter(keeps -> keeps || keepOnDrop.of(name, List.of()).isPresent());
   }
 
   public ExclusionRules exclusionRules() {

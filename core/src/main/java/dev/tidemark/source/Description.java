@@ -36,13 +36,16 @@ public sealed interface Description {
    *
    * @param keptAs those of its names whose rows are to stay, by the relay's config. A source gives
    *     none.
+   * @param emptiedAs those whose rows are to go, likewise
    */
   record Dropped(
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<TableName> keptAs)
+          List<TableName> keptAs,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<TableName> emptiedAs)
       implements Description {
     public Dropped() {
-      this(List.of());
+      this(List.of(), List.of());
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.KnownIssue;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,16 +19,19 @@ class OnDropTest {
       quoteCharacter = '"',
       textBlock =
           """
-          ""                                                                   | false
+          ""                                                                   |
           'public.scans'.on_drop = 'keep'                                      | true
           'days.*'.on_drop = 'keep'                                            | true
-          'public.other'.on_drop = 'keep'                                      | false
+          'public.other'.on_drop = 'keep'                                      |
           'public.scans'.on_drop = 'keep'; 'days.one'.on_drop = 'delete'       | false
           'public.scans'.on_drop = 'delete'; 'days.one'.on_drop = 'keep'       | true
-          'public.scans'.on_drop = 'delete'; '*.*'.on_drop = 'keep'            | false
+          'public.scans'.on_drop = 'delete'; '*.*'.on_drop = 'keep'            |
+          'days.*'.on_drop = 'delete'                                          | false
+          '*.*'.on_drop = 'delete'                                             | false
+          '*.*'.on_drop = 'delete'; 'public.other'.on_drop = 'keep'            |
           """)
-  void itTakesTheClosestKey(String keys, boolean keeps) {
-    assertThat(keeps(keys)).isEqualTo(keeps);
+  void itTakesTheClosestKey(String keys, Boolean keeps) {
+    assertThat(keeps(keys)).isEqualTo(Optional.ofNullable(keeps));
   }
 
   @Test
@@ -35,10 +39,16 @@ class OnDropTest {
       "a parent's new \"keep\" misses a dropped partition if another section says \"delete\"")
   void anotherTablesDeleteDoesNotConcernIt() {
     assertThat(keeps("'public.scans'.on_drop = 'keep'; 'public.other'.on_drop = 'delete'"))
-        .isTrue();
+        .contains(true);
   }
 
-  private static boolean keeps(String keys) {
+  @Test
+  @KnownIssue("a parent's new \"delete\" misses a partition that is dropped before its next start")
+  void itTakesItsParentsDelete() {
+    assertThat(keeps("'public.scans'.on_drop = 'delete'")).contains(false);
+  }
+
+  private static Optional<Boolean> keeps(String keys) {
     Config config =
         Config.parse(
             "name = 'p'\nkafka.bootstrap = 'k:1'\nsource.url = 'store://s:1'\n[tables]\n"

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Tables are dropped before any start mark has told their mergers to keep the rows. */
+/** Tables are dropped before any start mark has told their mergers of a new on_drop. */
 class KeptRowsIT {
   @AutoClose
   private final Rig rig =
@@ -19,6 +19,8 @@ class KeptRowsIT {
           .nodes(1)
           .set("tables.\"public.scans_2\".format", "debezium")
           .set("tables.\"public.failed\".format", "debezium")
+          .set("tables.\"public.undone\".format", "debezium")
+          .set("tables.\"public.undone\".on_drop", "keep")
           .build();
 
   private final PostgresServer server = ((TestPostgres) rig.source()).server();
@@ -31,15 +33,17 @@ class KeptRowsIT {
     }
     create("failed", "(day int)", 1);
     create("plain", "(day int)", 1);
+    create("undone", "(day int)", 1);
     rig.startNodes();
     awaitLive();
     rig.nodes().getFirst().stop();
 
     rig.set("tables.\"public.scans\".on_drop", "keep");
     rig.set("tables.\"public.failed\".on_drop", "keep");
+    rig.set("tables.\"public.undone\".on_drop", "delete");
     server.execute(
         "ALTER TABLE failed REPLICA IDENTITY DEFAULT",
-        "DROP TABLE scans_1, scans_2, failed, plain");
+        "DROP TABLE scans_1, scans_2, failed, plain, undone");
     rig.startNodes();
     awaitLive();
     rig.watch()
@@ -51,6 +55,7 @@ class KeptRowsIT {
     assertThat(ops("scans_2")).containsExactly("r");
     assertThat(ops("failed")).containsExactly("r");
     assertThat(ops("plain")).containsExactly("read", "truncate");
+    assertThat(ops("undone")).containsExactly("r", "d");
   }
 
   private void create(String table, String definition, int day) {

@@ -7,6 +7,7 @@ import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,8 @@ public interface NewTableFilter {
   /** Those that may, by relation. Their routes are in the catalog when this returns. */
   Map<Long, Admitted> admit(List<Created> tables);
 
-  /** Whether this table's rows are to stay if it is dropped before the coordinator has said so. */
-  default boolean keepsOnDrop(Placement table) {
-    return false;
+  /** Whether this table's rows are to stay if it is dropped; empty to go by its last start. */
+  default Optional<Boolean> keepsOnDrop(Placement table) {
+    return Optional.empty();
   }
 }

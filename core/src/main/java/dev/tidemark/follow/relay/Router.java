@@ -8,7 +8,8 @@ import dev.tidemark.model.table.Placement;
 import dev.tidemark.source.Description;
 import dev.tidemark.source.LogListener;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class Router implements LogListener {
       Batcher batcher,
       int shards,
       List<Catalog.Route> known,
-      Predicate<Placement> keepsOnDrop,
+      Function<Placement, Optional<Boolean>> keepsOnDrop,
       long maxChangeBytes) {
     routes = new Routes(keepsOnDrop);
     this.maxChangeBytes = maxChangeBytes;
@@ -72,7 +73,7 @@ final class Router implements LogListener {
     number++;
     boolean dropped = now instanceof Description.Dropped;
     // A start mark that brings on_drop to the mergers may lie beyond the drop, or never come.
-    Description told = dropped ? new Description.Dropped(routes.keptAs(relation)) : now;
+    Description told = dropped ? routes.drop(relation) : now;
     for (int shard : routes.of(relation)) {
       batcher.builder(shard, number).altered(number, relation, told, imagesChanged);
     }

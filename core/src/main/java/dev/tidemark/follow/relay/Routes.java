@@ -1,13 +1,17 @@
 package dev.tidemark.follow.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.Description;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The shards that get each relation's changes. A route lasts as long as its relation. */
@@ -15,29 +19,36 @@ final class Routes {
   private static final int[] NONE = {};
 
   private final Map<Long, int[]> shardsByRelation = new HashMap<>();
-  private final Map<Long, Set<TableName>> keptNames = new HashMap<>();
-  private final Predicate<Placement> keepsOnDrop;
+  private final Map<Long, Map<TableName, Boolean>> keepsByName = new HashMap<>();
+  private final Function<Placement, Optional<Boolean>> keepsOnDrop;
 
-  Routes(Predicate<Placement> keepsOnDrop) {
+  Routes(Function<Placement, Optional<Boolean>> keepsOnDrop) {
     this.keepsOnDrop = keepsOnDrop;
   }
 
   void add(long relation, Placement placement) {
-    if (keepsOnDrop.test(placement)) {
-      keptNames.computeIfAbsent(relation, _ -> new TreeSet<>()).add(placement.table());
-    }
+    keepsOnDrop
+        .apply(placement)
+        .ifPresent(keeps ->
+            keepsByName
+                .computeIfAbsent(relation, _ -> new TreeMap<>())
+                .put(placement.table(), keeps));
     IntStream both = IntStream.concat(IntStream.of(of(relation)), IntStream.of(lanes(placement)));
     shardsByRelation.put(relation, both.distinct().toArray());
   }
 
   void remove(long relation) {
     shardsByRelation.remove(relation);
-    keptNames.remove(relation);
+    keepsByName.remove(relation);
   }
 
-  /** The relation's names whose rows are to outlast its drop. */
-  List<TableName> keptAs(long relation) {
-    return List.copyOf(keptNames.getOrDefault(relation, Set.of()));
+  /** The relation's drop, with what the config says of the rows under each of its names. */
+  Description.Dropped drop(long relation) {
+    Map<TableName, Boolean> keeps = keepsByName.getOrDefault(relation, Map.of());
+    Map<Boolean, List<TableName>> names =
+        keeps.keySet().stream().collect(Collectors.partitioningBy(keeps::get));
+    return new Description.Dropped(
+        requireNonNull(names.get(true)), requireNonNull(names.get(false)));
   }
 
   int[] of(long relation) {

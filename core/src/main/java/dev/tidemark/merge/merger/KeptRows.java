@@ -21,11 +21,15 @@ final class KeptRows {
 
   /** The log says that the table is dropped. */
   static void dropped(LaneState lane, Description.Dropped drop) {
-    if (drop.keptAs().contains(lane.placement.table())) {
+    boolean named = drop.keptAs().contains(lane.placement.table());
+    if (named || drop.emptiedAs().contains(lane.placement.table())) {
       Capture old = lane.capture();
       lane.setCapture(
           new Capture(
-              old.shape(), old.placement(), old.settings().keepingOnDrop(), old.chunkColumns()));
+              old.shape(),
+              old.placement(),
+              old.settings().withKeepOnDrop(named),
+              old.chunkColumns()));
     }
     if (lane.capture().settings().keepOnDrop()) {
       leave(lane);

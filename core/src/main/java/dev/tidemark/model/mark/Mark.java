@@ -87,7 +87,8 @@ public sealed interface Mark {
    * @param describedAfter the relation had this name, and was being logged, at some time after this
    *     position. Zero if the mark holds without a {@link Watch}, as those of 0.3.0 did.
    * @param late whether the pipeline was running without this table
-   * @param replacesDropped whether the relation that the lanes last had is gone, in this history
+   * @param replacesDropped whether the relation that the lanes last had is gone, in this history,
+   *     and the config does not ask for its rows to be deleted
    */
   record Start(
       Capture capture,

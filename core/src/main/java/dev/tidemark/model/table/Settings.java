@@ -61,7 +61,7 @@ public record Settings(
         name);
   }
 
-  public Settings keepingOnDrop() {
+  public Settings withKeepOnDrop(boolean keeps) {
     return new Settings(
         format,
         stopOnSchemaChange,
@@ -69,7 +69,7 @@ public record Settings(
         tombstones,
         decimalStrings,
         compact,
-        true,
+        keeps,
         pipeline);
   }
 

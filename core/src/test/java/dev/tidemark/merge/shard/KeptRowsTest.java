@@ -244,13 +244,24 @@ class KeptRowsTest {
   void aDropThatPrecedesTheStartMarkObeysTheNewSetting() {
     table.goLive();
     shard.insert("kept");
-    Description drop = new Description.Dropped(List.of(PLACEMENT.table()));
+    Description drop = new Description.Dropped(List.of(PLACEMENT.table()), List.of());
     shard.commitAndOpenAnother(batch -> batch.altered(1, 1, drop, false), "another table's");
     shard.commitTransaction();
     retireKeepingRows();
 
     assertThat(table.values()).containsExactly("kept");
     assertThat(shard.lane().keepsOnDrop()).isTrue();
+  }
+
+  @Test
+  void soDoesOneWhoseKeepHasBeenUndone() {
+    goLiveKeepingRows();
+    Description drop = new Description.Dropped(List.of(), List.of(PLACEMENT.table()));
+    shard.commitAndOpenAnother(batch -> batch.altered(1, 1, drop, false), "another table's");
+    shard.commitTransaction();
+    shard.settle();
+
+    assertThat(table.values()).containsExactly("kept", "truncate");
   }
 
   @Test

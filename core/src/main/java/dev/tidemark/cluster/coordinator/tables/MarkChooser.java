@@ -144,7 +144,8 @@ final class MarkChooser {
             table.listing().rows(),
             0,
             false,
-            table.lanes().stream().anyMatch(lane -> isDropped(lane.relation())));
+            table.lanes().stream().anyMatch(lane -> isDropped(lane.relation()))
+                && config.keepsOnDrop(table.placement()).orElse(true));
     auditedLayouts.put(table.name(), shape.layout());
     return new Decision(table.placement(), start, restMillis(table));
   }

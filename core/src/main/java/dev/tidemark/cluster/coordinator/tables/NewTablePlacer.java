@@ -14,6 +14,7 @@ import dev.tidemark.model.table.Tombstone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -49,7 +50,7 @@ public record NewTablePlacer(Config config, Catalog catalog, int shards) impleme
   }
 
   @Override
-  public boolean keepsOnDrop(Placement table) {
+  public Optional<Boolean> keepsOnDrop(Placement table) {
     return config.keepsOnDrop(table);
   }
 

@@ -250,7 +250,7 @@ public final class TableReconciler implements AutoCloseable {
   /** A table that was only renamed emits its rows again under the new name, so it keeps none. */
   private boolean keepsRows(List<LaneProgress> lanes) {
     return lanes.stream()
-        .filter(lane -> lane.keepsOnDrop() || config.keepsOnDrop(lane.placement()))
+        .filter(lane -> config.keepsOnDrop(lane.placement()).orElse(lane.keepsOnDrop()))
         .anyMatch(lane -> !existing.contains(lane.relation()));
   }
 

@@ -174,6 +174,29 @@ class TableReconcilerTest {
     assertThat(only(Mark.Start.class).placement().table()).isEqualTo(excluded);
   }
 
+  @Test
+  void aTableThatIsGoneObeysADeleteThatNoStartHasBrought() {
+    world.tables.remove(undoKeep());
+
+    assertThat(only(Mark.Retire.class).dropped()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatIsReplaced() {
+    undoKeep();
+    world.create("t", 1);
+
+    assertThat(only(Mark.Start.class).replacesDropped()).isFalse();
+  }
+
+  private TableName undoKeep() {
+    TableName name = world.create("t", 1);
+    keeper = keeper("[tables.'public.t']\non_drop = 'keep'");
+    settle();
+    keeper = keeper("[tables.'public.t']\non_drop = 'delete'");
+    return name;
+  }
+
   @ParameterizedTest
   @CsvSource({
     "false, '', true",
