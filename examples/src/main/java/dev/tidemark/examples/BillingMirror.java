@@ -107,7 +107,7 @@ public final class BillingMirror {
       TablePosition position = entry.getValue();
       if (!isRecorded(position) && position.error().isPresent()) {
         if (leftOut.add(entry.getKey())) {
-          System.err.println(entry.getKey() + " is not mirrored: " + position.error().get());
+          System.err.println(entry.getKey() + " may lack rows: " + position.error().get());
         }
       } else if (position.schema().isPresent()) {
         MirrorTable table = table(position.schema().get());

@@ -127,7 +127,7 @@ public final class LiveWait implements AutoCloseable {
       Placement placement = placements.get(table.name().toString());
       List<LaneProgress> lanes = placement == null ? List.of() : progress.lanes(placement);
       Optional<LaneProgress> failed =
-          lanes.stream().filter(lane -> lane.error() != null).findFirst();
+          lanes.stream().filter(lane -> lane.state() == TableState.FAILED).findFirst();
       if (failed.isEmpty()) {
         failedNanos.remove(table.name());
       }

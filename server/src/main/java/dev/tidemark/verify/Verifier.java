@@ -282,7 +282,7 @@ public final class Verifier {
         .filter(lane -> lane.state() != TableState.LIVE)
         .findFirst()
         .map(lane ->
-            lane.error() != null
+            lane.state() == TableState.FAILED
                 ? "it has failed: " + lane.error()
                 : "it is " + lane.state().name().toLowerCase(Locale.ROOT) + ", not live")
         .orElse("it has not been started");

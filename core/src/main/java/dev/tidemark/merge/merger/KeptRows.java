@@ -4,13 +4,14 @@ import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.source.Description;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a lane's rows stay though its table is gone, as {@code on_drop = "keep"} asks.
  *
- * <p>A table that is gone counts as dropped, unless its lane has seen it leave its name first. The
- * source remembers no rename, so one in a gap cannot be told from a drop, and rows that stay are
- * the lesser harm.
+ * <p>The rows of a table that is gone stay, unless its lane has seen a truncate or a rename whose
+ * deletes it still owes. The source remembers neither, so one in a gap cannot be told from a plain
+ * drop, and rows that stay are the lesser harm.
  */
 final class KeptRows {
   private KeptRows() {}
@@ -31,11 +32,41 @@ final class KeptRows {
               old.settings().withKeepOnDrop(named),
               old.chunkColumns()));
     }
-    if (lane.capture().settings().keepOnDrop()) {
+    boolean keeps = lane.capture().settings().keepOnDrop();
+    lane.standing.incomplete = keeps && lane.state() != TableState.LIVE;
+    // Releases before 0.5.0 kept even the rows that awaited their deletes.
+    if (keeps && !(lane.standing.disowned && lane.shard.journalIsCurrent)) {
       leave(lane);
     } else {
       lane.tryToEmpty();
     }
+  }
+
+  /** The log says that the table is truncated, whether or not the lane follows it. */
+  static void truncated(LaneState lane) {
+    lane.standing.disowned |= lane.isWritten() && lane.state() != TableState.RETIRED;
+  }
+
+  /** A lane that has not followed its table to the drop may lack its last changes. */
+  static void retiring(LaneState lane, Mark.Retire retire) {
+    lane.standing.incomplete |=
+        isKeptDrop(retire)
+            && lane.state() != TableState.RETIRED
+            && lane.state() != TableState.LIVE
+            && !lane.following.isVacant();
+  }
+
+  /** After a loss the rows stay even if the table seems renamed, as its id may be another's. */
+  static boolean outlast(LaneState lane, Mark.Retire retire) {
+    boolean empties = retire.dropped() || (isKeptDrop(retire) && lane.standing.disowned);
+    return !empties || (lane.owesTruncate && areWanted(lane));
+  }
+
+  /** What a report must say of the rows that stay, if anything. */
+  static @Nullable String caveat(LaneState lane) {
+    return lane.state() == TableState.RETIRED && lane.standing.incomplete
+        ? RowStanding.INCOMPLETE
+        : null;
   }
 
   /** Whether this is the start of another table, after the lane's own was dropped and kept. */
@@ -43,7 +74,7 @@ final class KeptRows {
     return start.replacesDropped()
         && lane.isKnown()
         && (areWanted(lane) || start.capture().settings().keepOnDrop())
-        && !lane.renamed
+        && !lane.standing.disowned
         // The mark may go by another lane, which is behind.
         && lane.capture().shape().relation() != start.relation();
   }
@@ -60,7 +91,7 @@ final class KeptRows {
    * next start repairs or truncates them. Releases before 0.5.0 truncated at once.
    */
   static boolean outlastAChange(LaneState lane) {
-    return areWanted(lane) && !lane.renamed && lane.shard.journalIsCurrent;
+    return areWanted(lane) && !lane.standing.disowned && lane.shard.journalIsCurrent;
   }
 
   /** A table's drop may lie in what was lost, or in the part of another history that is unseen. */
@@ -75,8 +106,7 @@ final class KeptRows {
     return areWanted(lane) && lane.canTruncate();
   }
 
-  /** Whether a table that is no longer there leaves its rows, though it may have been renamed. */
-  static boolean haveOutlastedALoss(LaneState lane) {
-    return lane.owesTruncate && areWanted(lane);
+  private static boolean isKeptDrop(Mark.Retire retire) {
+    return !retire.dropped() && retire.listedAfter() != null;
   }
 }

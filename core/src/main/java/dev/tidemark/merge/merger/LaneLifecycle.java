@@ -236,10 +236,10 @@ final class LaneLifecycle {
       return;
     }
     lane.agreeOnWritten(retire.written());
+    KeptRows.retiring(lane, retire);
     lane.vacate();
-    if (!retire.dropped() || KeptRows.haveOutlastedALoss(lane) || empty(lane)) {
+    if (KeptRows.outlast(lane, retire) || empty(lane)) {
       lane.move(Transition.RETIRE);
-      lane.renamed = false;
     }
   }
 

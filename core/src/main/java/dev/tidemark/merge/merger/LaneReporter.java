@@ -32,7 +32,7 @@ final class LaneReporter {
         copy == null ? 0 : copy.estimatedRows(),
         lane.paused || lane.shard.paused,
         copy == null ? lane.watched() != null && lane.generation() == 0 : !copy.isPastBarrier(),
-        failure == null ? null : failure.reason(),
+        failure == null ? KeptRows.caveat(lane) : failure.reason(),
         failure != null && failure.retry(),
         lane.following.gap(),
         lane.following.eventsTo(),

@@ -62,8 +62,7 @@ final class LaneState {
   /** Whether its rows were kept through a restore or a loss, so that no record can follow them. */
   boolean owesTruncate;
 
-  /** Whether it has seen its table take another name, and has not been started or retired since. */
-  boolean renamed;
+  final RowStanding standing;
 
   /** See {@link LaneProgress#alteredBy}. */
   long alteredBy;
@@ -106,7 +105,7 @@ final class LaneState {
     refusedMillis = saved.refusedMillis();
     freshSeq = saved.freshSeq();
     owesTruncate = saved.owesTruncate();
-    renamed = saved.renamed();
+    standing = new RowStanding(saved);
     alteredBy = saved.alteredBy();
     debts = requireNonNullElse(saved.debts(), Debts.NONE);
     written = saved.written();
@@ -188,7 +187,7 @@ final class LaneState {
     if (altered.now().isOf(placement.table())) {
       following.doubtVacancy();
     } else if (hasCapture() && capture().shape().relation() == altered.relation()) {
-      renamed |= !(altered.now() instanceof Description.Dropped);
+      standing.disowned |= !(altered.now() instanceof Description.Dropped);
     }
     if (watch != null && watch.relation() == altered.relation()) {
       watch = null;
@@ -230,7 +229,7 @@ final class LaneState {
     next = null;
     watch = null;
     unstarted = false;
-    renamed = false;
+    standing.incomplete = false;
   }
 
   /** As {@link #follow}, for a table that has yet to be started. */
@@ -351,6 +350,7 @@ final class LaneState {
       following.abandon(shard.pos());
     }
     state = transition.from(state);
+    standing.moved(state, written);
     generation = transition == Transition.COMPLETE ? generation : shard.pos();
     failure = null;
     dropCopy();

@@ -2,6 +2,7 @@ package dev.tidemark.merge.merger;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import java.util.ArrayList;
@@ -113,6 +114,15 @@ final class Lanes {
   /** To be called when a lane may have taken on another relation. */
   void reindex() {
     indexed = false;
+  }
+
+  /** Some entries also concern lanes that do not follow their table. */
+  void overhear(Entry entry) {
+    if (entry instanceof Entry.Altered altered) {
+      all().forEach(lane -> lane.overhear(altered));
+    } else if (entry instanceof Entry.Truncate truncate) {
+      of(truncate.relation()).forEach(KeptRows::truncated);
+    }
   }
 
   /** The lanes whose shape has this relation. After a gap hid a rename, there can be two. */

@@ -110,6 +110,7 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
   @Override
   public void accept(Entry entry) {
     merging = entry;
+    lanes.overhear(entry);
     switch (entry) {
       case Entry.Begin begin -> {
         shard.transaction = begin;
@@ -135,10 +136,8 @@ public final class Merger implements Sequencer.Listener, AutoCloseable {
       }
       case Entry.Marked marked -> mark(marked.mark());
       case Entry.Truncate truncate -> apply(truncate.relation(), LaneLifecycle::truncate);
-      case Entry.Altered altered -> {
-        lanes.all().forEach(lane -> lane.overhear(altered));
-        apply(altered.relation(), lane -> LaneLifecycle.altered(lane, altered));
-      }
+      case Entry.Altered altered ->
+          apply(altered.relation(), lane -> LaneLifecycle.altered(lane, altered));
     }
   }
 

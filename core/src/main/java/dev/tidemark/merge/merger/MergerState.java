@@ -103,7 +103,7 @@ public record MergerState(
         true,
         lane.paused(),
         LaneState.Damage.LOST,
-        lane.error() == null
+        lane.error() == null || lane.state() != TableState.FAILED
             ? null
             : new LaneState.Failure(lane.error(), lane.retry(), lane.refusedRelation()),
         lane.gap(),
@@ -117,6 +117,7 @@ public record MergerState(
         null,
         false,
         false,
+        lane.state() == TableState.RETIRED && lane.error() != null,
         0);
   }
 }

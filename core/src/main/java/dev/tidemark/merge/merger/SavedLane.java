@@ -38,7 +38,8 @@ record SavedLane(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean owesTruncate,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Debts debts,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean vacant,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamed,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disowned,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean incomplete,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy) {
 
   static SavedLane of(Placement placement) {
@@ -66,6 +67,7 @@ record SavedLane(
         0,
         false,
         null,
+        false,
         false,
         false,
         0);
@@ -99,7 +101,8 @@ record SavedLane(
         lane.owesTruncate,
         lane.debts.equals(Debts.NONE) ? null : lane.debts,
         lane.following.isVacant(),
-        lane.renamed,
+        lane.standing.disowned,
+        lane.standing.incomplete,
         lane.alteredBy);
   }
 }

@@ -69,6 +69,9 @@ final class TableEvents {
                   : "is no longer captured, as it was dropped or renamed" + truncated;
         };
     add(lane.state() == TableState.FAILED, name(lane) + " " + text);
+    if (KeptRows.caveat(lane) != null) {
+      add(true, name(lane) + ": " + KeptRows.caveat(lane));
+    }
   }
 
   void broken(LaneState lane) {

@@ -8,6 +8,7 @@ import dev.tidemark.KnownIssue;
 import dev.tidemark.follow.journal.Cursor;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.mark.Token;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
@@ -335,6 +336,104 @@ class KeptRowsTest {
 
     assertThat(shard.sent).map(Sent::what).containsExactly("kept", "truncate", "truncate");
     assertThat(shard.sent).map(Sent::seq).isSorted().doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"truncate", "truncate after a gap", "rename"})
+  void aDropDoesNotKeepRowsThatAwaitTheirDeletes(String cause) {
+    goLiveKeepingRows(Format.DEBEZIUM);
+    shard.cursor = Cursor.after(shard.cursor.pos() + (cause.endsWith("gap") ? 10 : 0));
+    if (cause.equals("rename")) {
+      rename();
+    } else {
+      shard.truncate();
+    }
+    shard.settle();
+    shard.takeOver();
+    shard.drop();
+    retireAsDropped();
+
+    assertThat(shard.lane().retracting()).isTrue();
+    assertThat(shard.lane().digest().rows()).isEqualTo(1);
+  }
+
+  @Test
+  void norDoesANamesakeLeaveThem() {
+    goLiveKeepingRows(Format.DEBEZIUM);
+    shard.truncate();
+    shard.drop();
+    startANamesake();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.REPAIRING);
+    assertThat(shard.lane().firstSeq()).isEqualTo(1);
+  }
+
+  @Test
+  void aTableThatIsLiveAgainAfterATruncateKeepsItsRows() {
+    goLiveKeepingRows();
+    shard.truncate();
+    shard.insert("later");
+    shard.drop();
+    retireAsDropped();
+
+    assertThat(table.values()).containsExactly("kept", "truncate", "later");
+    assertThat(shard.lane().error()).isNull();
+  }
+
+  @Test
+  void aLiveTableIsWholeThoughItsDropIsNotLogged() {
+    goLiveKeepingRows();
+    retireAsDropped();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"copy", "gap"})
+  void aTableThatWasNotLiveAtItsDropIsReportedAsIncomplete(String cause) {
+    if (cause.equals("copy")) {
+      dropWithAnEarlyRow();
+    } else {
+      goLiveKeepingRows();
+      shard.cursor = Cursor.after(shard.cursor.pos() + 10);
+      retireAsDropped();
+    }
+    shard.loseCheckpoints();
+    shard.takeOver();
+    table.heartbeat();
+    shard.settle();
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().error()).contains("may be incomplete");
+
+    table.goLive();
+    shard.drop();
+    retireAsDropped();
+    assertThat(shard.lane().error()).isNull();
+  }
+
+  @Test
+  @KnownIssue("a kept table's topic lacks the changes that awaited a copy when it was dropped")
+  void earlyChangesReachTheTopicOfADroppedTable() {
+    dropWithAnEarlyRow();
+
+    assertThat(table.values()).containsExactly("kept", "early");
+  }
+
+  private void dropWithAnEarlyRow() {
+    goLiveKeepingRows();
+    shard.rewrite(table.capture.shape());
+    shard.insert("early");
+    shard.drop();
+    retireAsDropped();
+  }
+
+  /** As the coordinator does for a table that the source no longer lists. */
+  private void retireAsDropped() {
+    Token listedAfter = new Token(shard.cursor.pos() + 1, List.of());
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, false, listedAfter));
+    shard.settle();
   }
 
   private void retireKeepingRows() {
