@@ -114,7 +114,7 @@ final class Application {
         });
   }
 
-  /** Drops a table, perhaps under another name, and often makes a namesake a little later. */
+  /** Drops a table, perhaps renamed or truncated, and often makes a namesake a little later. */
   void replace(TableName name) {
     Relation relation = database.find(name).filter(this::lock).orElse(null);
     if (relation == null || !world.stormy) {
@@ -122,6 +122,8 @@ final class Application {
     }
     if (world.chance(0.3)) {
       swap(relation, new TableName("public", "aside"));
+    } else if (world.chance(0.2)) {
+      truncate(relation);
     }
     drop(relation);
     if (world.chance(0.7)) {
@@ -144,7 +146,6 @@ final class Application {
   }
 
   private void refuse(Relation relation) {
-    database.refused.add(relation.id);
     relation.usable = false;
     relation.published = false;
     commitDdl(List.of(altered(relation, false)), relation.name);
@@ -159,6 +160,7 @@ final class Application {
       commit(
           relation.published ? List.of(log -> log.truncate(relation.id)) : List.of(),
           relation.name);
+      database.recordWipe(relation.name, relation, relation.published);
     }
   }
 
@@ -172,14 +174,14 @@ final class Application {
     if (!from.equals(to) && other.map(this::lock).orElse(true)) {
       List<Consumer<LogListener>> entries = new ArrayList<>();
       relation.name = to;
-      database.renamed.add(relation.id);
       entries.add(altered(relation, false));
       if (other.isPresent()) {
         other.get().name = from;
-        database.renamed.add(other.get().id);
         entries.add(altered(other.get(), false));
       }
       commitDdl(entries, from, to);
+      database.recordWipe(from, relation, true);
+      other.ifPresent(swapped -> database.recordWipe(to, swapped, true));
     }
   }
 

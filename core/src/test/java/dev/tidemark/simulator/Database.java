@@ -42,6 +42,9 @@ final class Database {
   /** What one transaction did to a table, whether or not the log has it. */
   record Write(long txid, List<Integer> key, List<Half> halves) {}
 
+  /** A relation was truncated under this name, or has left it. */
+  record Wipe(TableName table, long relation, long pos, long micros) {}
+
   /** Enough to restore the database, slot included. */
   record Backup(
       List<Relation> relations,
@@ -80,12 +83,12 @@ final class Database {
   final Map<TableName, Long> alteredMicros = new HashMap<>();
   final Map<TableName, Long> truncatedMicros = new HashMap<>();
 
-  /** The relations that were ever renamed or refused, and where each of the dropped ones went. */
-  final Set<Long> renamed = new HashSet<>();
-
-  final Set<Long> refused = new HashSet<>();
   final Map<Long, Long> droppedAt = new HashMap<>();
   final Map<Long, TableName> droppedAs = new HashMap<>();
+  final List<Wipe> wipes = new ArrayList<>();
+
+  /** The positions of wipes that the log never had, and of commits that expired unconfirmed. */
+  final Set<Long> unlogged = new HashSet<>();
 
   /** The last position at which each name had a table. */
   final Map<TableName, Long> takenAt = new HashMap<>();
@@ -168,6 +171,14 @@ final class Database {
     histories.getLast().computeIfAbsent(name, _ -> new TreeMap<>()).put(pos, truth);
   }
 
+  /** The last commit has taken all of the relation's rows from this name. */
+  void recordWipe(TableName name, Relation relation, boolean logged) {
+    wipes.add(new Wipe(name, relation.id, pos, micros()));
+    if (!logged) {
+      unlogged.add(pos);
+    }
+  }
+
   /** By position, the writes to whichever table had this name. */
   NavigableMap<Long, Write> writes(int history, TableName name) {
     return writes
@@ -211,6 +222,7 @@ final class Database {
   /** Drops the log that nobody has confirmed. The slot is void, or gone altogether. */
   void expireLog() {
     List.copyOf(connections).stream().filter(c -> c.tailing).forEach(Connection::kill);
+    unlogged.addAll(log.tailMap(confirmed, false).keySet());
     log.clear();
     expiredMicros = micros();
     confirmed = -1;

@@ -125,6 +125,16 @@ final class Excuses {
     return losses.stream().anyMatch(loss -> loss.shard == shard);
   }
 
+  boolean hasLostSince(int shard, long micros) {
+    return losses.stream().anyMatch(loss -> loss.shard == shard && loss.closedMicros >= micros);
+  }
+
+  /** Whether its shard has had a loss that the table has not settled since. */
+  boolean hasLostSinceLive(LaneProgress lane) {
+    int shard = lane.placement().shards().get(lane.lane());
+    return suffers(lane.placement(), loss -> loss.shard == shard);
+  }
+
   /**
    * A gap may take in changes that a report has vouched for only if the fault casts doubt on them.
    *

@@ -1,12 +1,21 @@
 package dev.tidemark.simulator;
 
+import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
 import dev.tidemark.output.OutputRow;
+import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Checks {@code on_drop = "keep"}: a drop takes no row back, and nothing but a drop leaves any. A
@@ -15,16 +24,24 @@ import java.util.EnumSet;
 final class KeptRowsOracle {
   private final World world;
   private final Database database;
+  private final Excuses excuses;
 
-  KeptRowsOracle(World world, Database database) {
+  /** The relations that each lane has reported, by the generation that brought them. */
+  private final Map<Oracle.LaneId, NavigableMap<Long, Long>> relations = new HashMap<>();
+
+  private final Set<Oracle.Sent> unreported = new HashSet<>();
+
+  KeptRowsOracle(World world, Database database, Excuses excuses) {
     this.world = world;
     this.database = database;
+    this.excuses = excuses;
   }
 
-  /** {@code last} is the lane's latest report. Only a namesake's truncate may follow a drop. */
-  void committed(Oracle.Sent sent, LaneProgress last) {
+  /** Only a namesake's truncate may follow a drop. */
+  void committed(Oracle.Sent sent, Oracle.Mirror reported) {
     OutputRow row = sent.row();
-    if (row.origin() == Change.Origin.REPAIR && isKeptAt(last, row.pos())) {
+    LaneProgress last = reported.progress;
+    if (row.origin() == Change.Origin.REPAIR && isKeptAt(last, reported.livePos, row.pos())) {
       long takenPos = database.takenAt.getOrDefault(sent.id().table(), 0L);
       Oracle.require(
           row.op() == Op.TRUNCATE && takenPos > database.droppedAt.get(last.relation()),
@@ -33,8 +50,11 @@ final class KeptRowsOracle {
     }
   }
 
-  void reported(LaneProgress earlier, LaneProgress lane) {
-    if (isKeptAt(earlier, lane.generation())) {
+  void reported(LaneProgress earlier, LaneProgress lane, long livePos) {
+    if (lane.relation() != 0 && relationAt(lane, Long.MAX_VALUE) != lane.relation()) {
+      relationsOf(lane).put(lane.generation(), lane.relation());
+    }
+    if (isKeptAt(earlier, livePos, lane.generation())) {
       world.count("kept rows");
       Oracle.require(
           (lane.state() != TableState.REPAIRING && lane.state() != TableState.LIVE)
@@ -44,48 +64,97 @@ final class KeptRowsOracle {
     }
   }
 
-  /** The lane has ceased to count rows that it has not deleted. */
-  void abandoned(LaneProgress earlier, LaneProgress lane) {
-    world.count("rows left to a namesake");
+  /**
+   * The lane has retired with these rows, or has ceased to count them, by {@code pos}. Each must
+   * have been in the table since it was last truncated or renamed.
+   */
+  void left(LaneProgress lane, Collection<Slice> rows, long pos) {
     Oracle.require(
-        earlier.keepsOnDrop()
-            && (earlier.retracting() || passesForDropped(earlier) || passesForDropped(lane)),
-        "rows are left that no drop explains: %s, then %s",
-        earlier,
+        lane.keepsOnDrop()
+            && (database.histories.size() > 1
+                || relationsOf(lane).values().stream().anyMatch(database.droppedAt::containsKey)
+                || database.wipes.stream().anyMatch(wipe -> mayBeMissed(wipe, lane))),
+        "rows are left that no drop explains: %s",
         lane);
+    TableName table = lane.placement().table();
+    for (Database.Wipe wipe : database.wipes) {
+      if (wipe.table().equals(table)
+          && wipe.pos() <= pos
+          && relationAt(lane, wipe.pos()) == wipe.relation()
+          && !mayBeMissed(wipe, lane)) {
+        world.count("rows kept since a wipe");
+        Set<Slice> stale = new HashSet<>(rows);
+        database.histories.getFirst().get(table).tailMap(wipe.pos()).values().stream()
+            .map(truth -> truth.counts().keySet())
+            .forEach(stale::removeAll);
+        Oracle.require(stale.isEmpty(), "rows have outlasted %s: %s", wipe, lane);
+      }
+    }
   }
 
-  /** Another name does not count if the lane may have missed it, or has been retired since. */
-  private boolean passesForDropped(LaneProgress lane) {
-    TableName lastName = database.droppedAs.get(lane.relation());
-    return lastName != null
-        && (lastName.equals(lane.placement().table())
-            || database.expiredMicros >= 0
-            || database.refused.contains(lane.relation())
-            || lane.state() == TableState.RETIRED);
+  /** A kept lane that retires with no error must equal its table just before the drop. */
+  OptionalLong wholeAt(LaneProgress lane) {
+    if (lane.state() != TableState.RETIRED
+        || !lane.keepsOnDrop()
+        || lane.error() != null
+        || !lane.settings().format().hasTruncate()
+        || !lane.placement().table().equals(database.droppedAs.get(lane.relation()))
+        || database.histories.size() > 1
+        || excuses.hasEverLost(lane.placement().shards().get(lane.lane()))) {
+      return OptionalLong.empty();
+    }
+    world.count("kept rows whole");
+    return OptionalLong.of(database.droppedAt.get(lane.relation()) - 1);
+  }
+
+  private boolean mayBeMissed(Database.Wipe wipe, LaneProgress lane) {
+    return wipe.table().equals(lane.placement().table())
+        && (database.histories.size() > 1
+            || database.unlogged.contains(wipe.pos())
+            || excuses.hasLostSince(lane.placement().shards().get(lane.lane()), wipe.micros()));
   }
 
   /** After a loss in Kafka, such a lane's counts are those of records that may be gone. */
-  static boolean standsStill(LaneProgress lane) {
+  boolean awaitsTruncate(LaneProgress lane) {
     return lane.keepsOnDrop()
+        && lane.settings().format().hasTruncate()
+        && lane.digest().rows() != 0
         && EnumSet.of(TableState.PENDING, TableState.FAILED, TableState.RETIRED)
-            .contains(lane.state());
+            .contains(lane.state())
+        && excuses.hasLostSinceLive(lane);
   }
 
-  /** A known issue: these records have no report, so a lane that loses its past may miss them. */
-  boolean mayLackRecords() {
-    return world.counters.containsKey("plain batch")
-        || world.counters.containsKey("commit inside a transaction");
+  /** These are stored by a plain batch, or by a commit inside a transaction. */
+  void storedWithoutReport(Collection<Oracle.Sent> records) {
+    unreported.addAll(records);
   }
 
-  private boolean isKeptAt(LaneProgress lane, long pos) {
+  /** A known issue: a lane that loses its past may miss a record that came with no report. */
+  boolean mayBeUncounted(Oracle.Sent record) {
+    return unreported.contains(record);
+  }
+
+  private long relationAt(LaneProgress lane, long pos) {
+    Map.Entry<Long, Long> entry = relationsOf(lane).lowerEntry(pos);
+    return entry == null ? 0 : entry.getValue();
+  }
+
+  private NavigableMap<Long, Long> relationsOf(LaneProgress lane) {
+    return relations.computeIfAbsent(
+        new Oracle.LaneId(lane.placement().table(), lane.lane()), _ -> new TreeMap<>());
+  }
+
+  /**
+   * The deletes for a truncate or a rename may follow the drop, unless the lane was live between.
+   */
+  private boolean isKeptAt(LaneProgress lane, long livePos, long pos) {
     return lane != null
         && lane.keepsOnDrop()
         && lane.digest().rows() != 0
-        // A loss can hide the source's own truncate, so that Tidemark's stands for it.
-        && !database.truncatedMicros.containsKey(lane.placement().table())
         && database.histories.size() == 1
-        && !database.renamed.contains(lane.relation())
-        && database.droppedAt.getOrDefault(lane.relation(), Long.MAX_VALUE) <= pos;
+        && database.droppedAt.getOrDefault(lane.relation(), Long.MAX_VALUE) <= pos
+        && database.wipes.stream()
+            .noneMatch(
+                wipe -> wipe.table().equals(lane.placement().table()) && wipe.pos() > livePos);
   }
 }

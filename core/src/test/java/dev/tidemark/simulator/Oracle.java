@@ -100,7 +100,7 @@ final class Oracle {
 
   private final Map<LaneId, Long> earlySeqs = new HashMap<>();
   private final EventOracle events;
-  private final KeptRowsOracle kept;
+  final KeptRowsOracle kept;
 
   /** For each shard, the history of its last report. */
   private final Map<Integer, Integer> histories = new HashMap<>();
@@ -111,8 +111,8 @@ final class Oracle {
     this.world = world;
     this.database = database;
     events = new EventOracle(world, database);
-    kept = new KeptRowsOracle(world, database);
     excuses = new Excuses(database, canTruncate);
+    kept = new KeptRowsOracle(world, database, excuses);
   }
 
   Mirror mirror(LaneId id) {
@@ -175,7 +175,7 @@ final class Oracle {
         row.origin() != Change.Origin.REPAIR || excuses.allowsRepair(placement(sent, shard)),
         "a repair that no fault explains: %s",
         sent);
-    kept.committed(sent, last);
+    kept.committed(sent, counted.getOrDefault(sent.id(), mirror));
     mirror.earlyMayJump |= lost;
     if (jump) {
       world.count("seq jump");
@@ -259,18 +259,25 @@ final class Oracle {
             "a second copy that no fault explains: %s",
             lane);
       }
-      kept.reported(earlier, lane);
+      kept.reported(earlier, lane, mirror.livePos);
       count(id, lane.firstSeq() - 1);
       if (lane.firstSeq() > (earlier == null ? 1 : earlier.firstSeq())
           && !excuses.hasEverLost(report.shard())
           && !mirror.counts.isEmpty()) {
-        kept.abandoned(earlier == null || earlier.settings() == null ? lane : earlier, lane);
+        world.count("rows left to a namesake");
+        LaneProgress leaver = earlier == null || earlier.settings() == null ? lane : earlier;
+        kept.left(leaver, mirror.counts.keySet(), report.pos());
         mirror.counts.clear();
       }
       count(id, lane.seq());
+      if (lane.state() == TableState.RETIRED && lane.keepsOnDrop() && !mirror.counts.isEmpty()) {
+        kept.left(lane, mirror.counts.keySet(), lane.generation());
+      }
+      kept.wholeAt(lane)
+          .ifPresent(
+              pos -> compare(id, mirror, lane.placement().lanes(), pos, true, IntStream.of(0)));
       long earlySeq = earlySeqs.getOrDefault(id, 0L);
-      boolean awaitsTruncate =
-          KeptRowsOracle.standsStill(lane) && excuses.hasEverLost(report.shard());
+      boolean awaitsTruncate = kept.awaitsTruncate(lane);
       require(
           lane.earlySeq() <= earlySeq
               || awaitsTruncate
@@ -283,7 +290,7 @@ final class Oracle {
       require(
           (lane.seq() >= mirror.seq && countsAll(id, report))
               || forgotten
-              || (awaitsTruncate && kept.mayLackRecords()),
+              || (awaitsTruncate && lane.seq() >= mirror.seq && kept.mayBeUncounted(next(id))),
           "progress has gone back: %s",
           lane);
       world.count("state " + lane.state());

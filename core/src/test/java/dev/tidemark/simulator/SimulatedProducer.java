@@ -96,6 +96,7 @@ final class SimulatedProducer implements Takeover.Partitions {
             () -> {
               world.sleep(latency);
               partition.underWay--;
+              broker.oracle.kept.storedWithoutReport(records);
               partition
                   .appendPlain(to, own, number, records)
                   .ifPresent(end -> answer[0] = new Offsets.Next(partition.topicId, end));

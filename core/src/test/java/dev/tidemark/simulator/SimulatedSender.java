@@ -26,7 +26,7 @@ import java.util.function.BooleanSupplier;
 final class SimulatedSender {
   /** What {@code trim} deletes is safe to lose once the commit is made. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Commit(byte[] place, byte[] state, ShardProgress progress, Runnable trim) {}
+  record Commit(byte[] place, byte[] state, ShardProgress progress, boolean part, Runnable trim) {}
 
   private final Broker broker;
   private final World world;
@@ -258,6 +258,9 @@ final class SimulatedSender {
         }
       }
       included.forEach((to, more) -> {
+        if (commit.part()) {
+          broker.oracle.kept.storedWithoutReport(more);
+        }
         producer.commit(to, more);
         OutputPartition partition = broker.partition(to);
         if (offsets.next().get(to).topicId() != partition.topicId) {

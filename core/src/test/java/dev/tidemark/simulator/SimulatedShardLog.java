@@ -150,11 +150,16 @@ final class SimulatedShardLog implements ShardLog, Output {
 
   @Override
   public void commit(byte[] place, byte[] state, ShardProgress progress) {
+    commit(place, state, progress, false);
+  }
+
+  private void commit(byte[] place, byte[] state, ShardProgress progress, boolean part) {
     sender.check();
     List<Runnable> actions = List.copyOf(afterCommit);
     afterCommit.clear();
     sender.commit(
-        new SimulatedSender.Commit(place, state, progress, () -> actions.forEach(Runnable::run)));
+        new SimulatedSender.Commit(
+            place, state, progress, part, () -> actions.forEach(Runnable::run)));
   }
 
   @Override
@@ -180,7 +185,7 @@ final class SimulatedShardLog implements ShardLog, Output {
   @Override
   public void commitPart(byte[] place, byte[] state) {
     broker.world.count("commit inside a transaction");
-    commit(place, state, null);
+    commit(place, state, null, true);
   }
 
   @Override

@@ -141,10 +141,11 @@ public final class Simulation {
               ? placement.isPresent()
                   && lanes.size() == placement.get().lanes()
                   && lanes.stream().allMatch(lane -> lane.state() == TableState.LIVE)
+              // The oracle has judged each row that a kept lane is left with.
               : lanes.stream()
                   .allMatch(lane ->
                       lane.state() == TableState.RETIRED
-                          && (lane.digest().rows() == 0 || setup.keepsOnDrop()));
+                          && (lane.digest().rows() == 0 || lane.keepsOnDrop()));
       if (!settled) {
         return false;
       }

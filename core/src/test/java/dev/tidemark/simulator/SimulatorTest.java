@@ -30,6 +30,7 @@ class SimulatorTest {
           "gap",
           "Kafka restored",
           "kept rows",
+          "kept rows whole",
           "late start",
           "refused before its start",
           "lease waited out",
