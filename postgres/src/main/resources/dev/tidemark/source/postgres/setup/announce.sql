@@ -14,7 +14,9 @@ BEGIN
   END IF;
   RETURN QUERY WITH existing (tables) AS (
     SELECT array_agg(oid) FROM pg_class WHERE oid = ANY (relations)
-    GROUP BY relnamespace, relkind, relpersistence, relreplident, @name@.shut_out(reader, oid, relnamespace)),
+    GROUP BY relnamespace, relkind, relpersistence, relreplident,
+      CASE WHEN NOT has_schema_privilege(reader, relnamespace, 'USAGE')
+           THEN @name@.shut_out(reader, oid, relnamespace) END),
   present AS MATERIALIZED (SELECT ARRAY(SELECT unnest(tables) FROM existing) AS ids),
   columns (tables, place, generated) AS (
     SELECT array_agg(attrelid), attnum, attgenerated <> '' FROM pg_attribute
