@@ -42,7 +42,10 @@ BEGIN
     BEGIN
       EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', holder, relation::regclass);
     EXCEPTION WHEN undefined_object THEN
-      NULL;
+      -- Another's event trigger can give this error too.
+      IF holder = ANY (@name@.latest('@name@.holders(%s)', relation::text)::name[]) THEN
+        RAISE;
+      END IF;
     END;
   END LOOP;
 END $$;
@@ -74,21 +77,24 @@ BEGIN
   IF to_regclass(qualified) IS DISTINCT FROM relation THEN
     RETURN false;
   END IF;
-  IF @name@.published(relation) IS NOT NULL THEN
-    PERFORM @name@.unpublish(relation);
-  END IF;
-  IF wanted AND @name@.publishable(relation) THEN
-    -- A copy may have been started just after the table left. It must hear that changes are missing.
-    BEGIN
+  BEGIN
+    IF @name@.published(relation) IS NOT NULL THEN
+      PERFORM @name@.unpublish(relation);
+    END IF;
+    IF wanted AND @name@.publishable(relation) THEN
+      -- A copy may have been started just after the table left. It must hear that changes are missing.
       PERFORM @name@.announce(ARRAY[relation], 'DEFINITION');
       EXECUTE format('ALTER PUBLICATION @name@ ADD TABLE ONLY %s', qualified);
-    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-      RAISE;
-    WHEN OTHERS THEN
-      -- Such as that of another's event trigger. The caller fails this table alone with it.
-      PERFORM set_config('@name@.refusal_' || relation, SQLERRM, false);
-    END;
-  END IF;
+    END IF;
+  EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+    RAISE;
+  WHEN OTHERS THEN
+    -- Such as that of another's event trigger. The caller fails this table alone with it.
+    PERFORM set_config('@name@.refusal_' || relation, SQLERRM, false);
+    IF NOT wanted THEN
+      RAISE WARNING 'Tidemark could not take % out of its publication (%)', qualified, SQLERRM;
+    END IF;
+  END;
   RETURN true;
 EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_table OR invalid_schema_name
             OR syntax_error THEN

@@ -81,6 +81,27 @@ EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   END IF;
 END $$;
 
+-- For a command that could not be followed, and may have left any table unfit to be published.
+-- If that cannot be mended, as when another's event trigger fails, the command must not commit.
+CREATE OR REPLACE FUNCTION @name@.unpublish_unfit() RETURNS void
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+DECLARE
+  unfit CONSTANT oid[] := ARRAY(
+    SELECT prrelid FROM pg_publication_rel
+    WHERE CASE WHEN prpubid::bigint = ANY ((SELECT @name@.publications())::bigint[])
+               THEN NOT @name@.publishable(prrelid) END
+    GROUP BY prrelid);
+BEGIN
+  PERFORM @name@.unpublish_all(unfit);
+EXCEPTION WHEN object_in_use THEN
+  RAISE;
+WHEN OTHERS THEN
+  RAISE USING ERRCODE = SQLSTATE, MESSAGE = format(
+    'Tidemark must take %s out of its publication, or its updates could fail, but that gave an error: %s',
+    unfit[1]::regclass, SQLERRM),
+    HINT = 'If an event trigger of yours says that, give its function a search_path, and have it allow ALTER PUBLICATION.';
+END $$;
+
 -- Announces the tables that left the publication, alone or because they were dropped, and notes
 -- those that lost a column or a default. True if there are any of the latter.
 CREATE OR REPLACE FUNCTION @name@.follow_drops() RETURNS boolean
@@ -165,8 +186,9 @@ WHEN lock_not_available THEN
     'Tidemark must log this command, but another transaction has locked what it needs for that',
     DETAIL = 'A job that refreshes all materialized views should leave out the schema @name@.';
 WHEN OTHERS THEN
-  RAISE WARNING 'Tidemark could not follow this command (%), and will read its tables again', SQLERRM;
   PERFORM @name@.latest('@name@.distrust_all()');
+  PERFORM @name@.latest('@name@.unpublish_unfit()');
+  RAISE WARNING 'Tidemark could not follow this command (%), and will read its tables again', SQLERRM;
 END $$;
 
 -- Runs inside the application's DDL, behind which writers may be queued.

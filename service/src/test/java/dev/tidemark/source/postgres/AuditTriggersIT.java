@@ -1,0 +1,118 @@
+package dev.tidemark.source.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.model.table.Shape;
+import dev.tidemark.model.table.TableName;
+import dev.tidemark.source.LogRecorder.Altered;
+import dev.tidemark.source.postgres.connection.Names;
+import dev.tidemark.testing.PostgresServer;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No error within the event triggers leaves a table published in a way that refuses its updates. */
+class AuditTriggersIT {
+  @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
+
+  private static final String LOG_IT = "INSERT INTO ddl_log VALUES (tg_tag)";
+  private static final String LOSE_THE_IDENTITY = "ALTER TABLE t REPLICA IDENTITY DEFAULT";
+
+  @AutoClose private final TestDatabase database = new TestDatabase(SERVER);
+  private final Administrator administrator = new Administrator(database);
+  private final Names names = Names.of(database.name);
+  private Shape shape;
+
+  @BeforeEach
+  void captureATable() {
+    database.execute(
+        "CREATE TABLE t AS SELECT 1 AS n",
+        "CREATE TABLE ddl_log (tag text)",
+        "CREATE DOMAIN ddl_tag AS text");
+    shape = database.capture("t");
+  }
+
+  @AfterEach
+  void allowDdl() {
+    database.execute("DROP EVENT TRIGGER IF EXISTS audit");
+  }
+
+  /** The second error has the code of a table that is not in the publication. */
+  @ParameterizedTest
+  @CsvSource({
+    "ddl_command_end, " + LOG_IT + ", ddl_log",
+    "ddl_command_end, PERFORM to_json(CAST(tg_tag AS ddl_tag)), ddl_tag",
+    "ddl_command_start, " + LOG_IT + ", ddl_log",
+    "sql_drop, " + LOG_IT + ", ddl_log"
+  })
+  void ddlFailsWithTheCauseIfItsTableCannotLeaveThePublication(
+      String event, String action, String cause) {
+    audit(event, action);
+
+    assertThatThrownBy(() -> administrator.run(LOSE_THE_IDENTITY))
+        .hasMessageContainingAll("public.t", "publication", cause);
+
+    assertUpdatable();
+    assertThat(database.alterations(shape)).isEmpty();
+  }
+
+  @Test
+  void soDoesAVirtualColumn() {
+    assumeTrue(SERVER.majorVersion() >= 18);
+    audit("ddl_command_end", LOG_IT);
+
+    assertThatThrownBy(() -> administrator.run("ALTER TABLE t ADD v int GENERATED ALWAYS AS (n)"))
+        .hasMessageContaining("ddl_log");
+
+    assertUpdatable();
+  }
+
+  @Test
+  void otherDdlGoesThroughAndIsFollowed() {
+    audit("ddl_command_end", LOG_IT);
+
+    database.execute("ALTER TABLE t ADD c int DEFAULT 1");
+
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
+  @Test
+  void aTableLeavesThePublicationThoughTidemarksOwnTriggerHasFailed() {
+    database.execute(names.sql("ALTER FUNCTION @name@.spread RENAME TO gone"));
+
+    assertThat(administrator.run(LOSE_THE_IDENTITY)).contains("could not follow");
+
+    assertUpdatable();
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
+  @Test
+  void aTableThatCannotBeReleasedHoldsUpNoOther() {
+    database.execute("CREATE TABLE u (n int)");
+    database.capture("u");
+    audit("sql_drop", "PERFORM 1 / (SELECT count(*) FROM pg_event_trigger_dropped_objects() WHERE address_names[2] = 'u')");
+
+    database.session().release(List.of(new TableName("public", "t"), new TableName("public", "u")));
+
+    assertThat(database.query(names.sql("SELECT @name@.published('u'::regclass)"))).isNull();
+  }
+
+  /** Names with no schema are found under the application's search path, but not Tidemark's. */
+  private void audit(String event, String action) {
+    database.execute(
+        "CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$"
+            .formatted(action),
+        "CREATE EVENT TRIGGER audit ON " + event + " EXECUTE FUNCTION audit()");
+  }
+
+  private void assertUpdatable() {
+    assertThatCode(() -> database.execute("UPDATE t SET n = 2")).doesNotThrowAnyException();
+  }
+}
