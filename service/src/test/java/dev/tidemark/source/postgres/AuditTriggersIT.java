@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** No error within the event triggers leaves a table published in a way that refuses its updates. */
+/**
+ * No error within the event triggers leaves a table published in a way that refuses its updates.
+ */
 class AuditTriggersIT {
   @AutoClose private static final PostgresServer SERVER = PostgresServer.start();
 
@@ -97,7 +99,9 @@ class AuditTriggersIT {
   void aTableThatCannotBeReleasedHoldsUpNoOther() {
     database.execute("CREATE TABLE u (n int)");
     database.capture("u");
-    audit("sql_drop", "PERFORM 1 / (SELECT count(*) FROM pg_event_trigger_dropped_objects() WHERE address_names[2] = 'u')");
+    audit(
+        "sql_drop",
+        "PERFORM 1 / (SELECT count(*) FROM pg_event_trigger_dropped_objects() WHERE address_names[2] = 'u')");
 
     database.session().release(List.of(new TableName("public", "t"), new TableName("public", "u")));
 

@@ -2,16 +2,13 @@ package dev.tidemark.source.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.KnownIssue;
-import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.source.LogRecorder.Altered;
 import dev.tidemark.source.LogRecorder.Changed;
 import dev.tidemark.source.LogRecorder.Marked;
-import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Names;
 import dev.tidemark.testing.PostgresServer;
 import java.io.IOException;
@@ -78,62 +75,16 @@ class SourceHazardsIT {
   void checkNamesARoleThatCanReadTheSecret() {
     String role = "analyst_" + database.name;
     database.execute("CREATE ROLE " + role + " LOGIN IN ROLE pg_read_all_data");
-    String problems = new Administrator(database).source().admin().check().toString();
-    String underASuperuser = database.source().admin().check().toString();
+    String problems = database.source().admin().check().toString();
     database.execute("DROP ROLE " + role);
 
     assertThat(problems).contains(role + " can read Tidemark's secret");
-    assertThat(underASuperuser).doesNotContain(role);
   }
 
   @Test
+  @KnownIssue("a member of pg_read_all_data can forge marks")
   void aRoleThatMayOnlyReadCannotForgeAMark() {
     database.events();
-
-    forgeAMark();
-
-    assertThat(database.events()).noneMatch(Marked.class::isInstance);
-  }
-
-  @Test
-  void norAfterTheRelayHasStartedAgain() {
-    database.events();
-    database.disconnect();
-
-    forgeAMark();
-
-    assertThat(database.events()).doesNotContain(new Marked(Slice.of(new byte[] {1, 7})));
-  }
-
-  @Test
-  @KnownIssue("a member of pg_read_all_data can forge marks unless a superuser set Tidemark up")
-  void norWhereTheAdministratorIsNoSuperuser() {
-    database.session();
-    demoteTheAdministrator();
-    database.events();
-
-    forgeAMark();
-
-    assertThat(database.events()).noneMatch(Marked.class::isInstance);
-  }
-
-  @Test
-  void aLogThatWasSignedWithAnotherPepperIsPassedOver() {
-    long start = database.log().tail().start();
-    demoteTheAdministrator();
-
-    assertThatThrownBy(database::events).isInstanceOf(SourceException.class);
-    database.disconnect();
-    assertThat(database.log().tail().start()).isGreaterThan(start);
-  }
-
-  private void demoteTheAdministrator() {
-    String role = "admin_" + database.name;
-    database.execute(
-        "CREATE ROLE " + role, names.sql("ALTER FUNCTION @name@.pepper OWNER TO " + role));
-  }
-
-  private void forgeAMark() {
     String role = "reader_" + database.name;
     database.execute("CREATE ROLE " + role + " IN ROLE pg_read_all_data");
 
@@ -147,6 +98,8 @@ class SourceHazardsIT {
                   sha256(secret || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body)
                 FROM @name@.tidemark_state, (SELECT '\\x014d0107'::bytea) t (body)
                 """));
+
+    assertThat(database.events()).noneMatch(Marked.class::isInstance);
   }
 
   @Test

@@ -51,6 +51,28 @@ class TamperingIT {
     assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
   }
 
+  @ParameterizedTest
+  @CsvSource({"NOSUPERUSER, SUPERUSER", "SUPERUSER, NOSUPERUSER"})
+  void aPassingChangeOfTheAdministratorsRightsHidesNoDdl(String usual, String passing) {
+    String admin = "admin_" + database.name;
+    database.execute(
+        "CREATE ROLE " + admin + " SUPERUSER",
+        "CREATE TABLE t AS SELECT 1 AS id",
+        "ALTER TABLE t OWNER TO " + admin);
+    Administrator administrator = new Administrator(database);
+    administrator.run("SET ROLE " + admin + ";" + administrator.source().admin().setUpScript());
+    database.execute("ALTER ROLE " + admin + " " + usual);
+    Shape shape = database.capture("t");
+    database.disconnect();
+
+    database.execute(
+        "ALTER ROLE " + admin + " " + passing,
+        "ALTER TABLE t ALTER id TYPE int USING 2",
+        "ALTER ROLE " + admin + " " + usual);
+
+    assertThat(database.alterations(shape)).anyMatch(Altered::imagesChanged);
+  }
+
   @Test
   void aRunningTailStopsAtTheFirstMarkAfterATriggerIsDisabled() {
     database.events();

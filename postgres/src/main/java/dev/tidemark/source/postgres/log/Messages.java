@@ -15,7 +15,7 @@ import java.security.NoSuchAlgorithmException;
  * <pre>
  * content   = signature: 32 bytes | body
  * body      = version: 1 byte | kind: 1 byte | payload
- * signature = SHA-256(secret | pepper | transaction id: 8 bytes | SHA-256(body))
+ * signature = SHA-256(secret | transaction id: 8 bytes | SHA-256(body))
  * </pre>
  *
  * The kinds are {@code M}, a mark under {@link MarkCipher}; {@code D}, an {@link TriggerMessage},

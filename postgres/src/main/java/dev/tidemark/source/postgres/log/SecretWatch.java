@@ -3,6 +3,7 @@ package dev.tidemark.source.postgres.log;
 import dev.tidemark.source.SourceException;
 import dev.tidemark.source.postgres.connection.Database;
 import dev.tidemark.source.postgres.connection.Names;
+import java.security.MessageDigest;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,7 @@ final class SecretWatch {
     if (pos > checkedPos) {
       try (Database database = connect.get()) {
         long reached = database.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
-        if (!Secrets.read(database, names).signsLike(secrets)) {
+        if (!MessageDigest.isEqual(Secrets.read(database, names).present(), secrets.present())) {
           throw new SourceException("the database has been set up anew, so the relay restarts");
         }
         checkedPos = reached;

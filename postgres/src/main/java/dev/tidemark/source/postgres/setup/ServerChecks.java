@@ -228,10 +228,7 @@ public record ServerChecks(Database database, Names names, SourceOptions options
     }
   }
 
-  /**
-   * Superusers and roles that may read the log are trusted, as they could drop the slot anyway. A
-   * superuser's set-up has a pepper, on the versions that state.sql knows.
-   */
+  /** Superusers and roles that may read the log are trusted, as they could drop the slot anyway. */
   private void forgers(List<Problem> problems) {
     for (String reader :
         database.query(
@@ -241,19 +238,14 @@ public record ServerChecks(Database database, Names names, SourceOptions options
               AND pg_has_role(r.oid, 'pg_read_all_data', 'MEMBER') AND EXISTS (
                 SELECT FROM pg_proc p WHERE proname = 'pg_logical_emit_message'
                   AND has_function_privilege(r.oid, p.oid, 'EXECUTE'))
-              AND NOT (SELECT rolsuper AND current_setting('server_version_num')::int < 190000
-                       FROM pg_roles WHERE rolname = coalesce(
-                         (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = ?),
-                         current_user))
             ORDER BY 1
             """,
-            row -> row.getString(1),
-            names.object())) {
+            row -> row.getString(1))) {
       problems.add(
           Problem.note(
               "%s can read Tidemark's secret through pg_read_all_data, and so forge marks that change the output"
                   .formatted(reader),
-              "have a superuser set Tidemark up, or grant that role SELECT on your own schemas instead"));
+              "unless you trust it, grant it SELECT on your own schemas instead"));
     }
   }
 

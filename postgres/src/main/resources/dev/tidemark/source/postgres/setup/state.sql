@@ -85,37 +85,6 @@ BEGIN
   END IF;
 END $$;
 
--- A member of pg_read_all_data can read every relation, and so the secret. Signatures therefore also
--- depend on the random bytes that initdb puts in pg_control, which standbys and base backups share.
--- Empty without a superuser's rights, or unless the file has a known version and its test number is
--- in the known place. guard() covers it, so a log that was signed with another is passed over.
-CREATE OR REPLACE FUNCTION @name@.pepper() RETURNS bytea
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  control bytea;
-BEGIN
-  IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
-    control := pg_read_binary_file('global/pg_control', 0, 288);
-  END IF;
-  -- The versions 1300, 1700 and 1800, and the double 1234567, with their low bytes first.
-  -- A failed login is given a hash of its name and those bytes, so here the name comes last.
-  IF encode(substr(control, 9, 4), 'hex') IN ('14050000', 'a4060000', '08070000')
-     AND encode(substr(control, 209, 8), 'hex') = '0000000087d63241' THEN
-    RETURN sha256(substr(control, 258, 31) || convert_to('@name@', 'UTF8'));
-  END IF;
-  RETURN '';
-END $$;
-
--- Releases up to 0.4.0 signed with no pepper. That holds below the transaction id which this gives,
--- and which the first relay notes. A restored dump may bring one that lies in the future.
-CREATE SEQUENCE IF NOT EXISTS @name@.plain_until MINVALUE 0;
-CREATE OR REPLACE FUNCTION @name@.end_plain_signatures() RETURNS bigint
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT CASE WHEN last_value BETWEEN 1 AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint
-              THEN last_value ELSE setval('@name@.plain_until',
-                least(nullif(last_value, 0), pg_current_xact_id()::text::bigint)) END
-  FROM @name@.plain_until $$;
-
 -- Any user may log a message. The signature covers the transaction id, so none can be replayed.
 CREATE OR REPLACE FUNCTION @name@.emit(kind text, payload bytea) RETURNS pg_lsn
 LANGUAGE plpgsql AS $$
@@ -123,7 +92,7 @@ DECLARE
   body bytea := '\x01'::bytea || convert_to(kind, 'UTF8') || payload;
 BEGIN
   RETURN pg_logical_emit_message(true, '@name@',
-    sha256((SELECT secret FROM @name@.tidemark_state) || @name@.pepper()
+    sha256((SELECT secret FROM @name@.tidemark_state)
            || int8send(pg_current_xact_id()::text::bigint) || sha256(body)) || body);
 END $$;
 
@@ -140,8 +109,8 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.guard() RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN (SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid)
-                   || encode(sha256(@name@.pepper()), 'hex'), 0) & x'7fffffffffffffff'::bigint | 1 FROM (
+  RETURN (SELECT hashtextextended(string_agg(oid || '/' || xmin::text, ' ' ORDER BY oid), 0)
+                 & x'7fffffffffffffff'::bigint | 1 FROM (
     SELECT oid, xmin FROM pg_event_trigger
     WHERE evtfoid = to_regproc('@name@.on_ddl') AND evtenabled = 'A'
     UNION ALL
