@@ -80,7 +80,8 @@ record LaneReport(
         later.stateSincePos,
         Math.min(later.seq, Math.max(settledSeq, ended.settledSeq)),
         Math.min(later.earlySeq, Math.max(settledEarlySeq, ended.settledEarlySeq)),
-        later.gapPos,
+        // A last report comes again, with a gap, if early loses records.
+        generation == ended.generation ? Math.max(gapPos, ended.gapPos) : later.gapPos,
         later.readable,
         later.error);
   }

@@ -175,6 +175,23 @@ class EventsTest {
   }
 
   @Test
+  void aForgottenTableCanStillGetAGap() {
+    script.table("s.t");
+    Table dropped = script.table("s.dropped");
+    dropped.insert(1);
+    dropped.forget();
+    script.report();
+    script.open(wanted().events());
+    script.drain();
+    dropped.gapPos = 5;
+    dropped.forget();
+    script.pos++;
+    script.report();
+    script.drain();
+    assertThat(script.position("s.dropped").gapPos()).hasValue(5);
+  }
+
+  @Test
   void aJumpBeforeARestoreHidesNoLaterGap() {
     Table table = script.table("s.t");
     script.pos = 500;

@@ -1,6 +1,7 @@
 package dev.tidemark.output;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
@@ -68,9 +69,22 @@ public final class SchemaJson {
    */
   public static Optional<Shape> shape(Slice value) {
     JsonNode json = JsonMapper.shared().readTree(value.toArray());
-    if (json.has(LAST_REPORT)) {
-      return Optional.empty();
-    }
+    return json.has(LAST_REPORT) ? Optional.empty() : Optional.of(shape(json));
+  }
+
+  /** The lane that ended with this record, if it had been started. */
+  public static Optional<Lane> ended(Slice value) {
+    return lastReport(value)
+        .flatMap(report -> {
+          JsonNode json = JsonMapper.shared().readTree(value.toArray());
+          LaneProgress last = report.lanes().getFirst();
+          return Optional.ofNullable(last.settings())
+              .map(settings -> new Capture(shape(json), last.placement(), settings, List.of()))
+              .map(one -> new Lane(one, last.lane(), json.path("fresh_seq").asLong(0), report));
+        });
+  }
+
+  private static Shape shape(JsonNode json) {
     List<Column> columns =
         json.path("columns")
             .valueStream()
@@ -87,7 +101,7 @@ public final class SchemaJson {
     List<Integer> key =
         json.path("key").valueStream().map(name -> names.indexOf(name.asString())).toList();
     TableName table = new TableName(json.path("schema").asString(), json.path("name").asString());
-    return Optional.of(new Shape(table, 0, 0, columns, key, List.of()));
+    return new Shape(table, 0, 0, columns, key, List.of());
   }
 
   private static void describe(Shape shape, ObjectNode json) {

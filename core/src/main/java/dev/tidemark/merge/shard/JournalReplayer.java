@@ -318,6 +318,9 @@ final class JournalReplayer implements AutoCloseable {
             sameHistory ? last.cursor().pos() - 1 : 0,
             holes,
             holes.topics().isEmpty() ? List.of() : log.forgottenIn(holes.topics())));
+    if (holes.inEarly()) {
+      log.endedLanes().forEach(lane -> LastReports.announceLostEarly(lane, log.output()));
+    }
     tails.close();
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,11 @@ public interface ShardLog extends AutoCloseable {
 
   /** The last report of each of the shard's lanes in these topics that has been forgotten. */
   default List<ShardProgress> forgottenIn(Set<String> topics) {
+    return List.of();
+  }
+
+  /** The lanes whose last record in the topic of schemas is the one with their last report. */
+  default List<Lane> endedLanes() {
     return List.of();
   }
 

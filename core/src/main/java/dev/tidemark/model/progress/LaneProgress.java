@@ -57,6 +57,14 @@ public record LaneProgress(
     boolean checksKeys) {
 
   public LaneProgress withSeq(long lastSeq) {
+    return with(lastSeq, gap);
+  }
+
+  public LaneProgress withGap(Gap latest) {
+    return with(seq, latest);
+  }
+
+  private LaneProgress with(long lastSeq, @Nullable Gap latest) {
     return new LaneProgress(
         placement,
         lane,
@@ -77,7 +85,7 @@ public record LaneProgress(
         waiting,
         error,
         retry,
-        gap,
+        latest,
         eventsTo,
         map,
         scanPercent,

@@ -58,6 +58,23 @@ class HolesTest {
   }
 
   @Test
+  void aForgottenTableGetsThatGapInANewLastReport() {
+    table.beginRead();
+    shard.insert("early");
+    long pos = shard.cursor.pos();
+    table.finishRead();
+    forget();
+    int described = shard.described.size();
+    find(IN_EARLY);
+    find(IN_EARLY);
+
+    Gap gap = shard.described.getLast().lastReport().lanes().getFirst().gap();
+    assertThat(gap).isNotNull();
+    assertThat(pos).isBetween(gap.from() + 1, gap.to());
+    assertThat(shard.described).hasSize(described + 1);
+  }
+
+  @Test
   void aForgottenTableGetsItsTruncateAgain() {
     dropAndForget();
     find(IN_ITS_TOPIC);
@@ -86,10 +103,16 @@ class HolesTest {
   private Tombstone dropAndForget() {
     table.goLive();
     shard.insert("old");
+    return forget();
+  }
+
+  private Tombstone forget() {
     shard.drop();
     shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, true, true));
     shard.settle();
-    Tombstone dead = Tombstone.of(PLACEMENT, List.of(1L)).raised(0, shard.lane().seq(), 0, false);
+    Tombstone dead =
+        Tombstone.of(PLACEMENT, List.of(1L))
+            .raised(0, shard.lane().seq(), shard.lane().earlySeq(), false);
     shard.mark(new Mark.Forget(dead));
     shard.settle();
     return dead;

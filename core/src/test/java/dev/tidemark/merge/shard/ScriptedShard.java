@@ -49,6 +49,7 @@ final class ScriptedShard implements ShardLog, Output {
   final List<Sent> committed = new ArrayList<>();
   final List<LaneProgress.Gap> gaps = new ArrayList<>();
   final MemoryWindowStore windowStore = new MemoryWindowStore();
+  final List<Lane> described = new ArrayList<>();
   long polledBytes;
   Batch.Lineage lineage = new Batch.Lineage(1, 1, 0, 0, 0);
   Cursor cursor = Cursor.after(100);
@@ -75,7 +76,6 @@ final class ScriptedShard implements ShardLog, Output {
   private final List<Runnable> afterCommit = new ArrayList<>();
   private LatestProgress progress = new LatestProgress();
   private long nowMillis = 1_800_000_000_000L;
-  private List<ShardProgress> forgotten = List.of();
   private final List<Sent> aborted = new ArrayList<>();
   private final List<Sent> readable = new ArrayList<>();
   private boolean hasRun;
@@ -300,7 +300,19 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public List<ShardProgress> forgottenIn(Set<String> topics) {
-    return forgotten;
+    return described.reversed().stream()
+        .map(Lane::lastReport)
+        .filter(Objects::nonNull)
+        .limit(1)
+        .toList();
+  }
+
+  @Override
+  public List<Lane> endedLanes() {
+    return described.reversed().stream()
+        .limit(1)
+        .filter(lane -> lane.lastReport() != null)
+        .toList();
   }
 
   @Override
@@ -427,9 +439,7 @@ final class ScriptedShard implements ShardLog, Output {
 
   @Override
   public void schema(Lane lane, long seq, long pos) {
-    if (lane.lastReport() != null) {
-      forgotten = List.of(lane.lastReport());
-    }
+    described.add(lane);
   }
 
   @Override

@@ -39,6 +39,7 @@ import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
+import dev.tidemark.output.Lane;
 import dev.tidemark.output.Output;
 import dev.tidemark.output.SchemaJson;
 import dev.tidemark.output.TopicReader.Stored;
@@ -256,34 +257,43 @@ public final class KafkaShardLog implements ShardLog {
   @Override
   public List<ShardProgress> forgottenIn(Set<String> tableTopics) {
     Map<TableName, ShardProgress> latest = new TreeMap<>();
-    reads.committed(
-        partition(Topic.SCHEMAS),
-        0,
-        record -> {
-          SchemaJson.lastReport(Slice.of(record.value()))
-              .ifPresent(report -> {
-                Placement table = report.lanes().getFirst().placement();
-                if (tableTopics.contains(table.topic())) {
-                  latest.put(table.table(), report);
-                }
-              });
-          return true;
-        });
+    readSchemas(value ->
+        SchemaJson.lastReport(value)
+            .ifPresent(report -> {
+              Placement table = report.lanes().getFirst().placement();
+              if (tableTopics.contains(table.topic())) {
+                latest.put(table.table(), report);
+              }
+            }));
     return List.copyOf(latest.values());
+  }
+
+  @Override
+  public List<Lane> endedLanes() {
+    Map<TableName, Lane> ended = new TreeMap<>();
+    readSchemas(value -> {
+      SchemaJson.shape(value).ifPresent(shape -> ended.remove(shape.name()));
+      SchemaJson.ended(value).ifPresent(lane -> ended.put(lane.capture().name(), lane));
+    });
+    return List.copyOf(ended.values());
   }
 
   @Override
   public Map<TableName, Shape> lastShapes() {
     Map<TableName, Shape> latest = new TreeMap<>();
+    readSchemas(
+        value -> SchemaJson.shape(value).ifPresent(shape -> latest.put(shape.name(), shape)));
+    return latest;
+  }
+
+  private void readSchemas(Consumer<Slice> values) {
     reads.committed(
         partition(Topic.SCHEMAS),
         0,
         record -> {
-          SchemaJson.shape(Slice.of(record.value()))
-              .ifPresent(shape -> latest.put(shape.name(), shape));
+          values.accept(Slice.of(record.value()));
           return true;
         });
-    return latest;
   }
 
   @Override
