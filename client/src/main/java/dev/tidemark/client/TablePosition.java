@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  * @param schema absent until the table's capture has started
  * @param gapPos the end of the latest stretch of the source's log whose changes have no events. A
  *     repair brings their net effect.
- * @param error why the table has failed, or why a retired one's rows were not delivered
+ * @param error why the table has failed, or why a retired one may lack some or all of its rows
  */
 public record TablePosition(
     long pos,
