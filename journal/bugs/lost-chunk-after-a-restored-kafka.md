@@ -9,12 +9,16 @@ Without the chunk, that rest gave other records than the first time. The fault c
 
 **Wrong guess.** The seed had also lost checkpoints and journal. Neither played a part.
 
-**Fix.** Before it passes over a chunk from before its takeover, the merger reads on to the first batch that was written since (`RestoreLookahead`). If any batch up to there tells of lost journal, the table gets a jump and a `truncate` at the chunk.
+**The reverse order** failed seed 30089636 of 6e546ed2. The backup had the chunk, Kafka lost it, the merger passed over it, and the restore brought it back. In seed 30097746 the backup lacked it, but a reader staged the same bytes at the same offset after the restore.
 
-**Cost.** Such a shard waits for the relay's next batch, and so for the source if that is down. A successor fetches twice the chunks that were waiting at its takeover.
+**Fix.** Before it takes or passes over a chunk from before its takeover, the merger reads on to the first batch that was written since (`RestoreLookahead`). If a batch up to there tells of lost journal, it goes on from that batch, as after any loss of journal.
 
-**Test.** `LostChunkAndRestoredKafkaTest`. The seed passes on its commit with the fix.
+**Failed attempts.** Waiting only at a lost chunk left the reverse order open. Giving up only the chunk's table cost it two truncates, one at the chunk and one at the restore, which the oracle refused.
+Aborted records beyond the high mark cannot spare the wait, as a successor may have written them after the restore.
 
-**Still open.** The reverse order: a backup has a chunk and its uncommitted high mark, Kafka loses the chunk before the merger takes it, and the backup is restored. The chunk then takes `seq`s that other records have had, until the `truncate` that follows the restore.
-Nothing in the restored Kafka shows that loss, so the fix above is never set off. Two remedies were considered and not built. Every takeover in a copy could wait for the relay, which stalls output that needs no source. Or every lost chunk could cost a `truncate` again.
-`LostChunkAndRestoredKafkaTest.aChunkThatTheBackupBringsBackDoesNotTakeTheSeqsOfOtherRows` is expected to fail.
+**Cost.** A shard that is taken over with a chunk in its journal waits there for the relay's next batch, and so for the source if that is down. It reads its backlog twice.
+After a restore, the changes and requests in the restored journal from that chunk on are lost with the gap.
+
+**Test.** `LostChunkAndRestoredKafkaTest`.
+
+**What leaves no sign.** A restore to a copy that is [younger than the last confirmation](restored-kafka-reused-seqs.md) cannot be noticed, so this does not cover a chunk that was lost in that moment.

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +69,10 @@ final class JournalReplayer implements AutoCloseable {
   private long offset;
   private long commitMillis;
 
-  /** Null until a chunk from before the takeover turns out to be lost. */
+  /** Until a restore of Kafka is ruled out, or every lane's seq is to jump. */
+  private boolean mayRepeatSeqs = true;
+
+  /** Null unless a chunk from before the takeover waits for it. */
   private @Nullable RestoreLookahead lookahead;
 
   JournalReplayer(
@@ -177,12 +181,7 @@ final class JournalReplayer implements AutoCloseable {
     if (phase != Phase.EMIT) {
       return Novelty.NONE;
     }
-    if (batchOffset >= tails.journalEnd()) {
-      return Novelty.ALL;
-    }
-    return lookahead != null && lookahead.rulesOutARestore()
-        ? new Novelty(sentPos(), false)
-        : Novelty.NONE;
+    return batchOffset >= tails.journalEnd() ? Novelty.ALL : new Novelty(sentPos(), false);
   }
 
   /** As far as the topics show, no earlier owner has stored a record above this position. */
@@ -190,30 +189,43 @@ final class JournalReplayer implements AutoCloseable {
     return committed.isFurthest() ? tails.aborted().lastPos() : Long.MAX_VALUE;
   }
 
-  /** The topics can show that a lost chunk was never sent only if Kafka has not gone back. */
+  /**
+   * An earlier owner may have taken a chunk, or found it lost and gone on without it. The topics
+   * can show what it did only if Kafka has not gone back since.
+   */
   private boolean awaitsRelay(int waitMillis) {
-    if (lookahead == null && meetsALostChunk(waiting.getFirst())) {
+    if (lookahead == null && mayRepeatSeqs && hasAnOldChunk(waiting.getFirst())) {
       lookahead = new RestoreLookahead(here(), tails.journalEnd());
       for (Parsed next : waiting) {
         lookahead.read(next.offset(), next.batch());
       }
     }
-    if (lookahead == null || lookahead.isDone()) {
+    if (lookahead == null) {
       return false;
     }
     lookahead.poll(log, waitMillis);
-    if (lookahead.isDone()) {
+    if (!lookahead.isDone()) {
+      return true;
+    }
+    OptionalLong afterLoss = lookahead.afterLoss();
+    lookahead = null;
+    mayRepeatSeqs = false;
+    if (afterLoss.isPresent()) {
+      waiting.clear();
+      lost("Kafka has gone back in time, or lost a later batch", afterLoss.getAsLong());
+    } else {
       log.seek(waiting.getLast().offset() + 1);
     }
-    return !lookahead.isDone();
+    return afterLoss.isPresent();
   }
 
-  private boolean meetsALostChunk(Parsed next) {
-    return phase == Phase.EMIT
+  /** One that is lost and may have been sent is neither taken nor passed over, so it is no risk. */
+  private boolean hasAnOldChunk(Parsed next) {
+    return phase.compareTo(Phase.CATCH_UP) >= 0
         && next.offset() < tails.journalEnd()
-        && next.batch().to().pos() > sentPos()
         && chunksOf(next.batch()).stream()
-            .anyMatch(staged -> log.staging().fetch(staged).isEmpty());
+            .anyMatch(staged ->
+                next.batch().to().pos() > sentPos() || log.staging().fetch(staged).isPresent());
   }
 
   private void fetch(int waitMillis) {
@@ -225,7 +237,7 @@ final class JournalReplayer implements AutoCloseable {
         // Half a transaction must not be committed. The next owner meets the loss before it.
         throw e;
       }
-      lost(e, -1);
+      lost(e.getMessage(), -1);
       return;
     }
     if (here().equals(JournalPosition.START)
@@ -249,7 +261,7 @@ final class JournalReplayer implements AutoCloseable {
                 stored.offset(), Envelope.version(stored.batch()), batch, announceChunks(batch)));
       } catch (DamagedDataException e) {
         if (waiting.isEmpty()) {
-          lost(e, stored.offset() + 1);
+          lost(e.getMessage(), stored.offset() + 1);
         } else {
           log.seek(stored.offset());
         }
@@ -330,9 +342,9 @@ final class JournalReplayer implements AutoCloseable {
     giveUpHistory();
   }
 
-  private void lost(RuntimeException cause, long nextOffset) {
+  private void lost(@Nullable String cause, long nextOffset) {
     log.checkOwner();
-    LOG.warn("Shard {}: {}; its tables are copied again", shard, cause.getMessage());
+    LOG.warn("Shard {}: {}; its tables are copied again", shard, cause);
     offset = nextOffset;
     log.seek(offset);
     giveUpHistory();
@@ -340,6 +352,7 @@ final class JournalReplayer implements AutoCloseable {
 
   /** Goes on from the furthest place known, with whatever the journal still has beyond it. */
   private void giveUpHistory() {
+    mayRepeatSeqs = false;
     // Deleted records can have gone as far as the journal does.
     long deletedPos =
         tails.hasDoubts() ? Checkpoint.journalEnd(log, committed.at()).cursor().pos() : 0;

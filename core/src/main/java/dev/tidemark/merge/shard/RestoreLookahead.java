@@ -1,10 +1,11 @@
 package dev.tidemark.merge.shard;
 
-import dev.tidemark.bytes.DamagedDataException;
 import dev.tidemark.follow.journal.Batch;
 import dev.tidemark.follow.journal.BatchParser;
 import dev.tidemark.follow.journal.Entry;
 import dev.tidemark.follow.journal.Sequencer;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Reads on in the journal to learn whether Kafka has gone back in time. If it has, the topics do
@@ -14,7 +15,7 @@ import dev.tidemark.follow.journal.Sequencer;
 final class RestoreLookahead implements Sequencer.Listener {
   private final Sequencer sequencer;
   private final long journalEnd;
-  private boolean isPastTakeover;
+  private long offset = -1;
   private boolean sawLoss;
 
   RestoreLookahead(JournalPosition from, long journalEnd) {
@@ -23,27 +24,35 @@ final class RestoreLookahead implements Sequencer.Listener {
   }
 
   boolean isDone() {
-    return isPastTakeover || sawLoss;
+    return offset >= journalEnd || sawLoss;
   }
 
-  boolean rulesOutARestore() {
-    return isPastTakeover && !sawLoss;
+  /** The offset from which the journal goes on after a loss; empty if there has been none. */
+  OptionalLong afterLoss() {
+    return sawLoss ? OptionalLong.of(offset) : OptionalLong.empty();
   }
 
   /** Takes the next batch. */
-  void read(long offset, Batch batch) {
+  void read(long batchOffset, Batch batch) {
     if (!isDone()) {
+      offset = batchOffset;
       sequencer.accept(batch, this);
-      isPastTakeover = offset >= journalEnd;
     }
   }
 
-  /** Takes the log's next batches. The caller must seek back afterwards. */
+  /** Takes the log's next batches, if it needs any. The caller must seek afterwards. */
   void poll(ShardLog log, int waitMillis) {
-    try {
-      log.poll(waitMillis).forEach(one -> read(one.offset(), BatchParser.parse(one.batch())));
-    } catch (JournalLostException | DamagedDataException e) {
-      sawLoss = true;
+    if (isDone()) {
+      return;
+    }
+    for (ShardLog.Stored stored : log.poll(waitMillis)) {
+      Optional<Batch> batch = BatchParser.parseIfIntact(stored.batch());
+      if (batch.isPresent()) {
+        read(stored.offset(), batch.get());
+      } else if (!isDone()) {
+        offset = stored.offset() + 1;
+        sawLoss = true;
+      }
     }
   }
 

@@ -3,7 +3,7 @@ package dev.tidemark.merge.shard;
 import static dev.tidemark.merge.shard.ScriptedTable.PLACEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.KnownIssue;
+import dev.tidemark.merge.delivery.UnmatchedTails;
 import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.chunk.Range;
 import dev.tidemark.model.mark.Mark;
@@ -72,17 +72,40 @@ class LostChunkAndRestoredKafkaTest {
   }
 
   @Test
-  @KnownIssue("a restore of Kafka that brings a lost chunk back has its seqs used twice")
   void aChunkThatTheBackupBringsBackDoesNotTakeTheSeqsOfOtherRows() {
+    passOverAChunkAndRestoreIt();
+
+    takeOverAndGoOn();
+
+    assertNoSeqHasTwoContents();
+    assertThat(table.values()).containsExactly("truncate");
+  }
+
+  /** Such records do not show that the chunk was taken before the backup. */
+  @Test
+  void norDoesItIfASuccessorHasLeftAbortedRecordsBeyondIt() {
+    passOverAChunkAndRestoreIt();
+    shard.tails = UnmatchedTails.aborted(shard.cursor.pos(), shard.journalEnd());
+
+    takeOverAndGoOn();
+
+    assertNoSeqHasTwoContents();
+    assertThat(table.values()).containsExactly("truncate");
+  }
+
+  @Test
+  void withNoLossAndNoRestoreTheChunkIsTaken() {
+    takeOverAndGoOn();
+
+    assertThat(table.values()).containsExactly("a");
+  }
+
+  private void passOverAChunkAndRestoreIt() {
     Runnable restore = shard.backUp();
     shard.loseOldestChunk();
     table.heartbeat();
     shard.settle();
     restore.run();
-
-    takeOverAndGoOn();
-
-    assertNoSeqHasTwoContents();
   }
 
   private void offer(String row) {
