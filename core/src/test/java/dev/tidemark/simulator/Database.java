@@ -45,6 +45,12 @@ final class Database {
   /** A relation was truncated under this name, or has left it. */
   record Wipe(TableName table, long relation, long pos, long micros) {}
 
+  /**
+   * After a restart, the source vouches for its log only up to {@code fromPos}. No history had gone
+   * beyond {@code toPos} by then.
+   */
+  record Doubt(long micros, long fromPos, long toPos) {}
+
   /** Enough to restore the database, slot included. */
   record Backup(
       List<Relation> relations,
@@ -86,8 +92,9 @@ final class Database {
   final Map<Long, Long> droppedAt = new HashMap<>();
   final Map<Long, TableName> droppedAs = new HashMap<>();
   final List<Wipe> wipes = new ArrayList<>();
+  final List<Doubt> doubts = new ArrayList<>();
 
-  /** The positions of wipes that the log never had, and of commits that expired unconfirmed. */
+  /** The positions of wipes that no slot ever had, and of commits that expired unconfirmed. */
   final Set<Long> unlogged = new HashSet<>();
 
   /** The last position at which each name had a table. */
@@ -174,7 +181,7 @@ final class Database {
   /** The last commit has taken all of the relation's rows from this name. */
   void recordWipe(TableName name, Relation relation, boolean logged) {
     wipes.add(new Wipe(name, relation.id, pos, micros()));
-    if (!logged) {
+    if (!logged || confirmed < 0) {
       unlogged.add(pos);
     }
   }
@@ -213,6 +220,7 @@ final class Database {
   void crash() {
     crashes++;
     crashedMicros = micros();
+    doubt();
     downUntil = world.now() + world.random.nextInt(500);
     List.copyOf(connections).forEach(Connection::kill);
     running.clear();
@@ -227,6 +235,12 @@ final class Database {
     expiredMicros = micros();
     confirmed = -1;
     confirmedByTail = pos % 2 == 0 ? confirmedByTail : 0;
+    doubt();
+  }
+
+  private void doubt() {
+    long furthest = doubts.isEmpty() ? pos : Math.max(pos, doubts.getLast().toPos());
+    doubts.add(new Doubt(micros(), confirmedByTail, furthest));
   }
 
   Backup backUp() {
@@ -258,6 +272,7 @@ final class Database {
     nextTxid = backup.txid();
     confirmed = backup.confirmed();
     confirmedByTail = backup.confirmedByTail();
+    doubt();
     timeline = backup.timeline();
     if (promoted) {
       world.count("promotion");

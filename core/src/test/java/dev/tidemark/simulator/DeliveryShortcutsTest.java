@@ -83,14 +83,7 @@ class DeliveryShortcutsTest {
     GO_ON_BELOW_THE_TAILS(
         "KILL LOSE_JOURNAL", "merge/shard/JournalReplayer", "tails.lastPos()", "0"),
     GO_ON_BELOW_A_DELETED_TAIL(
-        "DELETE_TAIL LOSE_STAGING RESNAPSHOT",
-        "merge/shard/JournalReplayer",
-        "tails.hasDoubts()",
-        "false",
-        // As in 0.4.0, a replay then needs chunks, and fails without them. That alone is safe.
-        "merge/shard/ShardRunner",
-        "|| merger.hasUnsavedChunk()",
-        ""),
+        "DELETE_TAIL LOSE_JOURNAL", "merge/shard/JournalReplayer", "tails.hasDoubts()", "false"),
     PASS_OVER_A_CHUNK_THAT_WAS_SENT(
         "LOSE_STAGING KILL RESNAPSHOT",
         "merge/shard/JournalReplayer",

@@ -36,6 +36,9 @@ final class Excuses {
     final Lost what;
     final long micros;
 
+    /** How far the source had come. */
+    final long pos;
+
     /** A merger goes back no further than this for it. */
     final long savedPos;
 
@@ -46,11 +49,12 @@ final class Excuses {
 
     long closedMicros = OPEN;
 
-    Loss(int shard, Lost what, long micros, long savedPos) {
+    Loss(int shard, Lost what, long micros, long pos, long savedPos) {
       this.savedPos = savedPos;
       this.shard = shard;
       this.what = what;
       this.micros = micros;
+      this.pos = pos;
     }
   }
 
@@ -82,8 +86,8 @@ final class Excuses {
   }
 
   void lose(int shard, Lost what) {
-    losses.add(
-        new Loss(shard, what, database.micros(), saves.getOrDefault(shard, Save.NONE).before));
+    long savedPos = saves.getOrDefault(shard, Save.NONE).before;
+    losses.add(new Loss(shard, what, database.micros(), database.pos, savedPos));
   }
 
   /** The catalog has no binding, or has had none until now. */
@@ -117,6 +121,12 @@ final class Excuses {
     return losses.stream().anyMatch(loss -> isOpen(loss, shard) && loss.what == what);
   }
 
+  /** Whether the batch of this position can have been among the lost ones. */
+  boolean hasLostJournalAt(int shard, long pos) {
+    return losses.stream()
+        .anyMatch(loss -> isOpen(loss, shard) && loss.what == Lost.JOURNAL && pos <= loss.pos);
+  }
+
   boolean hasLost(int shard) {
     return losses.stream().anyMatch(loss -> isOpen(loss, shard));
   }
@@ -138,18 +148,29 @@ final class Excuses {
   /**
    * A gap may take in changes that a report has vouched for only if the fault casts doubt on them.
    *
-   * @param steadyPos up to here the lane was reported to have all its events
+   * @param steadyPos up to here the lane was reported to have all its events, in this history
    * @param livePos the same, while it was live
    */
   boolean allowsGap(LaneProgress lane, long steadyPos, long livePos) {
     Placement table = lane.placement();
     int shard = table.shards().get(lane.lane());
     long fromPos = lane.gap().from();
-    return mayBeRestored(table)
+    return (mayBeRestored(table) && isInDoubt(table, fromPos, steadyPos))
+        // Only the first batches after a restart say how far it was proved.
+        || (isRecent(table, database.crashedMicros)
+            && suffers(table, loss -> loss.shard == shard && loss.what == Lost.JOURNAL))
         || (fromPos >= steadyPos && isInterrupted(table))
         // A start can bring a description from before the DDL, which only a later row shows.
         || (fromPos >= livePos && isRecent(table, database.alteredMicros))
         || suffers(table, loss -> loss.shard == shard && fromPos >= soundPos(loss));
+  }
+
+  /** Whether a gap begins within the stretch that a restart has left unproved or unreported. */
+  private boolean isInDoubt(Placement table, long fromPos, long steadyPos) {
+    return database.doubts.stream()
+        .filter(doubt -> isRecent(table, doubt.micros()))
+        .anyMatch(
+            doubt -> Math.min(steadyPos, doubt.fromPos()) <= fromPos && fromPos <= doubt.toPos());
   }
 
   /** The batches that told of a failover may be the lost ones. */

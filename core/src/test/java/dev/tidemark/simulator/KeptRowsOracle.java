@@ -3,6 +3,7 @@ package dev.tidemark.simulator;
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.row.RowHasher;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.output.Change;
 import dev.tidemark.output.Op;
@@ -37,17 +38,33 @@ final class KeptRowsOracle {
     this.excuses = excuses;
   }
 
-  /** Only a namesake's truncate may follow a drop. */
-  void committed(Oracle.Sent sent, Oracle.Mirror reported) {
+  /** Only a namesake's truncate may follow a drop, or one that finds no row to keep. */
+  void committed(Oracle.Sent sent, Oracle.Mirror reported, Oracle.Mirror present) {
     OutputRow row = sent.row();
     LaneProgress last = reported.progress;
     if (row.origin() == Change.Origin.REPAIR && isKeptAt(last, reported.livePos, row.pos())) {
       long takenPos = database.takenAt.getOrDefault(sent.id().table(), 0L);
+      long droppedPos = database.droppedAt.get(last.relation());
       Oracle.require(
-          row.op() == Op.TRUNCATE && takenPos > database.droppedAt.get(last.relation()),
+          row.op() == Op.TRUNCATE
+              && (takenPos > droppedPos
+                  || present.counts.isEmpty()
+                  || wasEmptied(sent, present.pos, droppedPos)),
           "kept rows are taken back: %s",
           sent);
     }
+  }
+
+  /** Whether the source deleted all of the lane's rows between these positions. */
+  private boolean wasEmptied(Oracle.Sent sent, long fromPos, long toPos) {
+    return database.histories.getFirst().get(sent.id().table()).entrySet().stream()
+        .filter(entry -> fromPos < entry.getKey() && entry.getKey() < toPos)
+        .map(Map.Entry::getValue)
+        .anyMatch(truth -> {
+          RowHasher hasher = new RowHasher(truth.key());
+          return truth.counts().keySet().stream()
+              .noneMatch(row -> RowHasher.lane(hasher.hash(row), sent.lanes()) == sent.id().lane());
+        });
   }
 
   void reported(LaneProgress earlier, LaneProgress lane, long livePos) {

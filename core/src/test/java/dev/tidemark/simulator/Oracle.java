@@ -1,6 +1,7 @@
 package dev.tidemark.simulator;
 
 import dev.tidemark.bytes.Slice;
+import dev.tidemark.follow.journal.Epochs;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.progress.TableState;
@@ -175,7 +176,7 @@ final class Oracle {
         row.origin() != Change.Origin.REPAIR || excuses.allowsRepair(placement(sent, shard)),
         "a repair that no fault explains: %s",
         sent);
-    kept.committed(sent, counted.getOrDefault(sent.id(), mirror));
+    kept.committed(sent, counted.getOrDefault(sent.id(), mirror), mirror);
     mirror.earlyMayJump |= lost;
     if (jump) {
       world.count("seq jump");
@@ -213,13 +214,13 @@ final class Oracle {
   }
 
   /**
-   * Only the topic and the journal show how far the records since the last report went. If both are
-   * gone, the truncate may fall among those records, but never among the reported ones.
+   * Only the topic and the journal show how far the records since the last report went. If both
+   * have lost that, the truncate may fall among those records, but never among the reported ones.
    */
   private boolean fallsWithinALostTail(int shard, Sent truncate, Mirror mirror) {
     Mirror reported = counted.getOrDefault(truncate.id(), new Mirror());
     return excuses.hasLost(shard, Excuses.Lost.OUTPUT)
-        && excuses.hasLost(shard, Excuses.Lost.JOURNAL)
+        && excuses.hasLostJournalAt(shard, mirror.pos)
         && mirror.seq > reported.seq
         && truncate.row().pos() > reported.pos;
   }
@@ -230,6 +231,10 @@ final class Oracle {
     int history = database.historyOf(report.commitMicros(), boot);
     events.reported(report, history);
     histories.put(report.shard(), history);
+    counted.values().stream()
+        .filter(one -> one.report != null && one.report.shard() == report.shard())
+        .filter(one -> !Epochs.shareHistory(one.report.epoch(), report.epoch()))
+        .forEach(one -> one.steadyPos = 0);
     for (LaneProgress lane : report.lanes()) {
       LaneId id = new LaneId(lane.placement().table(), lane.lane());
       Mirror mirror = counted.computeIfAbsent(id, _ -> new Mirror());
