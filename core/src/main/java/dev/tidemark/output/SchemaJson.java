@@ -1,11 +1,15 @@
 package dev.tidemark.output;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidemark.bytes.Slice;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ProgressJson;
 import dev.tidemark.model.progress.ShardProgress;
 import dev.tidemark.model.table.Capture;
 import dev.tidemark.model.table.Column;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Shape;
 import dev.tidemark.model.table.TableName;
 import java.util.List;
@@ -72,15 +76,18 @@ public final class SchemaJson {
     return json.has(LAST_REPORT) ? Optional.empty() : Optional.of(shape(json));
   }
 
-  /** The lane that ended with this record, if it had been started. */
+  /** The lane that ended with this record, if one did. */
   public static Optional<Lane> ended(Slice value) {
     return lastReport(value)
-        .flatMap(report -> {
+        .map(report -> {
           JsonNode json = JsonMapper.shared().readTree(value.toArray());
           LaneProgress last = report.lanes().getFirst();
-          return Optional.ofNullable(last.settings())
-              .map(settings -> new Capture(shape(json), last.placement(), settings, List.of()))
-              .map(one -> new Lane(one, last.lane(), json.path("fresh_seq").asLong(0), report));
+          // The report of a lane that was never started has no settings.
+          Format format = Format.valueOf(json.path("format").asString().toUpperCase(Locale.ROOT));
+          Settings settings =
+              requireNonNullElse(last.settings(), new Settings(format, false, false, false, false));
+          Capture capture = new Capture(shape(json), last.placement(), settings, List.of());
+          return new Lane(capture, last.lane(), json.path("fresh_seq").asLong(0), report);
         });
   }
 

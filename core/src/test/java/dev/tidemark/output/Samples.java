@@ -103,6 +103,7 @@ public final class Samples {
         0,
         0,
         0,
-        false);
+        false,
+        0);
   }
 }

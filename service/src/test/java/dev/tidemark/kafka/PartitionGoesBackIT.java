@@ -139,7 +139,7 @@ class PartitionGoesBackIT {
       Set<String> topics = one.takeOver(List.of()).tails.holes().topics();
       assertThat(topics).containsExactly(one.table.topic());
       assertThat(one.log.forgottenIn(topics))
-          .map(report -> report.lanes().getFirst().seq())
+          .map(lane -> lane.lastReport().lanes().getFirst().seq())
           .containsExactly(4L);
       assertThat(one.log.forgottenIn(Set.of("another"))).isEmpty();
       assertThat(one.log.endedLanes())

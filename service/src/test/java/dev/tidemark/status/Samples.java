@@ -50,7 +50,8 @@ final class Samples {
         0,
         0,
         0,
-        false);
+        false,
+        0);
   }
 
   static Optional<ShardProgress> shard(

@@ -40,6 +40,7 @@ final class LaneReporter {
         copy == null ? 0 : copy.scanPercent(),
         failure == null ? 0 : failure.relation(),
         lane.alteredBy,
-        copy != null && copy.isComplete());
+        copy != null && copy.isComplete(),
+        known ? lane.lane().freshSeq() : 0);
   }
 }

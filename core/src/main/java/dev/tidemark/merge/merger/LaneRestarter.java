@@ -4,6 +4,7 @@ import dev.tidemark.model.chunk.Chunk;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress;
 import dev.tidemark.model.progress.ShardProgress;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Shape;
 import java.util.Collection;
@@ -51,6 +52,10 @@ final class LaneRestarter {
             && !lane.canTruncate()
             && (lane.hasInheritedRows() || !lane.capture().shape().key().isEmpty())) {
           abandon(lane, lane.emitter.save().firstSeq());
+        } else if (lost && lane.state() == TableState.RETIRED && lane.debts.abandonedSeq() != 0) {
+          lane.move(Transition.REOPEN);
+          abandon(lane, 1);
+          lane.emitter.schema(lane.lane());
         }
       }
     } else if (lane.isKnown() && lost) {
@@ -64,6 +69,24 @@ final class LaneRestarter {
       lane.following.restored(lane.shard.pos());
     }
     lane.healed();
+  }
+
+  /**
+   * Call if the lane's topic has a hole. Where deletes stood in for a truncate, they may be what is
+   * lost, and no start would follow to find that out. So {@link #heal} begins a fresh copy of
+   * nothing.
+   */
+  static void doubtDeletes(LaneState lane) {
+    LaneEmitter.Saved emitted = lane.emitter.save();
+    if (lane.state() == TableState.RETIRED
+        && lane.isKnown()
+        && lane.refusedMillis == 0
+        && !lane.canTruncate()
+        && !KeptRows.areWanted(lane)
+        && emitted.seq() > 0
+        && emitted.digest().rows() == 0) {
+      lane.debts = lane.debts.withAbandonedSeq(1);
+    }
   }
 
   /** Any records under its name are a namesake's, so its start needs no operator. */

@@ -34,6 +34,9 @@ enum Transition {
   /** A new table has taken the name. */
   CREATE(PENDING, FAILED, RETIRED),
 
+  /** Its topic may have lost the deletes that emptied it, so it must be retired once more. */
+  REOPEN(PENDING, RETIRED),
+
   /** A retired name can fail too, when a table that cannot be captured takes it. */
   FAIL(FAILED, TableState.values()),
 

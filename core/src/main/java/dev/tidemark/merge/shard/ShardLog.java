@@ -41,8 +41,8 @@ public interface ShardLog extends AutoCloseable {
    */
   Optional<ShardProgress> lastReport();
 
-  /** The last report of each of the shard's lanes in these topics that has been forgotten. */
-  default List<ShardProgress> forgottenIn(Set<String> topics) {
+  /** Each of the shard's lanes in these topics that has been forgotten, with its last report. */
+  default List<Lane> forgottenIn(Set<String> topics) {
     return List.of();
   }
 

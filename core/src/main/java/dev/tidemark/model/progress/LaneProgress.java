@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.model.row.Digest;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.Settings;
+import dev.tidemark.model.table.Tombstone;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param alteredBy the latest transaction that made or altered its table, or zero. A commit is in
  *     the log before the source's catalog shows it.
  * @param checksKeys whether its repair has covered every row, and only awaits a key check
+ * @param freshSeq as in its records
  */
 public record LaneProgress(
     Placement placement,
@@ -54,7 +56,8 @@ public record LaneProgress(
     int scanPercent,
     long refusedRelation,
     long alteredBy,
-    boolean checksKeys) {
+    boolean checksKeys,
+    long freshSeq) {
 
   public LaneProgress withSeq(long lastSeq) {
     return with(lastSeq, gap);
@@ -91,7 +94,8 @@ public record LaneProgress(
         scanPercent,
         refusedRelation,
         alteredBy,
-        checksKeys);
+        checksKeys,
+        freshSeq);
   }
 
   /** Whether it is known to have failed for this relation, and not for a namesake. */
@@ -111,6 +115,11 @@ public record LaneProgress(
   public boolean leavesRows() {
     return !digest.equals(Digest.EMPTY)
         || (keepsOnDrop() && !requireNonNull(settings).format().hasTruncate() && seq > 0);
+  }
+
+  /** The tombstone with this lane counted. What a fresh copy has given up is in no digest. */
+  public Tombstone raise(Tombstone table) {
+    return table.raised(lane, seq, earlySeq, leavesRows() || freshSeq != 0);
   }
 
   public boolean hasFormerKeys() {

@@ -146,6 +146,7 @@ public final class ProgressJson {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long refusedRelation,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long alteredBy,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksKeys,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long freshSeq,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean shared,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean paused,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waiting,
@@ -196,6 +197,7 @@ public final class ProgressJson {
           lane.refusedRelation(),
           lane.alteredBy(),
           lane.checksKeys(),
+          lane.freshSeq(),
           placement.shared(),
           lane.paused(),
           lane.waiting(),
@@ -258,7 +260,8 @@ public final class ProgressJson {
           scanPercent,
           refusedRelation,
           alteredBy,
-          checksKeys);
+          checksKeys,
+          freshSeq);
     }
   }
 }

@@ -86,6 +86,7 @@ class RollCallerTest {
         0,
         refusedRelation,
         0,
-        false);
+        false,
+        0);
   }
 }

@@ -70,7 +70,8 @@ class GenerationTest {
             0,
             0,
             0,
-            false);
+            false,
+            0);
     progress.add(new ShardProgress(lane, epoch, POS, 0, 0, true, List.of(repairing)));
   }
 }

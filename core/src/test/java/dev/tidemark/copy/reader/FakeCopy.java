@@ -162,7 +162,8 @@ final class FakeCopy implements CopyView, StagingWriter, ProgressView, OutputRea
             0,
             0,
             0,
-            false));
+            false,
+            0));
   }
 
   @Override

@@ -9,6 +9,8 @@ import dev.tidemark.merge.shard.ScriptedShard.Sent;
 import dev.tidemark.model.mark.Mark;
 import dev.tidemark.model.progress.LaneProgress.Gap;
 import dev.tidemark.model.progress.TableState;
+import dev.tidemark.model.table.Format;
+import dev.tidemark.model.table.Settings;
 import dev.tidemark.model.table.Tombstone;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,6 +100,22 @@ class HolesTest {
     assertThat(table.values()).containsExactly("old", "truncate", "truncate", "new");
     assertThat(shard.committed).map(Sent::seq).isSorted().doesNotHaveDuplicates();
     assertThat(shard.lane().gap().from()).isZero();
+  }
+
+  @Test
+  void aDebeziumTableThatWasKeptLosesNoRow() {
+    Settings kept = new Settings(Format.DEBEZIUM, false, false, false, false, false, true);
+    table.capture =
+        ScriptedTable.capture(PLACEMENT, kept, table.capture.shape().columns(), List.of(0));
+    table.goLive();
+    shard.insert("old");
+    shard.drop();
+    shard.mark(new Mark.Retire(PLACEMENT, Long.MAX_VALUE, false, false));
+    shard.settle();
+    find(new Holes(Set.of(PLACEMENT.topic()), Set.of(PLACEMENT.table().toString()), false));
+
+    assertThat(shard.lane().state()).isEqualTo(TableState.RETIRED);
+    assertThat(shard.lane().eventsTo()).isZero();
   }
 
   private Tombstone dropAndForget() {

@@ -299,10 +299,9 @@ final class ScriptedShard implements ShardLog, Output {
   }
 
   @Override
-  public List<ShardProgress> forgottenIn(Set<String> topics) {
+  public List<Lane> forgottenIn(Set<String> topics) {
     return described.reversed().stream()
-        .map(Lane::lastReport)
-        .filter(Objects::nonNull)
+        .filter(lane -> lane.lastReport() != null)
         .limit(1)
         .toList();
   }

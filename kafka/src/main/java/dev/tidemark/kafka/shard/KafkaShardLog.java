@@ -255,16 +255,13 @@ public final class KafkaShardLog implements ShardLog {
   }
 
   @Override
-  public List<ShardProgress> forgottenIn(Set<String> tableTopics) {
-    Map<TableName, ShardProgress> latest = new TreeMap<>();
+  public List<Lane> forgottenIn(Set<String> tableTopics) {
+    Map<TableName, Lane> latest = new TreeMap<>();
     readSchemas(value ->
-        SchemaJson.lastReport(value)
-            .ifPresent(report -> {
-              Placement table = report.lanes().getFirst().placement();
-              if (tableTopics.contains(table.topic())) {
-                latest.put(table.table(), report);
-              }
-            }));
+        SchemaJson.ended(value)
+            .filter(lane -> tableTopics.contains(lane.capture().placement().topic()))
+            .filter(lane -> requireNonNull(lane.lastReport()).lanes().getFirst().settings() != null)
+            .ifPresent(lane -> latest.put(lane.capture().name(), lane)));
     return List.copyOf(latest.values());
   }
 

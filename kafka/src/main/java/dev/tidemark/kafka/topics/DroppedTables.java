@@ -35,8 +35,7 @@ final class DroppedTables {
   }
 
   private static Tombstone of(LaneProgress lane, int epoch) {
-    return Tombstone.of(lane.placement(), List.of(lane.relation()))
-        .raised(lane.lane(), lane.seq(), lane.earlySeq(), lane.leavesRows())
+    return lane.raise(Tombstone.of(lane.placement(), List.of(lane.relation())))
         .lastSeenIn(lane.settings() == null ? 0 : epoch);
   }
 }

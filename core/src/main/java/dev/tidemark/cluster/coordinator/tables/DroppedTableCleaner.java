@@ -122,7 +122,7 @@ final class DroppedTableCleaner {
   private static Tombstone withSeqs(Tombstone table, List<LaneProgress> lanes) {
     Tombstone raised = table;
     for (LaneProgress lane : lanes) {
-      raised = raised.raised(lane.lane(), lane.seq(), lane.earlySeq(), lane.leavesRows());
+      raised = lane.raise(raised);
     }
     return raised;
   }

@@ -8,6 +8,8 @@ import dev.tidemark.config.Config;
 import dev.tidemark.follow.journal.Catalog;
 import dev.tidemark.follow.journal.Catalog.Route;
 import dev.tidemark.model.mark.Mark;
+import dev.tidemark.model.progress.ProgressView;
+import dev.tidemark.model.progress.TableState;
 import dev.tidemark.model.table.Placement;
 import dev.tidemark.model.table.TableName;
 import dev.tidemark.model.table.Tombstone;
@@ -20,9 +22,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's placements, and new ones for tables that have none. */
@@ -121,6 +125,20 @@ final class Placements {
       added.add(new Route(routed.test(table.name()) ? table.relation() : 0, known.getLast()));
     }
     route(added);
+  }
+
+  /** Takes back the buried tables that a merger has reopened, so that they are retired again. */
+  void exhume(ProgressView progress) {
+    route(
+        IntStream.range(0, shards)
+            .mapToObj(progress::shard)
+            .flatMap(Optional::stream)
+            .flatMap(report -> report.lanes().stream())
+            .filter(lane -> lane.freshSeq() != 0 && lane.state() != TableState.RETIRED)
+            .filter(lane -> !placed.containsKey(lane.placement().table()))
+            .map(lane -> new Route(0, lane.placement()))
+            .distinct()
+            .toList());
   }
 
   /**

@@ -135,6 +135,7 @@ public final class TableReconciler implements AutoCloseable {
     boolean inView = firstTables && !isCatalogRebuilt();
     placements.place(
         included.values(), config, table -> exclusions.trusts(table, inView), this::mayHaveKey);
+    placements.exhume(progress);
     retire(sight.token(), nowMillis);
     releaseRenamed(listed);
     List<PendingTable> pending = pendingTables();

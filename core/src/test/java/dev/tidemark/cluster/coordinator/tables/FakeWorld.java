@@ -134,7 +134,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
         0,
         0,
         alteredBy,
-        checksKeys);
+        checksKeys,
+        0);
   }
 
   private static LaneProgress lane(
@@ -171,7 +172,8 @@ final class FakeWorld implements Session, Protection, Catalog, ProgressView, Tab
         0,
         refusedRelation,
         0,
-        false);
+        false,
+        0);
   }
 
   @Override

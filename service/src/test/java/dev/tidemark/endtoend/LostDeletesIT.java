@@ -1,0 +1,102 @@
+package dev.tidemark.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.local.Broker;
+import dev.tidemark.testing.PostgresServer;
+import dev.tidemark.testing.Programs;
+import dev.tidemark.testing.Rig;
+import dev.tidemark.testing.TestPostgres;
+import dev.tidemark.testing.TestSource.Kind;
+import dev.tidemark.testing.TopicAccess;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The topics of dropped and forgotten debezium tables lose the deletes that emptied them. */
+class LostDeletesIT {
+  private static final List<String> PARTITIONS =
+      List.of("rig.public.cards-0", "rig.public.notes-0");
+
+  @AutoClose
+  private final Rig rig =
+      Rig.on(Kind.POSTGRES)
+          .nodes(1)
+          .set("output.format", "debezium")
+          .set("tables.\"public.cards\".partitions", 2)
+          .build();
+
+  private final PostgresServer server = ((TestPostgres) rig.source()).server();
+  private final TopicAccess topics = new TopicAccess(rig);
+  private final Path disk = rig.directory().resolve("broker/data");
+
+  @Test
+  void keysAreDeletedAgainAndOtherRowsAreDisowned() {
+    create("cards", "PRIMARY KEY");
+    create("notes", "");
+    rig.startNodes();
+    rig.run("status", "--wait-live=120").succeeded();
+    withBrokerDown(one -> Programs.copy(disk.resolve(one), rig.directory().resolve(one)));
+    server.execute("DROP TABLE cards, notes");
+    Programs.await("both are forgotten", () -> lastReports().size() == 3);
+    assertThat(cardsDownstream()).isEmpty();
+
+    withBrokerDown(one -> {
+      Programs.delete(disk.resolve(one));
+      Programs.copy(rig.directory().resolve(one), disk.resolve(one));
+    });
+    Programs.await("both are forgotten again", () -> lastReports().size() >= 5);
+
+    assertThat(cardsDownstream()).isEmpty();
+    assertThat(lastReports().stream().filter(record -> record.has("fresh_seq")))
+        .map(record -> record.get("name").asString())
+        .containsExactlyInAnyOrder("cards", "notes");
+
+    int inherited = topics.read("rig.public.notes").size();
+    create("cards", "PRIMARY KEY");
+    create("notes", "");
+    rig.run("status", "--wait-live=120").succeeded();
+    assertThat(cardsDownstream()).hasSize(20);
+    assertThat(topics.read("rig.public.notes").stream().skip(inherited))
+        .hasSize(20)
+        .noneMatch(record -> record.at("/source/exact").asBoolean(false));
+    assertThat(rig.run("verify").succeeded().out()).startsWith("Exact");
+  }
+
+  private void create(String table, String key) {
+    server.execute(
+        "CREATE TABLE %1$s (id int %2$s); ALTER TABLE %1$s REPLICA IDENTITY FULL"
+            .formatted(table, key),
+        "INSERT INTO " + table + " SELECT generate_series(1, 20)");
+  }
+
+  private List<JsonNode> lastReports() {
+    return topics.read("rig.schemas").stream().filter(one -> one.has("last_report")).toList();
+  }
+
+  private Set<Integer> cardsDownstream() {
+    Set<Integer> sink = new HashSet<>();
+    for (JsonNode record : topics.read("rig.public.cards")) {
+      if (record.get("after").isNull()) {
+        sink.remove(record.at("/before/id").asInt());
+      } else {
+        sink.add(record.at("/after/id").asInt());
+      }
+    }
+    return sink;
+  }
+
+  private void withBrokerDown(Consumer<String> forEachPartition) {
+    rig.killNodes();
+    Broker broker = rig.brokers().getFirst();
+    broker.close();
+    PARTITIONS.forEach(forEachPartition);
+    broker.restart();
+    rig.startNodes();
+  }
+}
