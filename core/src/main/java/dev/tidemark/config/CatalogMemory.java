@@ -19,6 +19,7 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
     Map<TableName, Withholding> byName = new HashMap<>();
     Map<TableName, Withholding> byFormerName = new HashMap<>();
     Map<String, Set<String>> aliases = new HashMap<>();
+    Map<String, Set<String>> suspects = new HashMap<>();
     for (Withholding record : catalog.withholdings()) {
       byRelation.put(record.relation(), record);
       byName.put(record.name(), record);
@@ -27,6 +28,11 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
         String cause = column.listedAs();
         if (cause != null && column.isAlias()) {
           aliases.computeIfAbsent(cause, _ -> new HashSet<>()).add(column.name());
+        }
+        if (column.isSuspect()) {
+          for (String listed : config.exclusionRules().listed(record, record.name())) {
+            suspects.computeIfAbsent(listed, _ -> new HashSet<>()).add(column.name());
+          }
         }
       }
     }
@@ -39,7 +45,7 @@ public record CatalogMemory(Config config, Catalog catalog) implements Exclusion
             .add(route.placement().table());
       }
     }
-    return new Known(byRelation, byName, names, aliases);
+    return new Known(byRelation, byName, names, aliases, suspects);
   }
 
   @Override

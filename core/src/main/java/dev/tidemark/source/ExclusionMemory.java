@@ -13,7 +13,7 @@ public interface ExclusionMemory {
       new ExclusionMemory() {
         @Override
         public Known read() {
-          return new Known(Map.of(), Map.of(), Map.of(), Map.of());
+          return new Known(Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
         }
 
         @Override
@@ -34,12 +34,14 @@ public interface ExclusionMemory {
    *     latest that once had it
    * @param routedNames by relation, the names under which it has been captured
    * @param aliases by listed name, the other names under which any table withholds its values
+   * @param suspects by listed name, those under which any table may have them
    */
   record Known(
       Map<Long, Withholding> byRelation,
       Map<TableName, Withholding> byName,
       Map<Long, List<TableName>> routedNames,
-      Map<String, Set<String>> aliases) {}
+      Map<String, Set<String>> aliases,
+      Map<String, Set<String>> suspects) {}
 
   Known read();
 

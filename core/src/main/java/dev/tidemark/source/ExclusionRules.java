@@ -100,10 +100,11 @@ public record ExclusionRules(
   /**
    * The names that this table's excluded columns have taken in other tables, each with the listed
    * name. A partition or a copy is made with such a name, and has no rename of its own to tell by.
-   * Where the record has a name already, it knows better.
+   * Where the record has a name already, it knows better. A table that has yet to be started takes
+   * over mere suspicions too, as such, so that it fails and does not go live without a column.
    */
   public Map<String, String> aliases(Known known, Withholding record, TableName name) {
-    if (known.aliases().isEmpty()) {
+    if (known.aliases().isEmpty() && known.suspects().isEmpty()) {
       return Map.of();
     }
     Set<String> causes = listed(record, name);
@@ -115,6 +116,12 @@ public record ExclusionRules(
     Map<String, String> aliases = new HashMap<>();
     for (String cause : causes) {
       known.aliases().getOrDefault(cause, Set.of()).forEach(alias -> aliases.put(alias, cause));
+      if (!known.routedNames().containsKey(record.relation())) {
+        known
+            .suspects()
+            .getOrDefault(cause, Set.of())
+            .forEach(suspect -> aliases.putIfAbsent(suspect, Withholding.UNSURE));
+      }
     }
     record.columns().stream()
         .filter(column -> column.listedAs() != null)

@@ -213,6 +213,34 @@ class MovingExclusionsIT {
     assertThat(secrets.lanes("cards").getFirst().error()).contains("pan_old");
   }
 
+  @Test
+  void soItDoesEachBackupOfIt() {
+    secrets.exclude(Map.of("cards", List.of("pan"), "listed_*", List.of("pan")));
+    start();
+    secrets.replaceSource();
+    secrets.createCards("cards");
+    secrets.sql(ASIDE, backUp("early"));
+    secrets.rig.startNodes();
+    secrets.await("cards", lane -> lane.error() != null);
+
+    secrets.sql(backUp("late"), "ALTER TABLE cards DROP pan_old");
+
+    for (String backup : List.of("bare_early", "listed_early", "bare_late", "listed_late")) {
+      secrets.await(backup, lane -> lane.error() != null || lane.digest().rows() == 1);
+      assertThat(secrets.lanes(backup).getFirst().error()).as(backup).contains("pan_old");
+    }
+    secrets.assertNoLeak();
+  }
+
+  private static String backUp(String suffix) {
+    return """
+    CREATE TABLE bare_%s (holder text, pan_old text); CREATE TABLE listed_%1$s (LIKE cards);
+    ALTER TABLE bare_%1$s REPLICA IDENTITY FULL; ALTER TABLE listed_%1$s REPLICA IDENTITY FULL;
+    INSERT INTO bare_%1$s SELECT holder, pan_old FROM cards; INSERT INTO listed_%1$s TABLE cards
+    """
+        .formatted(suffix);
+  }
+
   private void start() {
     secrets.rig.startNodes();
     secrets.awaitLive();

@@ -71,6 +71,12 @@ public record Withholding(
       return !generated && listedAs != null && !listedAs.equals(name) && !listedAs.equals(UNSURE);
     }
 
+    /** Whether a listed column may have, or may have had, this name. */
+    @JsonIgnore
+    public boolean isSuspect() {
+      return !generated && UNSURE.equals(listedAs);
+    }
+
     public Withheld endedAt(long pos) {
       return new Withheld(number, name, listedAs, pos, generated);
     }

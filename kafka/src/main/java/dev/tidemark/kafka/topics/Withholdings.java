@@ -42,26 +42,34 @@ final class Withholdings {
     }
   }
 
-  /** A copy of the table may outlive it, so the last record that has an alias stays. */
+  /**
+   * A copy of the table may outlive it, so the last record that has an alias stays, as does any
+   * with a suspect.
+   */
   void bury(Tombstone dead) {
     for (long relation : dead.relations()) {
-      if (!hasOwnAlias(byRelation.get(relation))) {
+      if (!stays(byRelation.get(relation))) {
         byRelation.remove(relation);
       }
     }
-    if (!hasOwnAlias(byName.get(dead.placement().table()))) {
+    if (!stays(byName.get(dead.placement().table()))) {
       byName.remove(dead.placement().table());
     }
   }
 
-  private boolean hasOwnAlias(@Nullable Withholding record) {
+  private boolean stays(@Nullable Withholding record) {
     return record != null
-        && aliases(record)
-            .anyMatch(alias ->
-                all().stream()
-                    .filter(other -> !other.equals(record))
-                    .flatMap(Withholdings::aliases)
-                    .noneMatch(alias::equals));
+        && (hasOwnAlias(record)
+            || record.columns().stream().anyMatch(Withholding.Withheld::isSuspect));
+  }
+
+  private boolean hasOwnAlias(Withholding record) {
+    return aliases(record)
+        .anyMatch(alias ->
+            all().stream()
+                .filter(other -> !other.equals(record))
+                .flatMap(Withholdings::aliases)
+                .noneMatch(alias::equals));
   }
 
   private static Stream<String> aliases(Withholding record) {

@@ -31,6 +31,17 @@ class WithholdingsTest {
     assertThat(withholdings.all()).extracting(Withholding::relation).containsExactly(3L);
   }
 
+  @Test
+  void oneWithASuspectLeavesItToo() {
+    Withheld suspect = new Withheld(1, "pan_old", Withholding.UNSURE, 0);
+    withholdings.revise(new Withholding(1, 1, name(1), null, List.of(), List.of(suspect)));
+
+    Placement placement = new Placement(name(1), "topic", false, List.of(0));
+    withholdings.bury(new Tombstone(placement, List.of(1L), List.of(1L), List.of(0L), false, 0));
+
+    assertThat(withholdings.all()).hasSize(1);
+  }
+
   private static TableName name(long relation) {
     return new TableName("public", "cards" + relation);
   }

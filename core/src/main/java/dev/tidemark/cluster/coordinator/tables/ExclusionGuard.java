@@ -41,17 +41,20 @@ record ExclusionGuard(
 
   /**
    * A copy that is made after an excluded column was renamed has only the new name, and keeps it
-   * when the original is dropped or renamed again.
+   * when the original is dropped or renamed again. A name that is only suspected counts too.
    */
   ExclusionGuard withAliases(ExclusionMemory memory) {
     if (all.isEmpty()) {
       return this;
     }
-    Map<String, Set<String>> aliases = memory.read().aliases();
+    ExclusionMemory.Known known = memory.read();
     Map<String, Set<String>> wider = new TreeMap<>();
     all.forEach((section, listed) -> {
       Set<String> names = new HashSet<>(listed);
-      listed.forEach(name -> names.addAll(aliases.getOrDefault(name, Set.of())));
+      for (String name : listed) {
+        names.addAll(known.aliases().getOrDefault(name, Set.of()));
+        names.addAll(known.suspects().getOrDefault(name, Set.of()));
+      }
       wider.put(section, names);
     });
     return new ExclusionGuard(config, wider, stray, tables);

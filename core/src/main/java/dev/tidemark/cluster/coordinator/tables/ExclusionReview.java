@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Brings the catalog's records of withheld columns in line with the config, before their tables are
@@ -100,15 +101,29 @@ final class ExclusionReview {
   private boolean mayBeCopy(Known known, Listing table) {
     return config.excludesColumns()
         && !known.routedNames().containsKey(table.relation())
-        && rules.lists().apply(table.name()).isEmpty();
+        && (rules.lists().apply(table.name()).isEmpty() || hasEarlierHistory(known));
   }
 
-  /** A table with no list is judged only once, and the relay may not have come to a rename yet. */
+  private static boolean hasEarlierHistory(Known known) {
+    return known.byRelation().containsKey(0L);
+  }
+
+  /**
+   * A table is judged only until it starts. The relay may not have come to a rename yet, and nobody
+   * may have looked at the original since the source was replaced.
+   */
   private boolean learnRenames() {
     Known known = memory.read();
-    List<Long> recorded = known.byRelation().keySet().stream().filter(id -> id != 0).toList();
+    Set<Long> recorded = new TreeSet<>(known.byRelation().keySet());
+    recorded.remove(0L);
+    for (Listing table : hasEarlierHistory(known) ? session.list() : List.<Listing>of()) {
+      Withholding namesake = known.byName().get(table.name());
+      if (namesake != null && namesake.relation() == 0) {
+        recorded.add(table.relation());
+      }
+    }
     List<Withholding> changed =
-        session.columns(recorded).stream()
+        session.columns(List.copyOf(recorded)).stream()
             .map(table -> rules.tightened(known, table, ExclusionRules.PRESENT))
             .filter(record -> !record.equals(known.byRelation().get(record.relation())))
             .map(Withholding::next)
@@ -180,11 +195,11 @@ final class ExclusionReview {
       return true;
     }
     Optional<String> objection =
-        cause.equals(Withholding.UNSURE) && !withheld.generated()
+        withheld.isSuspect()
             ? Optional.of(
-                ("the columns of %s changed while the source was restored or replaced, and %s may be"
-                        + " an excluded one under a new name; add it to exclude_columns, from which"
-                        + " it can be taken again once the table is live")
+                ("in %s, the column %s may be an excluded one under a new name, as columns changed"
+                        + " while the source was restored or replaced; add it to exclude_columns,"
+                        + " from which it can be taken again once the table is live")
                     .formatted(table.name(), column.name()))
             : objection(table.name(), column, cause);
     objection.ifPresent(reason -> objections.putIfAbsent(table.relation(), reason));

@@ -171,6 +171,26 @@ class ExclusionReviewTest {
   }
 
   @Test
+  void itsNameHoldsABackupBackThoughItsOwnTableHasYetToBeLookedAt() {
+    restoreAs("holder", "pan_old", "pan", "note");
+    world.tables.put(name, new Listing(name, RELATION, 0, 0, 0));
+
+    assertThat(heldAgainstABackup()).containsExactlyInAnyOrder("pan", "pan_old");
+  }
+
+  @Test
+  void itNoLongerDoesOnceItHasBeenLetIn() {
+    restoreAs("holder", "other", "pan");
+    review(CARDS, true);
+    assertThat(heldAgainstABackup()).contains("other");
+
+    review("'public.cards'.exclude_columns = ['pan', 'other']", true);
+    review(CARDS, true);
+
+    assertThat(heldAgainstABackup()).containsExactly("pan");
+  }
+
+  @Test
   void itIsLetInOnceItHasBeenListed() {
     restoreAs("holder", "other", "pan");
     review(CARDS, true);
