@@ -231,6 +231,60 @@ class ColumnGrantsIT {
         .doesNotContain(Image.of(List.of("0", "n")));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE ALL ON t FROM @role; @write; DROP TABLE t",
+        "REVOKE ALL ON t FROM @role; @write; RESET ALL; DROP SCHEMA public CASCADE",
+        "REVOKE ALL ON t FROM @role; GRANT SELECT (mail) ON t TO @role; @write; ALTER TABLE t DROP id",
+        "REVOKE ALL ON t FROM @role; GRANT SELECT (id) ON t TO @role;"
+            + " REVOKE SELECT (id) ON t FROM @role; @write; DROP TABLE t",
+        "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; REVOKE ALL ON t FROM @role; @write; DROP TABLE t",
+        "DO $$ BEGIN REVOKE ALL ON t FROM @role; @write; DROP TABLE t; END $$",
+        CLOSE_THE_SCHEMA + "; @write; DROP TABLE t"
+      })
+  void soDoesOneThatIsRevokedAndDroppedInOneTransaction(String commands) {
+    database.execute("GRANT SELECT ON t TO " + administrator.role());
+
+    assertThat(rows(logOf("BEGIN", withWrite(commands), "COMMIT"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO @role; @write; RESET ALL",
+        "REVOKE ALL ON t FROM @role; GRANT SELECT ON t TO @role; @write; DROP TABLE t",
+        "REVOKE ALL ON t FROM @role; GRANT SELECT (id) ON t TO @role; @write; ALTER TABLE t DROP id",
+        "REVOKE ALL ON t FROM @role; GRANT pg_read_all_data TO @role; @write",
+        "SAVEPOINT s; REVOKE ALL ON t FROM @role; ROLLBACK TO s; @write; DROP TABLE t",
+        CLOSE_THE_SCHEMA + "; GRANT USAGE ON SCHEMA public TO @role; @write; DROP TABLE t"
+      })
+  void aRightThatIsBackByThenCostsNoEvent(String commands) {
+    List<Event> events = logOf("BEGIN", withWrite(commands), "COMMIT");
+
+    assertThat(refusals(events)).isEmpty();
+    assertThat(rows(events)).containsExactly(Image.of(List.of("0")));
+  }
+
+  @Test
+  void aLoopOfRevokesDescribesEachTableOnce() {
+    String loop = "DO $$ BEGIN FOR n IN 1..20 LOOP EXECUTE format('%s', n); END LOOP; END $$";
+    database.execute(loop.formatted("CREATE TABLE u%s (c%1$s int)"));
+    administrator.setUp();
+    session.capture(session.list().stream().map(Session.Listing::name).toList());
+    TestDatabase.Client migration = database.client();
+
+    migration.execute(
+        "SET track_functions = 'all'",
+        "BEGIN",
+        loop.formatted("REVOKE ALL ON u%s FROM " + administrator.role()));
+
+    assertThat(
+            migration.query(
+                "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'describe_since'"))
+        .isEqualTo("20");
+  }
+
   @Test
   void theDropIsStillTheLastThatIsHeardOfSuchATable() {
     assertThat(logOf("ALTER TABLE t ADD tmp text; INSERT INTO t VALUES (0, 'm'); DROP TABLE t"))
@@ -254,6 +308,10 @@ class ColumnGrantsIT {
             database.execute(
                 "REVOKE ALL ON t FROM %s; %s".formatted(administrator.role(), ALTER_EVERY_TABLE)))
         .doesNotThrowAnyException();
+  }
+
+  private static String withWrite(String commands) {
+    return commands.replace("@write", "INSERT INTO t VALUES (0, 'm')");
   }
 
   private List<Event> logOf(String... statements) {

@@ -166,11 +166,9 @@ BEGIN
   WHEN 'commit' THEN
     PERFORM @name@.latest('@name@.announce_deferred(%s)', tag);
   ELSE
-    IF tag = 'REVOKE' THEN
-      -- While a trigger waits for the commit, its table cannot be altered, so none waits in vain.
-      IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA')) THEN
-        PERFORM @name@.note_grants('{}') WHERE @name@.latest('@name@.narrowed()') <> '{}';
-      END IF;
+    IF tag IN ('REVOKE', 'GRANT') THEN
+      PERFORM @name@.follow_grants(tag, object_type = 'SCHEMA')
+      FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('TABLE', 'SCHEMA');
       RETURN;
     END IF;
     PERFORM @name@.spread(tag, coalesce(array_agg(classid), '{}'), coalesce(array_agg(objid), '{}'))
