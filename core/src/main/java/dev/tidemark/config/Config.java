@@ -262,8 +262,7 @@ public record Config(
         source.maxConnections(),
         new Exclusions(exclusionRules(), ExclusionMemory.NONE),
         new MissedExclusions(source.include(), source.exclude()),
-        new SourceOptions.Patterns(
-            source.include().patterns(), source.exclude().patterns(), excludedColumns()));
+        new SourceOptions.Patterns(source.include().patterns(), source.exclude().patterns()));
   }
 
   /** By section, for those that exclude any. */

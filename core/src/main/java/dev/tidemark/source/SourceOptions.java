@@ -3,7 +3,6 @@ package dev.tidemark.source;
 import dev.tidemark.model.table.TableName;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -35,15 +34,8 @@ public record SourceOptions(
   /**
    * Which tables are captured, for a source that must decide while no node runs. A {@code *} stands
    * for any run of characters in {@code schema.table}.
-   *
-   * @param excludedColumns by the pattern of each section that excludes any
    */
-  public record Patterns(
-      List<String> include, List<String> exclude, Map<String, Set<String>> excludedColumns) {
-    public Patterns(List<String> include, List<String> exclude) {
-      this(include, exclude, Map.of());
-    }
-  }
+  public record Patterns(List<String> include, List<String> exclude) {}
 
   /** For a pipeline that has captured nothing. */
   public SourceOptions(
